@@ -1,0 +1,1 @@
+"""A coordinator for auditable, replayable and undoable training rounds on volunteer machines."""

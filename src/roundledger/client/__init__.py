@@ -1,0 +1,1 @@
+"""Volunteer, auditor and reader clients."""

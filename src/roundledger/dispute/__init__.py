@@ -1,0 +1,1 @@
+"""The bisection game and its fraud proofs. No I/O."""

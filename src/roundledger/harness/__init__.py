@@ -1,0 +1,1 @@
+"""Local clusters, host fleets, cheaters and faults for demos, tests and benchmarks."""

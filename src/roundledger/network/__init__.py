@@ -1,0 +1,1 @@
+"""HTTP for clients, authenticated frames between nodes, and TLS for both."""

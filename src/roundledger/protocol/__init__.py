@@ -1,0 +1,1 @@
+"""Records, canonical encoding, digests, Merkle trees and signatures. No I/O."""

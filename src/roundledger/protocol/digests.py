@@ -1,0 +1,41 @@
+"""Domain-separated BLAKE3 digests."""
+
+from functools import cache
+from typing import Annotated
+
+import msgspec
+from blake3 import blake3
+
+from roundledger.protocol.encoding import Buffer, encode
+
+DIGEST_BYTES = 32
+Digest = Annotated[bytes, msgspec.Meta(min_length=DIGEST_BYTES, max_length=DIGEST_BYTES)]
+
+
+@cache
+def get_domain_prefix(domain: str) -> bytes:
+    """Return the bytes that start every hashed or signed message of `domain`."""
+    return f"roundledger/1/{domain}\0".encode()
+
+
+def create_hasher(domain: str) -> blake3:
+    """Return an incremental hasher for `domain`. Its output can have any length."""
+    return blake3(get_domain_prefix(domain))
+
+
+def hash_bytes(domain: str, data: Buffer) -> Digest:
+    return create_hasher(domain).update(data).digest()
+
+
+def hash_values(domain: str, *values: object) -> Digest:
+    """Hash the canonical encoding of the array `values`."""
+    return hash_bytes(domain, encode(values))
+
+
+def hash_object(data: Buffer) -> Digest:
+    """Return the content address of one stripe of weights, of a delta or of an update.
+
+    It excludes the run id, because the manifest itself names the initial weights. The signed
+    or logged record that carries a content address binds it to its run.
+    """
+    return hash_bytes("object", data)

@@ -1,0 +1,78 @@
+"""Canonical MessagePack for hashed and signed data, and a JSON view of it for display."""
+
+from collections.abc import Hashable
+from enum import Enum
+from functools import cache
+from typing import Annotated, Any, TypeVar, cast
+
+import msgspec
+
+from roundledger.protocol.errors import DecodingError
+
+T = TypeVar("T")
+
+Buffer = bytes | bytearray | memoryview
+
+# Integers stay exact in any language that parses them into a 64-bit float.
+MAX_INTEGER = 2**53 - 1
+Unsigned = Annotated[int, msgspec.Meta(ge=0, le=MAX_INTEGER)]
+Positive = Annotated[int, msgspec.Meta(ge=1, le=MAX_INTEGER)]
+Label = Annotated[str, msgspec.Meta(max_length=200)]
+
+
+class Record(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """A value that is hashed, signed or stored: an array of its fields in declaration order."""
+
+
+class Message(msgspec.Struct, frozen=True):
+    """A request or reply: a map, so that a later release can add fields."""
+
+
+_ENCODER = msgspec.msgpack.Encoder(order="deterministic")
+
+
+@cache
+def _get_decoder(value_type: Hashable) -> "msgspec.msgpack.Decoder[Any]":
+    return msgspec.msgpack.Decoder(value_type)
+
+
+def encode(value: object) -> bytes:
+    """Return the canonical encoding of `value`."""
+    return _ENCODER.encode(value)
+
+
+def decode(data: Buffer, value_type: type[T]) -> T:
+    """Decode and validate `data`, which need not be canonical."""
+    try:
+        return cast(T, _get_decoder(cast(Hashable, value_type)).decode(data))
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise DecodingError(f"malformed {value_type.__name__}: {error}") from error
+
+
+def decode_canonical(data: Buffer, value_type: type[T]) -> T:
+    """Decode `data`, and reject it unless it is the only encoding of its value."""
+    value = decode(data, value_type)
+    if encode(value) != data:
+        raise DecodingError(f"{value_type.__name__} is not canonically encoded")
+    return value
+
+
+def convert_to_json(value: object) -> Any:
+    """Return `value` as JSON-compatible builtins, with named fields and hexadecimal bytes."""
+    match value:
+        case msgspec.Struct():
+            fields = {
+                name: convert_to_json(getattr(value, name)) for name in value.__struct_fields__
+            }
+            tag = value.__struct_config__.tag
+            return fields if tag is None else {"type": tag, **fields}
+        case bytes() | bytearray() | memoryview():
+            return value.hex()
+        case Enum():
+            return value.value
+        case dict():
+            return {str(convert_to_json(key)): convert_to_json(item) for key, item in value.items()}
+        case list() | tuple():
+            return [convert_to_json(item) for item in value]
+        case _:
+            return value

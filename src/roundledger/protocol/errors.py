@@ -1,0 +1,17 @@
+"""The exceptions that roundledger raises for conditions that a caller can act on."""
+
+
+class RoundledgerError(Exception):
+    """Base class. The message is complete enough to show to a user without a traceback."""
+
+
+class ConfigurationError(RoundledgerError):
+    """A setting, argument or local file that the user supplied is not usable."""
+
+
+class VerificationError(RoundledgerError):
+    """Data from another party does not match its digest, signature, proof or format."""
+
+
+class DecodingError(VerificationError):
+    """Bytes are not the canonical encoding of the expected type."""

@@ -1,0 +1,82 @@
+"""The part of the manifest that determines every trained weight."""
+
+from enum import StrEnum
+from itertools import pairwise
+
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import Label, Positive, Record, Unsigned
+
+# Codecs and the norm cap work on chunks, and stripes start at chunk boundaries. The stripe layout
+# therefore has no effect on the trained weights.
+CHUNK_PARAMETERS = 4096
+MAX_STRIPE_COUNT = 4096
+
+
+class ProgramSpec(Record, frozen=True):
+    """Names an installed `Program`. A manifest never carries code."""
+
+    name: Label
+    version: Unsigned
+    settings: dict[Label, Unsigned]
+
+
+class DatasetSpec(Record, frozen=True):
+    root: Digest
+    byte_count: Unsigned
+    chunk_bytes: Positive
+
+
+class CodecName(StrEnum):
+    INT8 = "int8"
+    TERNARY = "ternary"
+    TOP_K = "top_k"
+
+
+class CodecSpec(Record, frozen=True):
+    name: CodecName = CodecName.INT8
+    # The next two fields apply to top_k only.
+    entries_per_chunk: Unsigned = 0
+    value_bits: Unsigned = 0
+
+
+class OptimizerSpec(Record, frozen=True):
+    """The outer optimizer: Adam with a learning rate of 2 ** -rate_shift."""
+
+    rate_shift: Unsigned = 7
+    # Keep what the delta codec drops in the checkpoint, and add it to the next delta.
+    error_feedback: bool = False
+
+
+class Recipe(Record, frozen=True):
+    program: ProgramSpec
+    seed: Unsigned
+    dataset: DatasetSpec
+    # Stripe i holds the parameters from stripe_bounds[i] up to stripe_bounds[i + 1].
+    stripe_bounds: tuple[Unsigned, ...]
+    update_codec: CodecSpec
+    delta_codec: CodecSpec
+    optimizer: OptimizerSpec
+    # The largest root mean square of any chunk of a decoded update, in Q16 units.
+    norm_cap: Positive
+
+    def __post_init__(self) -> None:
+        bounds = self.stripe_bounds
+        if not 1 <= self.stripe_count <= MAX_STRIPE_COUNT:
+            raise ValueError(f"stripe count {self.stripe_count} is not in 1..{MAX_STRIPE_COUNT}")
+        if bounds[0] or any(
+            start >= stop or start % CHUNK_PARAMETERS for start, stop in pairwise(bounds)
+        ):
+            raise ValueError(
+                f"stripe_bounds={bounds} must increase from 0 in multiples of {CHUNK_PARAMETERS}"
+            )
+
+    @property
+    def parameter_count(self) -> int:
+        return self.stripe_bounds[-1]
+
+    @property
+    def stripe_count(self) -> int:
+        return len(self.stripe_bounds) - 1
+
+    def get_stripe_range(self, stripe_index: int) -> range:
+        return range(self.stripe_bounds[stripe_index], self.stripe_bounds[stripe_index + 1])

@@ -1,0 +1,135 @@
+"""What every reply carries, and the typed errors that a node can answer with."""
+
+from typing import ClassVar
+
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import Message, Unsigned
+from roundledger.protocol.errors import RoundledgerError
+
+
+class Position(Message, frozen=True):
+    """The ledger state that a reply was read from."""
+
+    epoch: Unsigned
+    log_index: Unsigned
+
+
+class Assignment(Message, frozen=True):
+    """The open round, and how to obtain its base weights."""
+
+    round_number: Unsigned
+    # The log index of the entry that opened the round. It changes when the round reopens.
+    open_index: Unsigned
+    base_digest: Digest
+    stripe_weights: tuple[Digest, ...]
+    # Applying `stripe_deltas` to the weights `parent_digest` gives the base. None in round 1.
+    parent_digest: Digest | None
+    stripe_deltas: tuple[Digest, ...]
+    # A duration, because clients' clocks are not trusted. None if the round has a roster.
+    remaining_ms: Unsigned | None
+
+
+class ErrorReply(Message, frozen=True):
+    code: str
+    message: str
+    position: Position | None = None
+    retry_after_ms: Unsigned | None = None
+    assignment: Assignment | None = None
+
+
+class RequestError(RoundledgerError):
+    """A request failed. Handlers raise a subclass, and the caller's transport raises it again."""
+
+    code: ClassVar[str]
+    http_status: ClassVar[int]
+
+    def __init__(
+        self,
+        message: str,
+        *,
+        position: Position | None = None,
+        retry_after_ms: int | None = None,
+        assignment: Assignment | None = None,
+    ) -> None:
+        super().__init__(message)
+        self.position = position
+        self.retry_after_ms = retry_after_ms
+        self.assignment = assignment
+
+    def build_reply(self, position: Position) -> ErrorReply:
+        return ErrorReply(
+            self.code, str(self), self.position or position, self.retry_after_ms, self.assignment
+        )
+
+
+class InvalidRequestError(RequestError):
+    """The request is wrong and a retry cannot succeed. Never based on stale state."""
+
+    code = "invalid"
+    http_status = 400
+
+
+class TooLargeError(InvalidRequestError):
+    """The request exceeds its endpoint's size limit."""
+
+    code = "too_large"
+    http_status = 413
+
+
+class NotFoundError(RequestError):
+    """This node has no such object or record at the reply's position."""
+
+    code = "not_found"
+    http_status = 404
+
+
+class UnavailableError(RequestError):
+    """The node cannot answer now, or no reply arrived. The request may have taken effect."""
+
+    code = "unavailable"
+    http_status = 503
+
+
+class StaleBaseError(RequestError):
+    """The slot's base is not the base of that round in the current lineage."""
+
+    code = "stale_base"
+    http_status = 409
+
+
+class RoundClosedError(RequestError):
+    """The slot's round does not take this contribution any more."""
+
+    code = "round_closed"
+    http_status = 409
+
+
+class EpochSupersededError(RequestError):
+    """A rollback replaced the lineage that the read had pinned."""
+
+    code = "epoch_superseded"
+    http_status = 409
+
+
+ERROR_TYPES: dict[str, type[RequestError]] = {
+    error_type.code: error_type
+    for error_type in (
+        InvalidRequestError,
+        TooLargeError,
+        NotFoundError,
+        UnavailableError,
+        StaleBaseError,
+        RoundClosedError,
+        EpochSupersededError,
+    )
+}
+
+
+def build_error(reply: ErrorReply) -> RequestError:
+    """Return the exception for `reply`. An unknown code is treated as retryable."""
+    return ERROR_TYPES.get(reply.code, UnavailableError)(
+        reply.message,
+        position=reply.position,
+        retry_after_ms=reply.retry_after_ms,
+        assignment=reply.assignment,
+    )

@@ -1,0 +1,102 @@
+"""The interface between node logic and whatever carries its requests.
+
+Nodes and clients call `Transport.call` and answer through a `Service`. Sockets implement both in
+production and a seeded in-memory network implements both in the simulator.
+"""
+
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field
+from enum import StrEnum
+from typing import Any, Generic, Literal, Protocol, TypeVar
+
+from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.replies import InvalidRequestError, Position
+
+RequestT = TypeVar("RequestT")
+ReplyT = TypeVar("ReplyT")
+
+DEFAULT_MAX_REQUEST_BYTES = 64 * 1024
+
+
+class NodeRole(StrEnum):
+    REPLICA = "replica"
+    AGGREGATOR = "aggregator"
+    REFEREE = "referee"
+
+    def format_name(self, node_index: int) -> str:
+        """Return the name by which transports address a node, such as `replica-0`."""
+        return f"{self.value}-{node_index}"
+
+
+@dataclass(frozen=True)
+class Route:
+    """Where a public endpoint is served over HTTP.
+
+    A GET request's fields are its `{path}` and query parameters, with bytes in hexadecimal. A
+    POST request is a MessagePack body.
+    """
+
+    role: NodeRole
+    method: Literal["GET", "POST"]
+    path: str
+    # The reply is raw bytes that the path's `{digest}` identifies, so any cache may keep it.
+    immutable: bool = False
+
+
+@dataclass(frozen=True, eq=False)
+class Endpoint(Generic[RequestT, ReplyT]):
+    """One remote procedure. Without a `route`, only authenticated nodes can call it."""
+
+    name: str
+    request_type: type[RequestT]
+    reply_type: type[ReplyT]
+    summary: str
+    route: Route | None = None
+
+
+class Transport(Protocol):
+    async def call(
+        self,
+        node_name: str,
+        endpoint: Endpoint[RequestT, ReplyT],
+        request: RequestT,
+        *,
+        timeout_ms: int,
+    ) -> ReplyT:
+        """Make one attempt. Raise the handler's `RequestError`, or `UnavailableError`.
+
+        `timeout_ms` bounds the time without progress, so that a slow transfer can finish.
+        """
+
+
+@dataclass(frozen=True)
+class Binding(Generic[RequestT, ReplyT]):
+    endpoint: Endpoint[RequestT, ReplyT]
+    handler: Callable[[RequestT], Awaitable[ReplyT]]
+    # The limit for clients. Nodes are trusted, and only the frame size limits their requests.
+    max_request_bytes: int
+
+
+@dataclass
+class Service:
+    """The handlers of one node. Other nodes can call all of them; clients, those with a route."""
+
+    get_position: Callable[[], Position]
+    bindings: dict[str, Binding[Any, Any]] = field(default_factory=dict)
+
+    def bind(
+        self,
+        endpoint: Endpoint[RequestT, ReplyT],
+        handler: Callable[[RequestT], Awaitable[ReplyT]],
+        *,
+        max_request_bytes: int = DEFAULT_MAX_REQUEST_BYTES,
+    ) -> None:
+        self.bindings[endpoint.name] = Binding(endpoint, handler, max_request_bytes)
+
+    async def dispatch(self, endpoint: Endpoint[RequestT, ReplyT], request: RequestT) -> ReplyT:
+        """Run the handler. A request that fails verification is answered as invalid."""
+        binding: Binding[RequestT, ReplyT] = self.bindings[endpoint.name]
+        try:
+            return await binding.handler(request)
+        except VerificationError as error:
+            raise InvalidRequestError(str(error)) from error

@@ -1,0 +1,62 @@
+"""Ed25519 signatures, domain-separated and bound to a run id."""
+
+from typing import Annotated, ClassVar, Generic, TypeVar
+
+import msgspec
+import nacl.bindings
+import nacl.exceptions
+
+from roundledger.protocol.digests import Digest, get_domain_prefix
+from roundledger.protocol.encoding import Record, encode
+from roundledger.protocol.errors import VerificationError
+
+KEY_SEED_BYTES = 32
+KeySeed = Annotated[bytes, msgspec.Meta(min_length=KEY_SEED_BYTES, max_length=KEY_SEED_BYTES)]
+PublicKey = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
+Signature = Annotated[bytes, msgspec.Meta(min_length=64, max_length=64)]
+
+
+class Statement(Record, frozen=True):
+    """A record that can be signed. Each subclass has its own `DOMAIN`."""
+
+    DOMAIN: ClassVar[str]
+
+
+StatementT = TypeVar("StatementT", bound=Statement)
+
+
+class Signed(Record, Generic[StatementT], frozen=True):
+    """A statement and a signature that the receiver has yet to pass to `verify_signature`."""
+
+    body: StatementT
+    signature: Signature
+
+
+def _build_message(run_id: Digest, statement: Statement) -> bytes:
+    return get_domain_prefix(statement.DOMAIN) + run_id + encode(statement)
+
+
+class SigningKey:
+    def __init__(self, seed: KeySeed) -> None:
+        self.public_key, self._secret_key = nacl.bindings.crypto_sign_seed_keypair(seed)
+
+    def sign(self, run_id: Digest, statement: StatementT) -> Signed[StatementT]:
+        signed_message = nacl.bindings.crypto_sign(
+            _build_message(run_id, statement), self._secret_key
+        )
+        return Signed(statement, signed_message[: nacl.bindings.crypto_sign_BYTES])
+
+
+def verify_signature(
+    run_id: Digest, signed: Signed[StatementT], public_key: PublicKey
+) -> StatementT:
+    """Return the statement, or raise unless `public_key` signed it for `run_id`."""
+    message = _build_message(run_id, signed.body)
+    try:
+        nacl.bindings.crypto_sign_open(signed.signature + message, public_key)
+    except nacl.exceptions.BadSignatureError as error:
+        raise VerificationError(
+            f"{signed.body.DOMAIN} signature is not valid for key {public_key.hex()} "
+            f"and run {run_id.hex()}"
+        ) from error
+    return signed.body

@@ -1,0 +1,1 @@
+"""Checksummed log, segment and snapshot files."""

@@ -1,0 +1,1 @@
+"""Export, offline replay and verification of proofs and certificates."""
