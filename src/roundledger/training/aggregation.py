@@ -1,0 +1,211 @@
+"""One stripe's part of a round: sum the updates, step the optimizer and encode the delta."""
+
+import math
+import struct
+from collections.abc import Callable, Sequence
+from typing import Self
+
+import numpy as np
+
+from roundledger.protocol.checkpoints import Checkpoint, StripeResult
+from roundledger.protocol.digests import Digest, create_hasher, hash_object
+from roundledger.protocol.encoding import Buffer
+from roundledger.protocol.errors import DecodingError
+from roundledger.protocol.recipe import CHUNK_PARAMETERS, Recipe
+from roundledger.training.codecs import create_codec
+from roundledger.training.codecs.base import (
+    BLOCK_PARAMETERS,
+    MAX_MAGNITUDE,
+    Accumulator,
+    ByteArray,
+    Int32Array,
+)
+from roundledger.training.jit import view_read_only
+from roundledger.training.optimizer import MAX_RESIDUAL, Int16Array, compute_steps, limit_steps
+
+# Keeps the scaled sum of the largest valid updates within the optimizer's exact range.
+MAX_UPDATE_COUNT = 2**24
+OPTIMIZER_FORMAT_VERSION = 1
+# The format version, the number of int16 rows that follow, and the step count.
+_OPTIMIZER_HEADER = struct.Struct("<IIQ")
+
+
+def serialize_weights(weights: Int32Array) -> memoryview:
+    """Return `weights` as little-endian int32 bytes, without a copy where possible."""
+    return weights.astype("<i4", order="C", casting="safe", copy=False).view(np.uint8).data
+
+
+def deserialize_weights(data: Buffer) -> Int32Array:
+    """Return a read-only array that shares the memory of `data`, if that is aligned."""
+    if len(data) % 4:
+        raise DecodingError(f"weights have {len(data)} bytes, which is not a multiple of 4")
+    return view_read_only(np.frombuffer(data, "<i4"))
+
+
+def hash_weights(weights: Int32Array) -> Digest:
+    return hash_object(serialize_weights(weights))
+
+
+class StripeState:
+    """One stripe of a checkpoint. It is immutable, so versions can be shared between threads."""
+
+    def __init__(self, weights: Int32Array, optimizer: ByteArray) -> None:
+        self.weights = view_read_only(weights)
+        self._optimizer = view_read_only(optimizer)
+        # The packed first and second moments and, with error feedback, the residuals.
+        self.optimizer_rows = _view_optimizer_rows(self._optimizer, len(weights))
+        self.step_count: int = _OPTIMIZER_HEADER.unpack_from(self._optimizer.data)[2]
+        self.weights_digest, self.optimizer_digest = map(hash_object, self.to_buffers())
+
+    @classmethod
+    def from_weights(cls, recipe: Recipe, weights: Int32Array) -> Self:
+        """Return the state before the first round. The caller must not modify `weights` later."""
+        weights = weights.astype(np.int32, casting="safe", copy=False)
+        return cls(weights, _allocate_optimizer(recipe, len(weights), step_count=0))
+
+    @classmethod
+    def from_buffers(cls, weights_data: Buffer, optimizer_data: Buffer) -> Self:
+        """Invert `to_buffers`. The caller compares the state's digests with the ledger."""
+        weights = deserialize_weights(weights_data)
+        row_bytes = len(optimizer_data) - _OPTIMIZER_HEADER.size
+        if row_bytes <= 0:
+            raise DecodingError(f"optimizer state has only {len(optimizer_data)} bytes")
+        version, row_count, _ = _OPTIMIZER_HEADER.unpack_from(optimizer_data)
+        if version != OPTIMIZER_FORMAT_VERSION:
+            raise DecodingError(
+                f"optimizer state has version={version}, expected {OPTIMIZER_FORMAT_VERSION}"
+            )
+        if row_count not in (2, 3) or row_bytes != 2 * row_count * len(weights):
+            raise DecodingError(
+                f"optimizer state of {len(optimizer_data)} bytes does not match "
+                f"row_count={row_count} and parameter_count={len(weights)}"
+            )
+        return cls(weights, np.frombuffer(optimizer_data, np.uint8))
+
+    def to_buffers(self) -> tuple[memoryview, memoryview]:
+        """Return the weights and the optimizer state. Their digests are `hash_object` of these."""
+        return serialize_weights(self.weights), self._optimizer.data
+
+
+def _allocate_optimizer(recipe: Recipe, parameter_count: int, step_count: int) -> ByteArray:
+    row_count = 3 if recipe.optimizer.error_feedback else 2
+    optimizer = np.zeros(_OPTIMIZER_HEADER.size + 2 * row_count * parameter_count, np.uint8)
+    _OPTIMIZER_HEADER.pack_into(optimizer.data, 0, OPTIMIZER_FORMAT_VERSION, row_count, step_count)
+    return optimizer
+
+
+def _view_optimizer_rows(optimizer: ByteArray, parameter_count: int) -> Int16Array:
+    return optimizer[_OPTIMIZER_HEADER.size :].view("<i2").reshape(-1, parameter_count)
+
+
+class StripeSum:
+    """The exact sum of validated update payloads. One thread at a time may use it."""
+
+    def __init__(self, recipe: Recipe, stripe_index: int) -> None:
+        self._codec = create_codec(recipe.update_codec)
+        max_value = min(recipe.norm_cap * math.isqrt(CHUNK_PARAMETERS), 2 * MAX_MAGNITUDE)
+        self._max_int32_count = np.iinfo(np.int32).max // max_value
+        self.totals: Accumulator = np.zeros(len(recipe.get_stripe_range(stripe_index)), np.int32)
+        self.update_count = 0
+
+    def add_payloads(self, payloads: Sequence[Buffer]) -> None:
+        """Add payloads that passed `Codec.validate` under the recipe's norm cap.
+
+        Each call reads and writes all totals once, so batches are faster on large stripes.
+        """
+        update_count = self.update_count + len(payloads)
+        if update_count > MAX_UPDATE_COUNT:
+            raise ValueError(f"update_count={update_count} exceeds {MAX_UPDATE_COUNT}")
+        if update_count > self._max_int32_count:
+            self.totals = self.totals.astype(np.int64, copy=False)
+        self._codec.accumulate(payloads, self.totals)
+        self.update_count = update_count
+
+    def subtract_payloads(self, payloads: Sequence[Buffer]) -> None:
+        """Remove payloads that were added before."""
+        if len(payloads) > self.update_count:
+            raise ValueError(
+                f"cannot subtract {len(payloads)} payloads at update_count={self.update_count}"
+            )
+        self._codec.accumulate(payloads, self.totals, sign=-1)
+        self.update_count -= len(payloads)
+
+    def compute_digest(self) -> Digest:
+        """Hash the update count and the totals, all as little-endian int64."""
+        hasher = create_hasher("aggregate").update(self.update_count.to_bytes(8, "little"))
+        for start in range(0, len(self.totals), BLOCK_PARAMETERS):
+            block = self.totals[start : start + BLOCK_PARAMETERS]
+            hasher.update(block.astype("<i8", copy=False).view(np.uint8).data)
+        return hasher.digest()
+
+
+def advance_stripe(
+    recipe: Recipe, state: StripeState, stripe_sum: StripeSum
+) -> tuple[StripeState, bytes, StripeResult]:
+    """Return the next state, the encoded delta and their digests. No argument is modified."""
+    if len(stripe_sum.totals) != len(state.weights):
+        raise ValueError(
+            f"sum has {len(stripe_sum.totals)} parameters, but state has {len(state.weights)}"
+        )
+    if stripe_sum.update_count:
+        state, delta = _step_optimizer(recipe, state, stripe_sum)
+    else:
+        delta = bytes(create_codec(recipe.delta_codec).get_encoded_bytes(len(state.weights)))
+    result = StripeResult(
+        stripe_sum.compute_digest(),
+        hash_object(delta),
+        state.weights_digest,
+        state.optimizer_digest,
+    )
+    return state, delta, result
+
+
+def _step_optimizer(
+    recipe: Recipe, state: StripeState, stripe_sum: StripeSum
+) -> tuple[StripeState, bytes]:
+    codec = create_codec(recipe.delta_codec)
+    step_number = state.step_count + 1
+    weights = np.empty_like(state.weights)
+    optimizer = _allocate_optimizer(recipe, len(weights), step_number)
+    optimizer_rows = _view_optimizer_rows(optimizer, len(weights))
+    delta_blocks = []
+    for block, _ in codec.iterate_blocks(len(weights)):
+        block_weights, rows = weights[block], optimizer_rows[:, block]
+        block_weights[:], rows[:] = state.weights[block], state.optimizer_rows[:, block]
+        steps = compute_steps(
+            stripe_sum.totals[block],
+            stripe_sum.update_count,
+            step_number,
+            recipe.optimizer.rate_shift,
+            rows[0],
+            rows[1],
+        )
+        if recipe.optimizer.error_feedback:
+            steps += rows[2]
+        limit_steps(steps, block_weights)
+        payload = codec.encode(steps, norm_cap=None)
+        codec.accumulate([payload], block_weights)
+        if recipe.optimizer.error_feedback:
+            codec.accumulate([payload], steps, sign=-1)
+            rows[2] = steps.clip(-MAX_RESIDUAL, MAX_RESIDUAL, out=steps)
+        delta_blocks.append(payload)
+    return StripeState(weights, optimizer), b"".join(delta_blocks)
+
+
+def apply_delta(recipe: Recipe, weights: Int32Array, payload: Buffer) -> Int32Array:
+    """Return a new array with one stripe's next weights. The caller checks their digest."""
+    next_weights = weights.astype(np.int32, casting="safe")
+    create_codec(recipe.delta_codec).accumulate([payload], next_weights)
+    return next_weights
+
+
+def compute_initial_checkpoint(
+    recipe: Recipe, create_stripe_weights: Callable[[int], Int32Array]
+) -> Checkpoint:
+    """Hash `create_stripe_weights(stripe_index)` for every stripe, holding one at a time."""
+    weights_digests, optimizer_digests = [], []
+    for stripe_index in range(recipe.stripe_count):
+        state = StripeState.from_weights(recipe, create_stripe_weights(stripe_index))
+        weights_digests.append(state.weights_digest)
+        optimizer_digests.append(state.optimizer_digest)
+    return Checkpoint(tuple(weights_digests), tuple(optimizer_digests))

@@ -1,0 +1,120 @@
+"""Dense int8: one code in -127..127 per value."""
+
+import numpy as np
+
+from roundledger.protocol.recipe import CHUNK_PARAMETERS
+from roundledger.training.codecs.base import (
+    MAX_MAGNITUDE,
+    SCALE_BYTES,
+    Accumulator,
+    ByteArray,
+    Codec,
+    Defect,
+    Int32Array,
+    check_scale,
+    compute_isqrt,
+    read_scale,
+    write_scale,
+)
+from roundledger.training.jit import jit
+
+MAX_CODE = 127
+MAX_SCALE = -(-MAX_MAGNITUDE // MAX_CODE)
+RECORD_BYTES = SCALE_BYTES + CHUNK_PARAMETERS
+
+
+class Int8Codec(Codec):
+    def _get_record_bytes(self, value_count: int) -> int:
+        return SCALE_BYTES + value_count
+
+    def _encode(self, values: Int32Array, squared_cap: int, payload: ByteArray) -> None:
+        _encode_chunks(values, squared_cap, payload)
+
+    def _generate(
+        self, noise: ByteArray, parameter_count: int, magnitude: int, payload: ByteArray
+    ) -> None:
+        _generate_chunks(noise, magnitude, payload)
+
+    def _find_defect(
+        self, payload: ByteArray, parameter_count: int, squared_cap: int
+    ) -> tuple[int, int]:
+        return _find_defect(payload, squared_cap)
+
+    def _accumulate(self, payload: ByteArray, totals: Accumulator, sign: int) -> None:
+        _accumulate_chunks(payload, totals, sign)
+
+
+@jit
+def _encode_chunks(values: Int32Array, squared_cap: int, payload: ByteArray) -> None:
+    for chunk_index, start in enumerate(range(0, len(values), CHUNK_PARAMETERS)):
+        chunk = values[start : start + CHUNK_PARAMETERS]
+        record = payload[chunk_index * RECORD_BYTES : (chunk_index + 1) * RECORD_BYTES]
+        codes = record[SCALE_BYTES:].view(np.int8)
+        peak = 0
+        for index in range(len(chunk)):
+            peak = max(peak, abs(int(np.int64(chunk[index]))))
+        if peak == 0:
+            continue
+        scale = (min(peak, MAX_MAGNITUDE) + MAX_CODE - 1) // MAX_CODE
+        # Integer division does not vectorize. The added 0.5 keeps each quotient at least
+        # 0.5 / scale away from an integer, so truncating the float product is exact.
+        offset, reciprocal = (scale - 1) // 2 + 0.5, 1.0 / scale
+        code_energy = np.int32(0)
+        for index in range(len(chunk)):
+            magnitude = min(abs(np.float64(chunk[index])), np.float64(MAX_MAGNITUDE))
+            code = np.int32((magnitude + offset) * reciprocal)
+            codes[index] = -code if chunk[index] < 0 else code
+            code_energy = np.int32(code_energy + code * code)
+        energy_limit = squared_cap * len(chunk)
+        if scale * scale * code_energy > energy_limit:
+            # The scale is too coarse to meet the limit closely, so the codes shrink as well.
+            scale = compute_isqrt(energy_limit // int(code_energy)) + 1
+            numerator = compute_isqrt(energy_limit)
+            denominator = compute_isqrt(scale * scale * int(code_energy)) + 1
+            for index in range(len(chunk)):
+                codes[index] = np.sign(codes[index]) * (
+                    abs(codes[index]) * numerator // denominator
+                )
+            if not codes.any():
+                continue
+        write_scale(record, scale)
+
+
+@jit
+def _generate_chunks(noise: ByteArray, magnitude: int, payload: ByteArray) -> None:
+    for index in range(len(noise)):
+        payload[index] = (np.uint16(noise[index] * (2 * magnitude + 1)) >> 8) - magnitude
+    for offset in range(0, len(payload), RECORD_BYTES):
+        record = payload[offset : offset + RECORD_BYTES]
+        write_scale(record, 1 if record[SCALE_BYTES:].any() else 0)
+
+
+@jit
+def _find_defect(payload: ByteArray, squared_cap: int) -> tuple[int, int]:
+    for chunk_index, offset in enumerate(range(0, len(payload), RECORD_BYTES)):
+        record = payload[offset : offset + RECORD_BYTES]
+        codes = record[SCALE_BYTES:].view(np.int8)
+        # The casts undo Numba's promotion to int64, which would halve the vector width.
+        code_energy, lowest_code = np.int32(0), np.int8(0)
+        for index in range(len(codes)):
+            code_energy = np.int32(code_energy + codes[index] * codes[index])
+            lowest_code = min(lowest_code, codes[index])
+        if lowest_code < -MAX_CODE:
+            return Defect.RANGE.value, chunk_index
+        defect = check_scale(
+            read_scale(record), MAX_SCALE, int(code_energy), squared_cap * len(codes)
+        )
+        if defect:
+            return defect, chunk_index
+    return Defect.NONE.value, 0
+
+
+@jit
+def _accumulate_chunks(payload: ByteArray, totals: Accumulator, sign: int) -> None:
+    for chunk_index, start in enumerate(range(0, len(totals), CHUNK_PARAMETERS)):
+        chunk = totals[start : start + CHUNK_PARAMETERS]
+        record = payload[chunk_index * RECORD_BYTES : (chunk_index + 1) * RECORD_BYTES]
+        codes = record[SCALE_BYTES:].view(np.int8)
+        scale = sign * read_scale(record)
+        for index in range(len(chunk)):
+            chunk[index] += codes[index] * scale

@@ -1,0 +1,53 @@
+"""The decorator for every compiled kernel."""
+
+from collections.abc import Callable
+from functools import cached_property
+from typing import Any, Generic, ParamSpec, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+P = ParamSpec("P")
+R = TypeVar("R")
+Scalar = TypeVar("Scalar", bound=np.generic)
+
+
+class Kernel(Generic[P, R]):
+    """A function that Numba compiles, or loads from its disk cache, at the first call.
+
+    Importing Numba costs 0.4 s and 90 MB, which a process that calls no kernel never pays.
+    """
+
+    def __init__(self, function: Callable[P, R]) -> None:
+        self._function = function
+
+    @cached_property
+    def _dispatcher(self) -> Any:
+        import numba
+
+        # The NumPy error model omits zero-divisor checks, which would prevent vectorization.
+        return numba.njit(cache=True, nogil=True, error_model="numpy")(self._function)
+
+    @property
+    def _numba_type_(self) -> Any:
+        """Numba reads this attribute when one kernel calls another."""
+        return self._dispatcher._numba_type_
+
+    def __call__(self, *args: P.args, **kwargs: P.kwargs) -> R:
+        result: R = self._dispatcher(*args, **kwargs)
+        return result
+
+
+def jit(function: Callable[P, R]) -> Kernel[P, R]:
+    """Compile `function` lazily. It releases the GIL and does not check array bounds."""
+    return Kernel(function)
+
+
+def view_read_only(array: NDArray[Scalar]) -> NDArray[Scalar]:
+    """Return `array` as read-only, aligned and contiguous, copying it only if necessary.
+
+    Numba compiles a kernel once per combination of these flags, so inputs are normalized.
+    """
+    view = array.view() if array.flags.aligned and array.flags.c_contiguous else array.copy()
+    view.setflags(write=False)
+    return view
