@@ -1,0 +1,234 @@
+"""A directory of named files: the only way in which node logic reaches a disk.
+
+Every call blocks, so asyncio code runs it through `asyncio.to_thread`. File names are relative,
+with `/` between directories. A file has one writer at a time and any number of readers.
+"""
+
+import fcntl
+import os
+import shutil
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Protocol
+
+from roundledger.protocol.encoding import Buffer
+from roundledger.protocol.errors import ConfigurationError, RoundledgerError
+
+MAX_BUFFERS_PER_WRITE = 1024  # IOV_MAX
+
+
+class StorageError(RoundledgerError):
+    """A disk operation failed. Nothing that it wrote may be acknowledged."""
+
+
+class DamagedRecordError(StorageError):
+    """Stored bytes are missing or fail their checksum. Only another copy can replace them."""
+
+
+class MissingFileError(DamagedRecordError):
+    """The named file does not exist."""
+
+
+class File(Protocol):
+    def get_size(self) -> int:
+        """Return the size at opening, adjusted by this handle's own writes. Does not block."""
+
+    def append(self, buffers: Sequence[Buffer]) -> None:
+        """Write `buffers` at the end. After a failure the file has its previous size."""
+
+    def read(self, offset: int, size: int) -> bytes:
+        """Return `size` bytes from `offset`, or fewer at the end of the file."""
+
+    def sync(self) -> None:
+        """Make the content and the name durable. A failure discards the unsynced appends."""
+
+    def truncate(self, size: int) -> None:
+        """Shorten the file to `size`. The change is durable after `sync`."""
+
+    def close(self) -> None: ...
+
+
+class Disk(Protocol):
+    def open_file(self, name: str, *, create: bool = False) -> File:
+        """Open `name`. If it is missing, create it and its directories or raise."""
+
+    def rename_file(self, source: str, target: str) -> None:
+        """Replace `target` atomically and durably. Sync `source` first."""
+
+    def delete_file(self, name: str) -> None:
+        """Delete `name` durably, if it exists. Open handles can still read it."""
+
+    def list_files(self, directory: str = "") -> list[str]:
+        """Return the sorted base names of the files directly in `directory`, if it exists."""
+
+    def get_size(self, name: str) -> int: ...
+
+    def get_free_bytes(self) -> int: ...
+
+
+@contextmanager
+def _translate_errors(action: str, path: Path) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        error_type = MissingFileError if isinstance(error, FileNotFoundError) else StorageError
+        raise error_type(f"cannot {action} {path}: {error.strerror}") from error
+
+
+def _sync_directory(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+class _PosixFile:
+    def __init__(self, disk: "FileDisk", path: Path, descriptor: int) -> None:
+        self._disk = disk
+        self._path = path
+        self._descriptor = descriptor
+        self._size = self._synced_size = os.fstat(descriptor).st_size
+        # Also for an existing file: its creator may have been killed before it synced the name.
+        self._is_name_synced = False
+        self._has_discarded_tail = False
+
+    def get_size(self) -> int:
+        return self._size
+
+    def append(self, buffers: Sequence[Buffer]) -> None:
+        views = [memoryview(buffer).cast("B") for buffer in buffers if len(buffer)]
+        offset, view_index = self._size, 0
+        with self._roll_back_on_failure("write", self._size):
+            while view_index < len(views):
+                batch = views[view_index : view_index + MAX_BUFFERS_PER_WRITE]
+                written_bytes = os.pwritev(self._descriptor, batch, offset)
+                offset += written_bytes
+                for view in batch:
+                    if written_bytes < len(view):
+                        views[view_index] = view[written_bytes:]
+                        break
+                    written_bytes -= len(view)
+                    view_index += 1
+        self._size = offset
+
+    def read(self, offset: int, size: int) -> bytes:
+        with _translate_errors("read", self._path):
+            data = os.pread(self._descriptor, size, offset)
+            # One system call transfers at most 2 GiB.
+            while len(data) < size and (
+                rest := os.pread(self._descriptor, size - len(data), offset + len(data))
+            ):
+                data += rest
+            return data
+
+    def sync(self) -> None:
+        # Linux marks pages clean when their write-back fails, so a second fsync would succeed
+        # without writing them. They have to be discarded and written again.
+        with self._roll_back_on_failure("sync", self._synced_size):
+            os.fsync(self._descriptor)
+            if not self._is_name_synced:
+                self._disk.sync_names(self._path.parent)
+                self._is_name_synced = True
+        self._synced_size = self._size
+
+    def truncate(self, size: int) -> None:
+        with _translate_errors("truncate", self._path):
+            os.ftruncate(self._descriptor, size)
+        self._size, self._synced_size = size, min(size, self._synced_size)
+
+    def close(self) -> None:
+        # A late call must fail instead of reaching the next file that gets this descriptor.
+        descriptor, self._descriptor = self._descriptor, -1
+        if descriptor >= 0:
+            with _translate_errors("close", self._path):
+                os.close(descriptor)
+
+    @contextmanager
+    def _roll_back_on_failure(self, action: str, size: int) -> Iterator[None]:
+        with _translate_errors(action, self._path):
+            try:
+                self._remove_discarded_tail()
+                yield
+            except OSError:
+                self._size, self._has_discarded_tail = size, True
+                with suppress(OSError):  # The next write or sync tries again.
+                    self._remove_discarded_tail()
+                raise
+
+    def _remove_discarded_tail(self) -> None:
+        if self._has_discarded_tail:
+            os.ftruncate(self._descriptor, self._size)
+            self._has_discarded_tail = False
+
+
+class FileDisk:
+    """A `Disk` in the directory `root` of a POSIX file system."""
+
+    def __init__(self, root: Path) -> None:
+        self._root = root.absolute()
+        self._durable_directories = {self._root.parent}
+        with _translate_errors("create", root):
+            missing_parents = [path for path in self._root.parents if not path.exists()]
+            self._root.mkdir(parents=True, exist_ok=True)
+            for path in missing_parents:
+                _sync_directory(path.parent)
+
+    def open_file(self, name: str, *, create: bool = False) -> File:
+        path = self._root / name
+        with _translate_errors("open", path):
+            if create:
+                path.parent.mkdir(parents=True, exist_ok=True)
+            flags = os.O_RDWR | (os.O_CREAT if create else 0)
+            return _PosixFile(self, path, os.open(path, flags, 0o644))
+
+    def rename_file(self, source: str, target: str) -> None:
+        source_path, target_path = self._root / source, self._root / target
+        with _translate_errors("rename", source_path):
+            target_path.parent.mkdir(parents=True, exist_ok=True)
+            source_path.replace(target_path)
+            self.sync_names(target_path.parent)
+            if source_path.parent != target_path.parent:
+                self.sync_names(source_path.parent)
+
+    def delete_file(self, name: str) -> None:
+        path = self._root / name
+        with suppress(MissingFileError), _translate_errors("delete", path):
+            path.unlink(missing_ok=True)
+            self.sync_names(path.parent)
+
+    def list_files(self, directory: str = "") -> list[str]:
+        path = self._root / directory
+        with suppress(MissingFileError), _translate_errors("list", path), os.scandir(path) as items:
+            return sorted(item.name for item in items if item.is_file())
+        return []
+
+    def get_size(self, name: str) -> int:
+        with _translate_errors("inspect", self._root / name):
+            return (self._root / name).stat().st_size
+
+    def get_free_bytes(self) -> int:
+        with _translate_errors("inspect", self._root):
+            return shutil.disk_usage(self._root).free
+
+    def sync_names(self, directory: Path) -> None:
+        """Make the entries of `directory` durable, and the path that leads to it."""
+        _sync_directory(directory)
+        if directory not in self._durable_directories:
+            self.sync_names(directory.parent)
+            self._durable_directories.add(directory)
+
+
+@contextmanager
+def lock_directory(directory: Path) -> Iterator[None]:
+    """Create `directory` and hold it exclusively. The kernel releases a dead process's lock."""
+    with _translate_errors("lock", directory):
+        directory.mkdir(parents=True, exist_ok=True)
+        lock_file = (directory / "lock").open("ab")
+    with lock_file:
+        try:
+            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError as error:
+            raise ConfigurationError(f"another process is using {directory}") from error
+        yield

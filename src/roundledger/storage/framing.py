@@ -1,0 +1,84 @@
+"""The checksummed frame around every stored record.
+
+    marker (1 byte) | payload size (4) | payload checksum (7) | header checksum (4) | payload
+
+Integers are little-endian. The marker is twice the format version, plus one if everything before
+the record was durable when it was written; that bit tells damage from a torn write. The payload
+checksum is truncated BLAKE3. The header checksum is a CRC-32 seeded with the record's offset, so
+a damaged size is never followed and a misdirected write is detected.
+"""
+
+import struct
+import zlib
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from blake3 import blake3
+
+from roundledger.protocol.encoding import Buffer
+from roundledger.storage.disk import StorageError
+
+FORMAT_VERSION = 1
+HEADER_BYTES = 16
+MAX_PAYLOAD_BYTES = 2**32 - 1
+CHECKSUM_BYTES = 7
+
+_FIELDS = struct.Struct(f"<BI{CHECKSUM_BYTES}s")
+_HEADER = struct.Struct(f"<{_FIELDS.size}sI")
+_MARKER_AFTER_SYNC = FORMAT_VERSION * 2 + 1
+
+# A list or tuple of buffers is stored as their concatenation, without being copied.
+Payload = Buffer | list[Buffer] | tuple[Buffer, ...]
+
+
+class Header(NamedTuple):
+    payload_bytes: int
+    checksum: bytes
+    follows_sync: bool
+
+    def matches(self, payload: Buffer) -> bool:
+        return _compute_checksum((payload,)) == self.checksum
+
+
+def _compute_checksum(parts: Sequence[Buffer]) -> bytes:
+    hasher = blake3()
+    for part in parts:
+        hasher.update(part)
+    return hasher.digest(CHECKSUM_BYTES)
+
+
+def frame_record(payload: Payload | None, offset: int, follows_sync: bool) -> list[Buffer]:
+    """Return the buffers that store `payload` at `offset`. None is stored as a damaged record."""
+    parts: list[Buffer] = []
+    if payload is not None:
+        buffers = payload if isinstance(payload, list | tuple) else (payload,)
+        parts = [memoryview(buffer).cast("B") for buffer in buffers if len(buffer)]
+    payload_bytes = sum(map(len, parts))
+    if payload_bytes > MAX_PAYLOAD_BYTES:
+        raise StorageError(f"a record of {payload_bytes} bytes exceeds {MAX_PAYLOAD_BYTES}")
+    checksum = bytes(CHECKSUM_BYTES) if payload is None else _compute_checksum(parts)
+    fields = _FIELDS.pack(FORMAT_VERSION * 2 + follows_sync, payload_bytes, checksum)
+    return [_HEADER.pack(fields, zlib.crc32(fields, offset)), *parts]
+
+
+def parse_header(data: bytes, start: int, offset: int) -> Header | None:
+    """Parse `data[start:]`, which was read from `offset`. Return None unless it is a header."""
+    if len(data) - start < HEADER_BYTES:
+        return None
+    fields, header_checksum = _HEADER.unpack_from(data, start)
+    marker, payload_bytes, checksum = _FIELDS.unpack(fields)
+    if marker == 0 or zlib.crc32(fields, offset) != header_checksum:
+        return None
+    if marker // 2 != FORMAT_VERSION:
+        # Not reported as damage, because recovery would then truncate a newer release's file.
+        raise StorageError(f"record format version is {marker // 2}; expected {FORMAT_VERSION}")
+    return Header(payload_bytes, checksum, marker == _MARKER_AFTER_SYNC)
+
+
+def contains_header_after_sync(data: bytes, offset: int) -> bool:
+    """Return whether `data`, read from `offset`, shows that its first byte was once durable."""
+    start = 0
+    while (start := data.find(_MARKER_AFTER_SYNC, start + 1)) >= 0:
+        if parse_header(data, start, offset + start):
+            return True
+    return False

@@ -1,0 +1,133 @@
+"""An append-only file of checksummed records, addressed by offset."""
+
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple, Self
+
+from roundledger.protocol.encoding import Buffer
+from roundledger.storage.disk import DamagedRecordError, Disk
+from roundledger.storage.framing import (
+    HEADER_BYTES,
+    Payload,
+    contains_header_after_sync,
+    frame_record,
+    parse_header,
+)
+
+READ_AHEAD_BYTES = 1024 * 1024
+
+
+class ScannedRecord(NamedTuple):
+    offset: int
+    end_offset: int
+    payload: bytes | None  # None if it fails its checksum.
+    follows_sync: bool
+
+
+class SegmentFile:
+    """One thread at a time may append, sync or truncate; any thread may read.
+
+    Exhaust `recover` before appending to a file that an earlier process wrote.
+    """
+
+    def __init__(self, disk: Disk, name: str, *, create: bool = False) -> None:
+        self.name = name
+        self._file = disk.open_file(name, create=create)
+        self._synced_size = 0
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def get_size(self) -> int:
+        return self._file.get_size()
+
+    def append(self, payloads: Sequence[Payload | None]) -> list[int]:
+        """Append all of `payloads` or none, and return their offsets. `sync` makes them durable.
+
+        None takes the position of a record that is lost, and reads as damaged.
+        """
+        offset = self.get_size()
+        offsets = []
+        buffers: list[Buffer] = []
+        for payload in payloads:
+            frame = frame_record(payload, offset, follows_sync=offset == self._synced_size)
+            offsets.append(offset)
+            buffers += frame
+            offset += sum(map(len, frame))
+        self._file.append(buffers)
+        return offsets
+
+    def sync(self) -> None:
+        """Make all records durable. A failure discards every record since the last sync."""
+        self._file.sync()
+        self._synced_size = self.get_size()
+
+    def truncate(self, offset: int) -> None:
+        """Durably remove the record at `offset` and all later ones."""
+        self._file.truncate(offset)
+        self._synced_size = min(self._synced_size, offset)
+        self.sync()
+
+    def read_record(self, offset: int) -> bytes:
+        """Return the payload at `offset`, or raise `DamagedRecordError`."""
+        header = parse_header(self._file.read(offset, HEADER_BYTES), 0, offset)
+        if header:
+            payload = self._file.read(offset + HEADER_BYTES, header.payload_bytes)
+            if header.matches(payload):
+                return payload
+        raise self._build_error(offset)
+
+    def scan(self, offset: int = 0, end_offset: int | None = None) -> Iterator[ScannedRecord]:
+        """Yield the records from `offset`, until one is incomplete or has a damaged header."""
+        end_offset = self.get_size() if end_offset is None else end_offset
+        window, window_offset = b"", offset
+        while offset < end_offset:
+            if offset + HEADER_BYTES > window_offset + len(window):
+                window = self._file.read(offset, min(READ_AHEAD_BYTES, end_offset - offset))
+                window_offset = offset
+            header = parse_header(window, offset - window_offset, offset)
+            start = offset + HEADER_BYTES
+            if header is None or (end := start + header.payload_bytes) > end_offset:
+                return
+            if end <= window_offset + len(window):
+                payload = window[start - window_offset : end - window_offset]
+            else:
+                payload = self._file.read(start, header.payload_bytes)
+            intact_payload = payload if header.matches(payload) else None
+            yield ScannedRecord(offset, end, intact_payload, header.follows_sync)
+            offset = end
+
+    def recover(self, offset: int = 0, *, is_only_copy: bool = False) -> Iterator[ScannedRecord]:
+        """Yield the records from `offset`, then remove a torn tail and sync what remains.
+
+        Damage in the last synced batch cannot be told from a torn write, and is removed too.
+        Before that batch, a damaged payload is yielded as None. A damaged header hides all later
+        records, which are removed; with `is_only_copy`, it raises `DamagedRecordError` instead.
+        """
+        scanned_offset = offset
+        possibly_torn: list[ScannedRecord] = []
+        for record in self.scan(offset):
+            scanned_offset = record.end_offset
+            if record.follows_sync:
+                yield from possibly_torn
+                possibly_torn, offset = [], record.offset
+            if possibly_torn or record.payload is None:
+                possibly_torn.append(record)
+            else:
+                yield record
+                offset = record.end_offset
+        if is_only_copy:
+            unscanned = self._file.read(scanned_offset, max(0, self.get_size() - scanned_offset))
+            if contains_header_after_sync(unscanned, scanned_offset):
+                raise self._build_error(scanned_offset)
+        # The sync is needed even without a torn tail: a killed process's writes are readable
+        # from the page cache without being durable.
+        self.truncate(min(offset, self.get_size()))
+
+    def close(self) -> None:
+        self._file.close()
+
+    def _build_error(self, offset: int) -> DamagedRecordError:
+        return DamagedRecordError(f"the record at offset {offset} of {self.name} is damaged")
