@@ -1,0 +1,130 @@
+"""The training text, split into chunks under a Merkle root."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Iterable
+
+from roundledger.protocol.digests import Digest, hash_bytes
+from roundledger.protocol.encoding import Record
+from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.merkle import MerkleProof, MerkleTree, verify_merkle_proof
+from roundledger.protocol.recipe import DatasetSpec
+
+DEFAULT_CHUNK_BYTES = 4096
+
+
+class DatasetChunk(Record, frozen=True):
+    """One chunk and its proof. The chunk index is `proof.leaf_index`."""
+
+    data: bytes
+    proof: MerkleProof
+
+
+def load_default_text() -> bytes:
+    """Return the text of `pydoc_data.topics`, which differs between Python releases."""
+    from pydoc_data.topics import topics
+
+    return "\n".join(topics[name] for name in sorted(topics)).encode()
+
+
+def count_chunks(spec: DatasetSpec) -> int:
+    return -(-spec.byte_count // spec.chunk_bytes)
+
+
+def list_chunk_indices(spec: DatasetSpec, byte_ranges: Iterable[range]) -> list[int]:
+    """Return the indices of the chunks that overlap `byte_ranges`, in increasing order."""
+    return sorted(
+        {index for byte_range in byte_ranges for index in _get_chunk_range(spec, byte_range)}
+    )
+
+
+def verify_chunk(spec: DatasetSpec, chunk: DatasetChunk) -> None:
+    """Raise unless `chunk` is the chunk of `spec` at `chunk.proof.leaf_index`."""
+    verify_merkle_proof(spec.root, _hash_chunk(chunk.data), chunk.proof)
+
+
+def _hash_chunk(data: bytes) -> Digest:
+    return hash_bytes("dataset-chunk", data)
+
+
+def _get_chunk_range(spec: DatasetSpec, byte_range: range) -> range:
+    if not 0 <= byte_range.start < byte_range.stop <= spec.byte_count:
+        raise ValueError(f"{byte_range} is empty or exceeds byte_count={spec.byte_count}")
+    return range(byte_range.start // spec.chunk_bytes, -(-byte_range.stop // spec.chunk_bytes))
+
+
+class Dataset(ABC):
+    """Verified bytes of the dataset that `spec` identifies."""
+
+    spec: DatasetSpec
+
+    @abstractmethod
+    def get_chunk(self, chunk_index: int) -> DatasetChunk:
+        """Return a chunk with its proof. Raise `VerificationError` if it is absent."""
+
+    def read_range(self, byte_range: range) -> bytes:
+        indices = _get_chunk_range(self.spec, byte_range)
+        data = b"".join(self._get_chunk_data(index) for index in indices)
+        offset = byte_range.start % self.spec.chunk_bytes
+        return data[offset : offset + len(byte_range)]
+
+    def read_ranges(self, byte_ranges: Iterable[range]) -> bytes:
+        return b"".join(map(self.read_range, byte_ranges))
+
+    def _get_chunk_data(self, chunk_index: int) -> bytes:
+        return self.get_chunk(chunk_index).data
+
+
+class WholeDataset(Dataset):
+    """The complete text. It computes its own `spec` and can prove every chunk."""
+
+    def __init__(self, text: bytes, chunk_bytes: int = DEFAULT_CHUNK_BYTES) -> None:
+        self.text = text
+        offsets = range(0, len(text), chunk_bytes)
+        self._tree = MerkleTree([_hash_chunk(text[i : i + chunk_bytes]) for i in offsets])
+        self.spec = DatasetSpec(self._tree.root, len(text), chunk_bytes)
+
+    def get_chunk(self, chunk_index: int) -> DatasetChunk:
+        chunk_count = count_chunks(self.spec)
+        if not 0 <= chunk_index < chunk_count:
+            raise VerificationError(f"chunk_index={chunk_index} is not below {chunk_count}")
+        return DatasetChunk(self._get_chunk_data(chunk_index), self._tree.build_proof(chunk_index))
+
+    def _get_chunk_data(self, chunk_index: int) -> bytes:
+        offset = chunk_index * self.spec.chunk_bytes
+        return self.text[offset : offset + self.spec.chunk_bytes]
+
+
+def verify_text(spec: DatasetSpec, text: bytes) -> WholeDataset:
+    """Return `text` as a dataset. Raise unless it is the dataset that `spec` identifies."""
+    dataset = WholeDataset(text, spec.chunk_bytes)
+    if dataset.spec != spec:
+        raise VerificationError(
+            f"dataset has {len(text)} bytes and root {dataset.spec.root.hex()}; "
+            f"expected {spec.byte_count} bytes and root {spec.root.hex()}"
+        )
+    return dataset
+
+
+class PartialDataset(Dataset):
+    """The chunks that a host has fetched or that a fraud proof carries."""
+
+    def __init__(self, spec: DatasetSpec, chunks: Iterable[DatasetChunk] = ()) -> None:
+        self.spec = spec
+        self._chunks: dict[int, DatasetChunk] = {}
+        for chunk in chunks:
+            self.add_chunk(chunk)
+
+    def add_chunk(self, chunk: DatasetChunk) -> None:
+        """Verify `chunk` and keep it."""
+        verify_chunk(self.spec, chunk)
+        self._chunks[chunk.proof.leaf_index] = chunk
+
+    def list_missing_chunks(self, byte_ranges: Iterable[range]) -> list[int]:
+        """Return the indices of the chunks that must be added before `byte_ranges` are read."""
+        indices = list_chunk_indices(self.spec, byte_ranges)
+        return [index for index in indices if index not in self._chunks]
+
+    def get_chunk(self, chunk_index: int) -> DatasetChunk:
+        if chunk_index not in self._chunks:
+            raise VerificationError(f"the dataset chunk with chunk_index={chunk_index} is missing")
+        return self._chunks[chunk_index]

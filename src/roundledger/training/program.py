@@ -1,0 +1,165 @@
+"""The interface between roundledger and a model. See docs/programs.md."""
+
+import math
+from abc import ABC, abstractmethod
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from functools import cached_property, partial
+from typing import ClassVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from roundledger.protocol.digests import create_hasher
+from roundledger.protocol.encoding import encode
+from roundledger.protocol.recipe import Recipe
+from roundledger.training.codecs import create_codec
+from roundledger.training.dataset import Dataset
+from roundledger.training.graph import (
+    Graph,
+    Operation,
+    OperationContext,
+    Shape,
+    Step,
+    Value,
+    ValueType,
+    get_base_name,
+    get_update_name,
+)
+from roundledger.training.weights import Weights
+
+Settings = Mapping[str, int]
+
+
+@dataclass(frozen=True)
+class Setting:
+    """The default and the inclusive range of one entry of `ProgramSpec.settings`."""
+
+    default: int
+    minimum: int
+    maximum: int
+    description: str
+
+
+class Program(ABC):
+    """A model and its local training steps, as a function of the recipe and the slot only.
+
+    A subclass implements `get_tensor_shapes` and `build_steps`. Threads share one instance.
+    """
+
+    # Increase it with every change to the result or to the sequence of operations.
+    VERSION: ClassVar[int] = 1
+    SETTINGS: ClassVar[Mapping[str, Setting]] = {}
+    # The value of `registry.compute_known_answer` on a machine that computes correctly.
+    KNOWN_ANSWER: ClassVar[str] = ""
+
+    def __init__(self, recipe: Recipe) -> None:
+        self.recipe = recipe
+        self.settings: Settings = recipe.program.settings
+        self.parameter_count = recipe.parameter_count
+        self.tensor_shapes = self.get_tensor_shapes(self.settings)
+
+    @classmethod
+    @abstractmethod
+    def get_tensor_shapes(cls, settings: Settings) -> dict[str, Shape]:
+        """Return the shape of each Q16 weight tensor, in the order of the parameter vector."""
+
+    @abstractmethod
+    def build_steps(self) -> Sequence[Step]:
+        """Return the steps that compute the values `update/i` from the values `base/i`."""
+
+    @classmethod
+    def get_default_norm_cap(cls, settings: Settings) -> int:
+        """Return a `Recipe.norm_cap` that rarely clips an honest update."""
+        return 256
+
+    def create_initial_weights(self, parameter_range: range) -> NDArray[np.int32]:
+        """Return the weights before round 1. The default is uniform in [-1/8, 1/8)."""
+        hasher = create_hasher("initial-weights").update(encode(self.recipe.seed))
+        stream = hasher.digest(2 * len(parameter_range), seek=2 * parameter_range.start)
+        return (np.frombuffer(stream, "<i2") >> 2).astype(np.int32)
+
+    def get_held_out_ranges(self) -> list[range]:
+        """Return the byte ranges of the dataset that `compute_loss` reads."""
+        return []
+
+    def compute_loss(self, weights: Weights, dataset: Dataset) -> float | None:
+        """Return the held-out loss in nats per byte, or None if the program defines none."""
+        return None
+
+    def compute_logits(self, weights: Weights, prompt: bytes) -> NDArray[np.float64] | None:
+        """Return the 256 logits of the byte after `prompt`, or None if the program has none."""
+        return None
+
+    @cached_property
+    def graph(self) -> Graph:
+        return Graph(self.recipe, self.build_steps())
+
+    @property
+    def step_count(self) -> int:
+        return len(self.graph.steps)
+
+    @property
+    def reads_weights(self) -> bool:
+        """Whether execution needs the values of the base weights and not only their digests."""
+        return self.graph.reads_weights
+
+    def count_operations(self, step_index: int) -> int:
+        return len(self.graph.steps[step_index].operations)
+
+    def get_data_ranges(self, round_number: int, host_index: int) -> list[range]:
+        """Return the byte ranges of the dataset that a contribution reads."""
+        return [
+            byte_range
+            for step_index in range(self.step_count)
+            for byte_range in self.graph.select_step_data(step_index, round_number, host_index)
+        ]
+
+
+def create_initial_stripe(program: Program, stripe_index: int) -> NDArray[np.int32]:
+    return program.create_initial_weights(program.recipe.get_stripe_range(stripe_index))
+
+
+def split_tensors(shapes: Mapping[str, Shape], parameters: Value) -> dict[str, Value]:
+    """Return a view of each tensor of the parameter vector `parameters`."""
+    tensors = {}
+    offset = 0
+    for name, shape in shapes.items():
+        size = math.prod(shape)
+        tensors[name] = parameters[offset : offset + size].reshape(shape)
+        offset += size
+    return tensors
+
+
+def build_load_operation(recipe: Recipe, name: str, max_magnitude: int) -> Operation:
+    """Return the operation that joins the base stripes and saturates them at `max_magnitude`."""
+
+    def load_weights(context: OperationContext, *stripes: Value) -> Value:
+        parameters = np.concatenate(stripes)
+        return parameters.clip(-max_magnitude, max_magnitude, out=parameters)
+
+    inputs = tuple(map(get_base_name, range(recipe.stripe_count)))
+    output_type = ValueType((recipe.parameter_count,), np.int32, max_magnitude)
+    return Operation(name, inputs, output_type, load_weights)
+
+
+def build_encode_step(recipe: Recipe, trained_name: str) -> Step:
+    """Return the step that encodes the parameter vector `trained_name` minus the base weights."""
+    codec = create_codec(recipe.update_codec)
+
+    def encode_stripe(start: int, context: OperationContext, trained: Value, base: Value) -> Value:
+        difference = trained[start : start + len(base)] - base
+        return np.frombuffer(codec.encode(difference, recipe.norm_cap), np.uint8)
+
+    operations = []
+    for index in range(recipe.stripe_count):
+        stripe_range = recipe.get_stripe_range(index)
+        operations.append(
+            Operation(
+                get_update_name(index),
+                (trained_name, get_base_name(index)),
+                ValueType((codec.get_encoded_bytes(len(stripe_range)),), np.uint8),
+                partial(encode_stripe, stripe_range.start),
+            )
+        )
+    return Step(operations)

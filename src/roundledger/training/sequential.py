@@ -1,0 +1,74 @@
+"""A whole run in one process: the oracle that a cluster's checkpoints are compared with."""
+
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any
+
+from roundledger.protocol.checkpoints import Checkpoint, StripeResult
+from roundledger.protocol.contributions import Slot
+from roundledger.protocol.recipe import Recipe
+from roundledger.training.aggregation import StripeState, StripeSum, advance_stripe
+from roundledger.training.dataset import Dataset
+from roundledger.training.execution import Execution, execute_contribution
+from roundledger.training.program import create_initial_stripe
+from roundledger.training.registry import load_program
+from roundledger.training.weights import Weights
+
+# The built-in `map`, or the `map` method of a thread pool.
+MapFunction = Callable[[Callable[[int], Any], Iterable[int]], Iterator[Any]]
+
+
+class SequentialRun:
+    """The state after `round_count` rounds of honest contributions."""
+
+    def __init__(self, recipe: Recipe, dataset: Dataset, map_function: MapFunction = map) -> None:
+        self.program = load_program(recipe)
+        self.round_count = 0
+        self._dataset = dataset
+        self._map_function = map_function
+        self._set_states(
+            StripeState.from_weights(recipe, create_initial_stripe(self.program, stripe_index))
+            for stripe_index in range(recipe.stripe_count)
+        )
+
+    def execute_slot(self, host_index: int) -> Execution:
+        """Return a host's contribution to the next round."""
+        slot = Slot(self.round_count + 1, self.weights.digest, host_index)
+        return execute_contribution(self.program, slot, self.weights, self._dataset)
+
+    def advance_round(self, host_indices: Iterable[int]) -> list[StripeResult]:
+        """Run the next round with the contributions of `host_indices`."""
+        recipe = self.program.recipe
+        sums = [StripeSum(recipe, stripe_index) for stripe_index in range(recipe.stripe_count)]
+        for execution in self._map_function(self.execute_slot, host_indices):
+            for stripe_sum, payload in zip(sums, execution.stripe_payloads, strict=True):
+                stripe_sum.add_payloads([payload])
+        outcomes = [
+            advance_stripe(recipe, state, stripe_sum)
+            for state, stripe_sum in zip(self._states, sums, strict=True)
+        ]
+        self._set_states(state for state, _, _ in outcomes)
+        self.round_count += 1
+        return [result for _, _, result in outcomes]
+
+    def _set_states(self, states: Iterable[StripeState]) -> None:
+        self._states = list(states)
+        digests = tuple(state.weights_digest for state in self._states)
+        self.weights = Weights(digests, tuple(state.weights for state in self._states))
+        self.checkpoint = Checkpoint(
+            digests, tuple(state.optimizer_digest for state in self._states)
+        )
+
+
+def compute_checkpoints(
+    recipe: Recipe,
+    dataset: Dataset,
+    hosts_per_round: Iterable[Iterable[int]],
+    map_function: MapFunction = map,
+) -> list[Checkpoint]:
+    """Return the checkpoint after each round, indexed by round number; 0 is the initial one."""
+    run = SequentialRun(recipe, dataset, map_function)
+    checkpoints = [run.checkpoint]
+    for host_indices in hosts_per_round:
+        run.advance_round(host_indices)
+        checkpoints.append(run.checkpoint)
+    return checkpoints
