@@ -10,6 +10,8 @@ from roundledger.protocol.encoding import Label, Positive, Record, Unsigned
 # therefore has no effect on the trained weights.
 CHUNK_PARAMETERS = 4096
 MAX_STRIPE_COUNT = 4096
+MAX_VALUE_BITS = 8
+MAX_RATE_SHIFT = 16
 
 
 class ProgramSpec(Record, frozen=True):
@@ -38,6 +40,17 @@ class CodecSpec(Record, frozen=True):
     entries_per_chunk: Unsigned = 0
     value_bits: Unsigned = 0
 
+    def __post_init__(self) -> None:
+        if self.name != CodecName.TOP_K:
+            if self.entries_per_chunk or self.value_bits:
+                raise ValueError(f"entries_per_chunk and value_bits must be 0 for {self.name}")
+        elif not 1 <= self.entries_per_chunk <= CHUNK_PARAMETERS:
+            raise ValueError(
+                f"entries_per_chunk={self.entries_per_chunk} is not in 1..{CHUNK_PARAMETERS}"
+            )
+        elif not 1 <= self.value_bits <= MAX_VALUE_BITS:
+            raise ValueError(f"value_bits={self.value_bits} is not in 1..{MAX_VALUE_BITS}")
+
 
 class OptimizerSpec(Record, frozen=True):
     """The outer optimizer: Adam with a learning rate of 2 ** -rate_shift."""
@@ -45,6 +58,10 @@ class OptimizerSpec(Record, frozen=True):
     rate_shift: Unsigned = 7
     # Keep what the delta codec drops in the checkpoint, and add it to the next delta.
     error_feedback: bool = False
+
+    def __post_init__(self) -> None:
+        if not 0 <= self.rate_shift <= MAX_RATE_SHIFT:
+            raise ValueError(f"rate_shift={self.rate_shift} is not in 0..{MAX_RATE_SHIFT}")
 
 
 class Recipe(Record, frozen=True):

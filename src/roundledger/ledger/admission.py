@@ -1,0 +1,64 @@
+"""Decides what a header means in a given state."""
+
+from enum import Enum, auto
+
+from roundledger.ledger.state import LedgerState, Round
+from roundledger.protocol.api.reads import Phase
+from roundledger.protocol.contributions import Header
+
+
+class Admission(Enum):
+    # It would fill an empty slot of the open round.
+    ADMISSIBLE = auto()
+    # A retry: it already fills its slot.
+    ACCEPTED = auto()
+    # Its executor filled the slot with a different header.
+    EQUIVOCATION = auto()
+    # Another executor filled the slot.
+    SLOT_FILLED = auto()
+    # Only the stored history can tell whether the round holds it.
+    ROUND_FINAL = auto()
+    ROUND_CLOSED = auto()
+    CONVICTED = auto()
+    # A node that is behind the ledger can reach the remaining four wrongly.
+    ROUND_NOT_OPEN = auto()
+    STALE_BASE = auto()
+    NOT_ENROLLED = auto()
+    NOT_ELIGIBLE = auto()
+
+
+def is_eligible(state: LedgerState, round_: Round, host_index: int, executor_index: int) -> bool:
+    """Return whether the enrolled `executor_index` may fill the slot of `host_index`."""
+    if host_index in state.convictions or executor_index in state.convictions:
+        return False
+    if executor_index != host_index:
+        substitution = round_.substitutions.get(host_index)
+        return substitution is not None and executor_index in substitution.executor_indexes
+    if host_index in round_.host_indexes:
+        return True
+    is_barred = round_.round_number > state.revocations.get(host_index, round_.round_number)
+    return state.participants[host_index].is_host and not (round_.has_roster or is_barred)
+
+
+def judge_header(state: LedgerState, header: Header) -> Admission:
+    slot = header.slot
+    if header.executor_index not in state.participants:
+        return Admission.NOT_ENROLLED
+    if slot.round_number <= state.final_round:
+        return Admission.ROUND_FINAL
+    if header.executor_index in state.convictions:
+        return Admission.CONVICTED
+    round_ = state.rounds.get(slot.round_number)
+    if round_ is None:
+        return Admission.ROUND_NOT_OPEN
+    if round_.phase is Phase.ABANDONED or slot.base_digest != round_.base_digest:
+        return Admission.STALE_BASE
+    if filled := round_.contributions.get(slot.host_index):
+        if filled.header.executor_index != header.executor_index:
+            return Admission.SLOT_FILLED
+        return Admission.ACCEPTED if filled.header == header else Admission.EQUIVOCATION
+    if round_.has_roster and slot.host_index not in round_.host_indexes:
+        return Admission.ROUND_CLOSED
+    if not is_eligible(state, round_, slot.host_index, header.executor_index):
+        return Admission.NOT_ELIGIBLE
+    return Admission.ADMISSIBLE

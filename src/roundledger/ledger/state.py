@@ -1,0 +1,298 @@
+"""The state that applying a ledger prefix produces.
+
+It holds the non-final rounds only, so its size does not depend on the length of the run. Only
+`transition.apply_entry` changes it; every other package reads it.
+"""
+
+from collections.abc import Iterator
+
+import msgspec
+from msgspec import Struct, field
+
+from roundledger.protocol.api.reads import Phase
+from roundledger.protocol.audits import AuditReason, Challenge
+from roundledger.protocol.checkpoints import Checkpoint, build_checkpoint
+from roundledger.protocol.contributions import Header, SignedHeader
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import Buffer, decode
+from roundledger.protocol.errors import RoundledgerError
+from roundledger.protocol.history import Advisory, ChainLink, CommittedRound, Conviction, Rollback
+from roundledger.protocol.manifest import AuditPolicy, Manifest, Policy, Run
+from roundledger.protocol.orders import Order
+from roundledger.protocol.replies import Position
+from roundledger.protocol.signatures import PublicKey, Signed
+
+
+class RejectedCommandError(RoundledgerError):
+    """A command's precondition does not hold. It is raised before anything changes."""
+
+
+class Participant(Struct, array_like=True, gc=False):
+    public_key: PublicKey
+    enroll_index: int
+    is_host: bool
+    is_auditor: bool
+    credited_round_count: int = 0
+    # The highest accept index among the contributions it executed that passed an audit, and the
+    # same over final rounds alone, where passes can no longer be voided.
+    covered_index: int = 0
+    final_covered_index: int = 0
+
+
+class Contribution(Struct, array_like=True, gc=False):
+    contribution_id: int
+    signed_header: SignedHeader
+    accept_index: int
+    # The most urgent reason for which it was selected, or None if it never was.
+    audit_reason: AuditReason | None = None
+    # The auditors whose passes stand.
+    auditor_indexes: tuple[int, ...] = ()
+    is_passed_by_referee: bool = False
+    # None until the beacon has decided whether a second auditor repeats the pass.
+    needs_repeat: bool | None = None
+
+    @property
+    def header(self) -> Header:
+        return self.signed_header.body
+
+    @property
+    def is_reexecuted(self) -> bool:
+        return self.is_passed_by_referee or bool(self.auditor_indexes)
+
+
+class Audit(Struct):
+    """An audit that has not passed yet. A contribution has at most one."""
+
+    contribution_id: int
+    signed_header: SignedHeader
+    reason: AuditReason
+    # The last one is the current assignee. A late pass from an earlier one counts as well.
+    assignees: list[int] = field(default_factory=list)
+    deadline_ms: int = 0
+
+    @property
+    def round_number(self) -> int:
+        return self.signed_header.body.slot.round_number
+
+    @property
+    def is_required(self) -> bool:
+        return self.reason is not AuditReason.BEST_EFFORT
+
+
+class Dispute(Struct):
+    open_index: int
+    challenge: Signed[Challenge]
+    stripe_weights: tuple[Digest, ...]
+    # False for the one challenge that an auditor may choose freely.
+    is_assigned: bool
+    is_final: bool
+    # The auditors who had passed the header.
+    auditor_indexes: tuple[int, ...]
+    # The latest round opened at the time of the challenge. It holds no later round.
+    last_held_round: int
+
+    @property
+    def header(self) -> Header:
+        return self.challenge.body.header.body
+
+    @property
+    def needs_reexecution(self) -> bool:
+        """Whether more than the two parties depends on the truth of the header."""
+        return self.is_final or bool(self.auditor_indexes)
+
+
+class Substitution(Struct):
+    executor_indexes: list[int]
+    next_due_ms: int
+
+
+class Round(Struct):
+    """A round that has opened and is not final. It outlives rollbacks."""
+
+    round_number: int
+    # The terms in force at its latest seal.
+    audit_policy: AuditPolicy
+    base_digest: Digest
+    phase: Phase = Phase.ABANDONED
+    open_index: int = 0
+    opened_ms: int = 0
+    deadline_ms: int = 0
+    # The per-stripe digests of every base on which it has opened, for audits that survive.
+    stripe_weights: dict[bytes, tuple[Digest, ...]] = field(default_factory=dict)
+
+    # Unconvicted hosts with a slot accepted in any epoch. From the first seal on: the roster.
+    host_indexes: set[int] = field(default_factory=set)
+    has_roster: bool = False
+    # Unconvicted substitutes with a header accepted in any epoch.
+    substitute_indexes: set[int] = field(default_factory=set)
+    # By host index.
+    substitutions: dict[int, Substitution] = field(default_factory=dict)
+    contributions: dict[int, Contribution] = field(default_factory=dict)
+    # By contribution id: those that left the lineage after they were selected for an audit.
+    abandoned: dict[int, Contribution] = field(default_factory=dict)
+
+    seal_index: int | None = None
+    commit: CommittedRound | None = None
+    window_start_ms: int | None = None
+    loss_micronats: int | None = None
+
+    # The value that drew its latest sample. It also assigns the round's audits.
+    beacon_value: bytes = b""
+    is_sample_drawn: bool = False
+    is_screened: bool = False
+    # Under block coverage: the last round of its block, once the block is drawn.
+    block_end: int | None = None
+    # The hosts whose contributions nothing has selected, as a set in beacon order.
+    unselected_hosts: dict[int, None] = field(default_factory=dict)
+
+    @property
+    def is_sealed(self) -> bool:
+        return self.seal_index is not None
+
+    def list_unfilled_hosts(self) -> list[int]:
+        return sorted(self.host_indexes - self.contributions.keys())
+
+    def iterate_all_contributions(self) -> Iterator[Contribution]:
+        yield from self.contributions.values()
+        yield from self.abandoned.values()
+
+
+class LedgerState(Struct):
+    run_id: Digest
+    manifest: Manifest
+    audit_policy: AuditPolicy
+    replica_keys: list[PublicKey]
+    last_round: int | None
+    chain_digest: Digest
+    # The latest entry that changed what certificates say about rounds that were already final.
+    certificate_link: ChainLink
+    beacon_commitment: Digest
+    beacon_value: Digest
+    beacon_position: int = 0
+
+    log_index: int = 0
+    time_ms: int = 0
+    epoch: int = 0
+    is_paused: bool = False
+    is_ending: bool = False
+    orders: list[Signed[Order]] = field(default_factory=list)
+
+    participants: dict[int, Participant] = field(default_factory=dict)
+    enrolled_keys: set[bytes] = field(default_factory=set)
+    # Enrolled with that role, and neither revoked nor convicted.
+    active_hosts: set[int] = field(default_factory=set)
+    active_auditors: set[int] = field(default_factory=set)
+    # By participant index: the last round in which a revoked participant may take part.
+    revocations: dict[int, int] = field(default_factory=dict)
+    # By participant index.
+    convictions: dict[int, Conviction] = field(default_factory=dict)
+    rollbacks: list[Rollback] = field(default_factory=list)
+    advisories: list[Advisory] = field(default_factory=list)
+
+    final_commit: CommittedRound | None = None
+    lineage_contribution_count: int = 0
+    lineage_reexecuted_count: int = 0
+    # The latest committed round of the current lineage.
+    head_round: int = 0
+    # By round number, in ascending order.
+    rounds: dict[int, Round] = field(default_factory=dict)
+    last_deadline_ms: int = 0
+
+    next_contribution_id: int = 0
+    # By contribution id.
+    audits: dict[int, Audit] = field(default_factory=dict)
+    # Required audits that have passed and await the beacon's decision about a repeat.
+    undrawn_repeats: dict[int, Audit] = field(default_factory=dict)
+    disputes: list[Dispute] = field(default_factory=list)
+
+    @property
+    def policy(self) -> Policy:
+        return self.manifest.policy
+
+    @property
+    def position(self) -> Position:
+        return Position(self.epoch, self.log_index)
+
+    @property
+    def link(self) -> ChainLink:
+        return ChainLink(self.log_index, self.chain_digest)
+
+    @property
+    def final_round(self) -> int:
+        return self.final_commit.round_number if self.final_commit else 0
+
+    @property
+    def last_opened_round(self) -> int:
+        return self.final_round + len(self.rounds)
+
+    @property
+    def head_commit(self) -> CommittedRound | None:
+        head = self.rounds.get(self.head_round)
+        return head.commit if head else self.final_commit
+
+    @property
+    def current_round(self) -> Round | None:
+        """The round after the head, if it is open or sealed."""
+        round_ = self.rounds.get(self.head_round + 1)
+        return round_ if round_ and round_.phase is not Phase.ABANDONED else None
+
+    @property
+    def open_round(self) -> Round | None:
+        round_ = self.current_round
+        return round_ if round_ and round_.phase is Phase.OPEN else None
+
+    @property
+    def is_run_complete(self) -> bool:
+        return self.final_round == self.last_round
+
+    def build_checkpoint(self, commit: CommittedRound | None) -> Checkpoint:
+        """Return the checkpoint that `commit` produced, or the initial one for None."""
+        return build_checkpoint(commit.results) if commit else self.manifest.initial_checkpoint
+
+    def get_sealed_round(self, seal_index: int) -> Round:
+        for round_ in self.rounds.values():
+            if round_.seal_index == seal_index:
+                return round_
+        raise RejectedCommandError(f"seal_index={seal_index} is not a current seal")
+
+    def find_contribution(self, header: Header) -> Contribution | None:
+        """Return the contribution that fills a slot of a non-final round with `header`."""
+        round_ = self.rounds.get(header.slot.round_number)
+        contribution = round_.contributions.get(header.slot.host_index) if round_ else None
+        return contribution if contribution and contribution.header == header else None
+
+    def get_audited_contribution(self, audit: Audit) -> Contribution:
+        round_ = self.rounds[audit.round_number]
+        abandoned = round_.abandoned.get(audit.contribution_id)
+        return abandoned or round_.contributions[audit.signed_header.body.slot.host_index]
+
+    def get_stripe_weights(self, header: Header) -> tuple[Digest, ...]:
+        """Return the per-stripe digests of the base of a header accepted in a non-final round."""
+        return self.rounds[header.slot.round_number].stripe_weights[header.slot.base_digest]
+
+    def list_disputes(self, header: Header) -> list[Dispute]:
+        return [dispute for dispute in self.disputes if dispute.header == header]
+
+
+def create_state(run: Run) -> LedgerState:
+    manifest = run.manifest
+    return LedgerState(
+        run_id=run.run_id,
+        manifest=manifest,
+        audit_policy=manifest.policy.audit,
+        replica_keys=list(manifest.replica_keys),
+        last_round=manifest.policy.last_round,
+        chain_digest=run.run_id,
+        certificate_link=ChainLink(0, run.run_id),
+        beacon_commitment=manifest.beacon_commitment,
+        beacon_value=manifest.beacon_commitment,
+    )
+
+
+def encode_state(state: LedgerState) -> bytes:
+    # The canonical encoder sorts keys, but the insertion order of dictionaries is state.
+    return msgspec.msgpack.encode(state)
+
+
+def decode_state(data: Buffer) -> LedgerState:
+    return decode(data, LedgerState)

@@ -1,0 +1,1 @@
+"""Every endpoint, with its request and reply types."""

@@ -1,0 +1,130 @@
+"""Replica endpoints through which hosts, auditors and the owner act."""
+
+from typing import Annotated
+
+import msgspec
+
+from roundledger.protocol.api.common import Reply
+from roundledger.protocol.audits import AuditPass, AuditReason, Challenge
+from roundledger.protocol.contributions import SignedHeader
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import Message, Unsigned
+from roundledger.protocol.enrollment import Enrollment
+from roundledger.protocol.orders import Order
+from roundledger.protocol.replies import Assignment
+from roundledger.protocol.rpc import Endpoint, NodeRole, Route
+from roundledger.protocol.signatures import Signed, Statement
+
+MAX_AUDIT_CAPACITY = 64
+MAX_PASSES_PER_REQUEST = 256
+
+
+class EnrollRequest(Message, frozen=True):
+    enrollment: Enrollment
+
+
+class Presence(Statement, frozen=True):
+    """Marks a participant as live. It is never published, so one signature serves every poll."""
+
+    DOMAIN = "presence"
+
+    participant_index: Unsigned
+    # The queue length below which the participant asks for more audits. 0: it does not audit.
+    audit_capacity: Annotated[int, msgspec.Meta(ge=0, le=MAX_AUDIT_CAPACITY)]
+    accepts_substitution: bool
+
+
+class PollRequest(Message, frozen=True):
+    presence: Signed[Presence]
+    min_log_index: Unsigned = 0
+    # The node waits up to `wait_ms` for duties whose version differs from this one.
+    known_version: Unsigned | None = None
+    wait_ms: Unsigned = 0
+
+
+class AuditTask(Message, frozen=True):
+    contribution_id: Unsigned
+    reason: AuditReason
+    header: SignedHeader
+    stripe_weights: tuple[Digest, ...]
+
+
+class DisputeTask(Message, frozen=True):
+    """The participant is the executor or a challenger of `header`, and should poll the referees."""
+
+    header: SignedHeader
+    stripe_weights: tuple[Digest, ...]
+
+
+class Duties(Reply, frozen=True):
+    # Changes when there is something new to do or to show, but not when a duty is completed.
+    version: Unsigned
+    assignment: Assignment | None
+    # The hosts whose unfilled slots of the open round this participant may fill, itself included.
+    open_slots: tuple[Unsigned, ...]
+    # In order of priority.
+    audits: tuple[AuditTask, ...]
+    disputes: tuple[DisputeTask, ...]
+    credited_round_count: Unsigned
+    final_round: Unsigned
+    is_revoked: bool
+    is_convicted: bool
+    # The last round is final.
+    is_run_complete: bool
+    # Why no round is open, or None.
+    waiting_for: str | None
+
+
+class PresentedPass(Message, frozen=True):
+    audit_pass: Signed[AuditPass]
+    step_digests: tuple[Digest, ...]
+
+
+class PassesRequest(Message, frozen=True):
+    passes: Annotated[tuple[PresentedPass, ...], msgspec.Meta(max_length=MAX_PASSES_PER_REQUEST)]
+    min_log_index: Unsigned = 0
+
+
+class ChallengeRequest(Message, frozen=True):
+    challenge: Signed[Challenge]
+
+
+class OrderRequest(Message, frozen=True):
+    order: Signed[Order]
+
+
+ENROLL = Endpoint(
+    "enroll",
+    EnrollRequest,
+    Reply,
+    "Redeem an invite. Repeating the request with the same key succeeds.",
+    Route(NodeRole.REPLICA, "POST", "/v1/enrollments"),
+)
+POLL_DUTIES = Endpoint(
+    "poll_duties",
+    PollRequest,
+    Duties,
+    "Wait for slots to fill, audits to run and disputes to answer.",
+    Route(NodeRole.REPLICA, "POST", "/v1/duties"),
+)
+SUBMIT_PASSES = Endpoint(
+    "submit_passes",
+    PassesRequest,
+    Reply,
+    "Report passed audits. Passes that answer no pending assignment are ignored.",
+    Route(NodeRole.REPLICA, "POST", "/v1/passes"),
+)
+SUBMIT_CHALLENGE = Endpoint(
+    "submit_challenge",
+    ChallengeRequest,
+    Reply,
+    "Open a dispute about an assigned audit or about one contribution of the auditor's choice.",
+    Route(NodeRole.REPLICA, "POST", "/v1/challenges"),
+)
+SUBMIT_ORDER = Endpoint(
+    "submit_order",
+    OrderRequest,
+    Reply,
+    "Apply an order that the owner signed.",
+    Route(NodeRole.REPLICA, "POST", "/v1/orders"),
+)

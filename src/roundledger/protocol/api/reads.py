@@ -1,0 +1,205 @@
+"""Replica endpoints that anyone can read."""
+
+from enum import StrEnum
+
+from roundledger.protocol.api.common import Empty, Read, Reply
+from roundledger.protocol.certificates import Certificate, InclusionProof
+from roundledger.protocol.contributions import SignedHeader
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import Message, Positive, Unsigned
+from roundledger.protocol.history import Advisory, CommittedRound, Conviction, Rollback
+from roundledger.protocol.manifest import Manifest
+from roundledger.protocol.rpc import Endpoint, NodeRole, Route
+from roundledger.protocol.signatures import PublicKey, Signed
+
+
+class Phase(StrEnum):
+    # A rollback abandoned the round, and it reopens when the head reaches it.
+    ABANDONED = "abandoned"
+    OPEN = "open"
+    SEALED = "sealed"
+    COMMITTED = "committed"
+    FINAL = "final"
+
+
+class RunReply(Reply, frozen=True):
+    manifest: Signed[Manifest]
+    # The base URL at which clients reach each node, by node name.
+    node_urls: dict[str, str]
+
+
+class Blocker(Message, frozen=True):
+    """What a round is waiting for: a stable `code` for programs and a `message` for people."""
+
+    code: str
+    message: str
+
+
+class Status(Reply, frozen=True):
+    run_id: Digest
+    node_name: str
+    leader_name: str | None
+    # False while the replica is inactive or cut off. The ledger fields may then be stale.
+    is_serving: bool
+    time_ms: Unsigned
+    final_round: Unsigned
+    head_round: Unsigned
+    open_round: Unsigned | None
+    final_checkpoint_digest: Digest
+    head_checkpoint_digest: Digest
+    non_final_round_count: Unsigned
+    backlog_round_count: Unsigned
+    pending_audit_count: Unsigned
+    open_dispute_count: Unsigned
+    host_count: Unsigned
+    auditor_count: Unsigned
+    conviction_count: Unsigned
+    advisory_count: Unsigned
+    is_run_complete: bool
+    waiting_for: Blocker | None
+    finality_waiting_for: Blocker | None
+
+
+class RoundSummary(Message, frozen=True):
+    round_number: Unsigned
+    phase: Phase
+    base_digest: Digest
+    contribution_count: Unsigned
+    reexecuted_count: Unsigned
+    # The next three are None until the round commits.
+    commit: CommittedRound | None
+    weights_digest: Digest | None
+    checkpoint_digest: Digest | None
+    loss_micronats: Unsigned | None
+    finalized_ms: Unsigned | None
+
+
+class RoundsRead(Read, frozen=True):
+    first_round: Positive = 1
+    max_count: Positive = 100
+
+
+class RoundsReply(Reply, frozen=True):
+    rounds: tuple[RoundSummary, ...]
+
+
+class RoundRead(Read, frozen=True):
+    round_number: Positive
+
+
+class RoundReply(Reply, frozen=True):
+    summary: RoundSummary
+    # In order of host index.
+    headers: tuple[SignedHeader, ...]
+    reexecuted_hosts: tuple[Unsigned, ...]
+
+
+class ParticipantRead(Read, frozen=True):
+    participant_index: Unsigned
+
+
+class ParticipantReply(Reply, frozen=True):
+    public_key: PublicKey
+    enroll_index: Unsigned
+    is_host: bool
+    is_auditor: bool
+    is_revoked: bool
+    conviction: Conviction | None
+    credited_round_count: Unsigned
+
+
+class IncidentsReply(Reply, frozen=True):
+    convictions: tuple[Conviction, ...]
+    rollbacks: tuple[Rollback, ...]
+    advisories: tuple[Advisory, ...]
+
+
+class EntriesRead(Read, frozen=True):
+    first_index: Positive
+    max_count: Positive = 10_000
+    # How long to wait for the entry at `first_index` to commit.
+    wait_ms: Unsigned = 0
+
+
+class EntriesReply(Reply, frozen=True):
+    # Each is an encoded `Entry`, or empty. A node limits the bytes of one reply.
+    entries: tuple[bytes, ...]
+
+
+class CertificateRead(Read, frozen=True):
+    # None: the latest final round.
+    round_number: Positive | None = None
+
+
+class CertificateReply(Reply, frozen=True):
+    certificate: Certificate
+
+
+class InclusionRead(Read, frozen=True):
+    round_number: Positive
+    host_index: Unsigned
+
+
+class InclusionReply(Reply, frozen=True):
+    proof: InclusionProof
+
+
+def _build_route(path: str) -> Route:
+    return Route(NodeRole.REPLICA, "GET", path)
+
+
+GET_RUN = Endpoint(
+    "get_run", Empty, RunReply, "The signed manifest and node addresses.", _build_route("/v1/run")
+)
+GET_STATUS = Endpoint(
+    "get_status", Read, Status, "Progress, and what the run waits for.", _build_route("/v1/status")
+)
+LIST_ROUNDS = Endpoint(
+    "list_rounds",
+    RoundsRead,
+    RoundsReply,
+    "Consecutive rounds of the current lineage.",
+    _build_route("/v1/rounds"),
+)
+GET_ROUND = Endpoint(
+    "get_round",
+    RoundRead,
+    RoundReply,
+    "One round of the current lineage, with its accepted headers.",
+    _build_route("/v1/rounds/{round_number}"),
+)
+GET_PARTICIPANT = Endpoint(
+    "get_participant",
+    ParticipantRead,
+    ParticipantReply,
+    "One host or auditor.",
+    _build_route("/v1/participants/{participant_index}"),
+)
+GET_INCIDENTS = Endpoint(
+    "get_incidents",
+    Read,
+    IncidentsReply,
+    "All convictions, rollbacks and advisories.",
+    _build_route("/v1/incidents"),
+)
+READ_ENTRIES = Endpoint(
+    "read_entries",
+    EntriesRead,
+    EntriesReply,
+    "Consecutive committed ledger entries.",
+    _build_route("/v1/entries"),
+)
+GET_CERTIFICATE = Endpoint(
+    "get_certificate",
+    CertificateRead,
+    CertificateReply,
+    "The certificate of a final checkpoint.",
+    _build_route("/v1/certificate"),
+)
+GET_INCLUSION_PROOF = Endpoint(
+    "get_inclusion_proof",
+    InclusionRead,
+    InclusionReply,
+    "Proof that a final round holds a host's contribution.",
+    _build_route("/v1/rounds/{round_number}/inclusion/{host_index}"),
+)

@@ -1,0 +1,58 @@
+"""What auditors sign: a pass or a challenge."""
+
+from collections.abc import Sequence
+from enum import StrEnum
+
+from roundledger.protocol.contributions import Header, SignedHeader
+from roundledger.protocol.digests import Digest, hash_values
+from roundledger.protocol.encoding import Record, Unsigned
+from roundledger.protocol.signatures import Statement
+
+
+class AuditReason(StrEnum):
+    """Why a contribution is audited, in order of priority."""
+
+    SAMPLE = "sample"
+    SCREEN = "screen"
+    REPEAT = "repeat"
+    COVERAGE = "coverage"
+    BEST_EFFORT = "best_effort"
+
+
+class SlotResult(Record, frozen=True):
+    """What somebody obtained by executing a slot."""
+
+    update_digest: Digest
+    trace_commitment: Digest
+
+
+def get_claimed_result(header: Header) -> SlotResult:
+    return SlotResult(header.update_digest, header.trace_commitment)
+
+
+class AuditPass(Statement, frozen=True):
+    """The auditor executed the slot and obtained the result in the header."""
+
+    DOMAIN = "audit-pass"
+
+    auditor_index: Unsigned
+    contribution_id: Unsigned
+    header_digest: Digest
+    knowledge_digest: Digest
+
+
+def compute_knowledge_digest(
+    run_id: Digest, auditor_index: int, step_digests: Sequence[Digest]
+) -> Digest:
+    """Show that an auditor knew the step digests, without revealing them to the next one."""
+    return hash_values("knowledge", run_id, auditor_index, step_digests)
+
+
+class Challenge(Statement, frozen=True):
+    """The challenger executed the slot of `header` and obtained a different result."""
+
+    DOMAIN = "challenge"
+
+    challenger_index: Unsigned
+    header: SignedHeader
+    result: SlotResult

@@ -1,0 +1,51 @@
+"""The hash chain that supplies the randomness of audits.
+
+The manifest holds the end of the chain and the replicas hold its seed. The ledger reveals the
+chain backwards, so each value is verifiable once revealed and unpredictable before.
+"""
+
+from roundledger.protocol.digests import Digest, hash_bytes
+from roundledger.protocol.encoding import Record
+from roundledger.protocol.errors import ConfigurationError
+
+SEGMENT_LENGTH = 1024
+# About a million values: three years of 90 s rounds. The owner can replace the chain.
+DEFAULT_SEGMENT_COUNT = 1024
+
+
+def hash_beacon_value(value: Digest) -> Digest:
+    """Return the value that the ledger reveals just before `value`."""
+    return hash_bytes("beacon", value)
+
+
+def _advance_chain(value: Digest, step_count: int) -> Digest:
+    for _ in range(step_count):
+        value = hash_beacon_value(value)
+    return value
+
+
+class BeaconChain(Record, frozen=True):
+    """The secret chain, stored as every `SEGMENT_LENGTH`-th value."""
+
+    anchors: tuple[Digest, ...]
+
+    def __repr__(self) -> str:
+        return f"BeaconChain(commitment={self.commitment.hex()})"
+
+    @property
+    def commitment(self) -> Digest:
+        return self.anchors[0]
+
+    def compute_value(self, position: int) -> Digest:
+        """Return the value of the `position`-th reveal, counting from 1."""
+        anchor_index = -(-position // SEGMENT_LENGTH)
+        if anchor_index >= len(self.anchors):
+            raise ConfigurationError(f"the beacon chain ends before position {position}")
+        return _advance_chain(self.anchors[anchor_index], anchor_index * SEGMENT_LENGTH - position)
+
+
+def build_beacon_chain(seed: Digest, segment_count: int = DEFAULT_SEGMENT_COUNT) -> BeaconChain:
+    anchors = [seed]
+    for _ in range(segment_count):
+        anchors.append(_advance_chain(anchors[-1], SEGMENT_LENGTH))
+    return BeaconChain(tuple(reversed(anchors)))

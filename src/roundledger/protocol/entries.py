@@ -1,0 +1,150 @@
+"""Ledger entries. `roundledger.ledger.transition` defines what each one does."""
+
+from roundledger.protocol.audits import AuditPass, Challenge
+from roundledger.protocol.checkpoints import StripeResult
+from roundledger.protocol.contributions import SignedHeader
+from roundledger.protocol.digests import Digest, create_hasher
+from roundledger.protocol.encoding import Buffer, Record, Unsigned
+from roundledger.protocol.enrollment import Enrollment
+from roundledger.protocol.evidence import EquivocationProof, Verdict
+from roundledger.protocol.orders import Order
+from roundledger.protocol.signatures import Signed
+
+
+class Tick(Record, frozen=True, tag="tick"):
+    """Advances ledger time and nothing else, so that a new leader loses little of it."""
+
+
+class Enroll(Record, frozen=True, tag="enroll"):
+    enrollment: Enrollment
+
+
+class ApplyOrder(Record, frozen=True, tag="order"):
+    order: Signed[Order]
+
+
+class OpenRound(Record, frozen=True, tag="open"):
+    round_number: Unsigned
+
+
+class Accept(Record, frozen=True, tag="accept"):
+    """Fills slots with headers whose stripes are durable. Skips any that are not admissible."""
+
+    headers: tuple[SignedHeader, ...]
+
+
+class Appointment(Record, frozen=True):
+    host_index: Unsigned
+    substitute_index: Unsigned
+
+
+class AppointSubstitutes(Record, frozen=True, tag="appoint"):
+    open_index: Unsigned
+    appointments: tuple[Appointment, ...]
+
+
+class Seal(Record, frozen=True, tag="seal"):
+    open_index: Unsigned
+
+
+class Commit(Record, frozen=True, tag="commit"):
+    seal_index: Unsigned
+    results: tuple[StripeResult, ...]
+
+
+class RevealBeacon(Record, frozen=True, tag="beacon"):
+    """Draws every sample, block and repeat that earlier entries left undrawn."""
+
+    value: Digest
+
+
+class RecordScreens(Record, frozen=True, tag="screens"):
+    seal_index: Unsigned
+    host_indexes: tuple[Unsigned, ...]
+
+
+class RecordLoss(Record, frozen=True, tag="loss"):
+    """The held-out loss of a committed checkpoint. It is informative and decides nothing."""
+
+    seal_index: Unsigned
+    loss_micronats: Unsigned
+
+
+class AuditTarget(Record, frozen=True):
+    round_number: Unsigned
+    host_index: Unsigned
+
+
+class AssignAudits(Record, frozen=True, tag="assign"):
+    """Adds audits, then lets the beacon assign each unassigned or overdue one."""
+
+    live_auditors: tuple[Unsigned, ...]
+    coverage: tuple[AuditTarget, ...]
+    best_effort: tuple[AuditTarget, ...]
+
+
+class RecordPasses(Record, frozen=True, tag="passes"):
+    """Completes audits. Skips any pass that answers no assignment."""
+
+    passes: tuple[Signed[AuditPass], ...]
+
+
+class FinalSlot(Record, frozen=True):
+    """Facts about a contribution of a final round, which the state no longer holds."""
+
+    stripe_weights: tuple[Digest, ...]
+    auditor_indexes: tuple[Unsigned, ...]
+
+
+class OpenDispute(Record, frozen=True, tag="dispute"):
+    challenge: Signed[Challenge]
+    # Required if the round is final. The leader has then found the header in that round.
+    final_slot: FinalSlot | None
+
+
+class RecordVerdict(Record, frozen=True, tag="verdict"):
+    verdict: Verdict
+
+
+class RecordEquivocation(Record, frozen=True, tag="equivocation"):
+    proof: EquivocationProof
+
+
+class Finalize(Record, frozen=True, tag="finalize"):
+    """The leader logs it when a majority of each group has lately confirmed the round's bytes."""
+
+    seal_index: Unsigned
+
+
+Command = (
+    Tick
+    | Enroll
+    | ApplyOrder
+    | OpenRound
+    | Accept
+    | AppointSubstitutes
+    | Seal
+    | Commit
+    | RevealBeacon
+    | RecordScreens
+    | RecordLoss
+    | AssignAudits
+    | RecordPasses
+    | OpenDispute
+    | RecordVerdict
+    | RecordEquivocation
+    | Finalize
+)
+
+
+class Entry(Record, frozen=True):
+    """The content of one log index. Indexes that consensus uses for itself are empty."""
+
+    # Ledger time: milliseconds for which the run has had a leader with a quorum.
+    time_ms: Unsigned
+    command: Command
+
+
+def extend_chain(chain_digest: Digest, encoded_entry: Buffer) -> Digest:
+    """Return the next link of the hash chain. Link 0 is the run id."""
+    return create_hasher("chain").update(chain_digest).update(encoded_entry).digest()

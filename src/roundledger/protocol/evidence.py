@@ -1,0 +1,51 @@
+"""The evidence on which the ledger convicts."""
+
+from roundledger.protocol.audits import SlotResult
+from roundledger.protocol.contributions import SignedHeader, Slot
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import Label, Record, Unsigned
+from roundledger.protocol.signatures import Signed, Statement
+
+
+class EquivocationProof(Record, frozen=True):
+    """Two different headers that one executor signed for one slot."""
+
+    first: SignedHeader
+    second: SignedHeader
+
+
+class TraceClaim(Statement, frozen=True):
+    """A party's claim about the state after the first `operation_count` operations of a slot."""
+
+    DOMAIN = "trace-claim"
+
+    party_index: Unsigned
+    slot: Slot
+    operation_count: Unsigned
+    state_digest: Digest
+
+
+class FraudProof(Record, frozen=True):
+    """Shows that one operation does not lead from one signed claim of a party to its next."""
+
+    operation_name: Label
+    before: Signed[TraceClaim]
+    after: Signed[TraceClaim]
+
+    @property
+    def party_index(self) -> int:
+        return self.after.body.party_index
+
+
+class Verdict(Record, frozen=True):
+    """The referee's findings on one header. The ledger derives the convictions from them.
+
+    A fraud proof shows that its signer lied, but not that the header is false: an executor can
+    lose on purpose. Only `reexecution` therefore convicts auditors or appends an advisory.
+    """
+
+    header: SignedHeader
+    fraud_proofs: tuple[FraudProof, ...]
+    # The referee's own result, if it executed the whole slot.
+    reexecution: SlotResult | None
+    exchange_count: Unsigned = 0

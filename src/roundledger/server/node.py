@@ -1,0 +1,33 @@
+"""What a node's logic receives from its process or from the simulator, and what it offers."""
+
+from dataclasses import dataclass
+from random import Random
+from typing import Protocol
+
+from roundledger.protocol.manifest import Run
+from roundledger.protocol.rpc import Service, Transport
+from roundledger.storage.disk import Disk
+
+
+@dataclass(frozen=True)
+class NodeContext:
+    run: Run
+    node_index: int
+    # The base URL at which clients reach each node of the cluster, by node name.
+    node_urls: dict[str, str]
+    transport: Transport
+    disk: Disk
+    random: Random
+
+
+class Node(Protocol):
+    service: Service
+
+    async def run(self) -> None:
+        """Serve until cancelled. An exception ends the process, and its supervisor restarts it."""
+
+    def is_ready(self) -> bool:
+        """Return whether the node has caught up and answers clients."""
+
+    def collect_metrics(self) -> dict[str, float]:
+        """Return current values by Prometheus name. Names that end in `_total` are counters."""
