@@ -1,0 +1,1 @@
+"""The aggregator: stores, sums and serves the stripes of updates that its groups hold."""

@@ -1,0 +1,24 @@
+"""The `[aggregator]` table of node.toml."""
+
+from msgspec import Struct
+
+from roundledger.protocol.encoding import Positive, Unsigned
+
+MIB = 1024 * 1024
+
+
+class AggregatorSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    # The longest gap between two reports to the leader.
+    report_interval_ms: Positive = 200
+    # How long a call to another node may make no progress.
+    peer_timeout_ms: Positive = 2_000
+    # The delay before failed background work is attempted again.
+    retry_interval_ms: Positive = 200
+    # The memory for weights and deltas that are kept ready to serve, besides those of the head.
+    cache_bytes: Positive = 1024 * MIB
+    # With less free space than this plus one round, the aggregator reports a full disk.
+    min_free_bytes: Unsigned = 64 * MIB
+    # The rate at which stored files are read again to find damage.
+    scrub_bytes_per_second: Positive = 16 * MIB
+    # The delay between the end of one pass over the stored files and the next.
+    scrub_interval_ms: Positive = 60_000
