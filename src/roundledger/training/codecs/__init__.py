@@ -1,14 +1,19 @@
 """Fixed-size encodings of updates and deltas. docs/codecs.md specifies the byte layouts."""
 
-from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.recipe import CodecName, CodecSpec
 from roundledger.training.codecs.base import Codec
 from roundledger.training.codecs.int8 import Int8Codec
+from roundledger.training.codecs.ternary import TernaryCodec
+from roundledger.training.codecs.top_k import TopKCodec
 
 __all__ = ["Codec", "create_codec"]
 
 
 def create_codec(spec: CodecSpec) -> Codec:
-    if spec.name is CodecName.INT8:
-        return Int8Codec()
-    raise ConfigurationError(f"codec {spec.name} is not implemented")
+    match spec.name:
+        case CodecName.INT8:
+            return Int8Codec()
+        case CodecName.TERNARY:
+            return TernaryCodec()
+        case CodecName.TOP_K:
+            return TopKCodec(spec.entries_per_chunk, spec.value_bits)

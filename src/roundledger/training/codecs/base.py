@@ -26,6 +26,7 @@ Accumulator = NDArray[np.int32] | NDArray[np.int64]
 # Encoding saturates its input here, and no valid payload decodes to twice this magnitude.
 MAX_MAGNITUDE = 2**20
 SCALE_BYTES = 2
+MAX_STORED_SCALE = 2**16 - 1
 # 512 KiB of int32 values, which stay in the L2 cache while a batch of payloads is added to them.
 BLOCK_PARAMETERS = 32 * CHUNK_PARAMETERS
 
@@ -156,6 +157,29 @@ def read_scale(record: ByteArray) -> int:
 def write_scale(record: ByteArray, scale: int) -> None:
     record[0] = scale & 0xFF
     record[1] = scale >> 8
+
+
+@jit
+def write_magnitudes(chunk: Int32Array, magnitudes: Int32Array) -> int:
+    """Write the saturated magnitude of each value, and return the largest."""
+    # Narrowing casts in these kernels undo Numba's promotion to int64, which halves the lane count.
+    peak, limit = np.int32(0), np.int32(MAX_MAGNITUDE)
+    for index in range(len(chunk)):
+        magnitudes[index] = abs(min(max(chunk[index], np.int32(-limit)), limit))
+        peak = max(peak, magnitudes[index])
+    return int(np.int64(peak))
+
+
+@jit
+def fit_scale(correlation: int, code_energy: int, energy_limit: int) -> int:
+    """Return the least-squares scale, reduced if necessary to meet `energy_limit`.
+
+    `correlation` is the dot product of the codes with the values that they approximate.
+    """
+    if code_energy == 0:
+        return 0
+    best_scale = (correlation + code_energy // 2) // code_energy
+    return min(best_scale, compute_isqrt(energy_limit // code_energy))
 
 
 @jit

@@ -14,6 +14,7 @@ from roundledger.training.codecs.base import (
     check_scale,
     compute_isqrt,
     read_scale,
+    write_magnitudes,
     write_scale,
 )
 from roundledger.training.jit import jit
@@ -46,13 +47,12 @@ class Int8Codec(Codec):
 
 @jit
 def _encode_chunks(values: Int32Array, squared_cap: int, payload: ByteArray) -> None:
+    magnitudes = np.empty(CHUNK_PARAMETERS, np.int32)
     for chunk_index, start in enumerate(range(0, len(values), CHUNK_PARAMETERS)):
         chunk = values[start : start + CHUNK_PARAMETERS]
         record = payload[chunk_index * RECORD_BYTES : (chunk_index + 1) * RECORD_BYTES]
         codes = record[SCALE_BYTES:].view(np.int8)
-        peak = 0
-        for index in range(len(chunk)):
-            peak = max(peak, abs(int(np.int64(chunk[index]))))
+        peak = write_magnitudes(chunk, magnitudes)
         if peak == 0:
             continue
         scale = (min(peak, MAX_MAGNITUDE) + MAX_CODE - 1) // MAX_CODE
@@ -61,8 +61,7 @@ def _encode_chunks(values: Int32Array, squared_cap: int, payload: ByteArray) -> 
         offset, reciprocal = (scale - 1) // 2 + 0.5, 1.0 / scale
         code_energy = np.int32(0)
         for index in range(len(chunk)):
-            magnitude = min(abs(np.float64(chunk[index])), np.float64(MAX_MAGNITUDE))
-            code = np.int32((magnitude + offset) * reciprocal)
+            code = np.int32((magnitudes[index] + offset) * reciprocal)
             codes[index] = -code if chunk[index] < 0 else code
             code_energy = np.int32(code_energy + code * code)
         energy_limit = squared_cap * len(chunk)
@@ -94,7 +93,6 @@ def _find_defect(payload: ByteArray, squared_cap: int) -> tuple[int, int]:
     for chunk_index, offset in enumerate(range(0, len(payload), RECORD_BYTES)):
         record = payload[offset : offset + RECORD_BYTES]
         codes = record[SCALE_BYTES:].view(np.int8)
-        # The casts undo Numba's promotion to int64, which would halve the vector width.
         code_energy, lowest_code = np.int32(0), np.int8(0)
         for index in range(len(codes)):
             code_energy = np.int32(code_energy + codes[index] * codes[index])

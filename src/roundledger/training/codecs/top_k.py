@@ -1,0 +1,281 @@
+"""Chunked top-k: the largest magnitudes of each chunk, with Elias-Fano coded indexes.
+
+After the scale, a record has a bitmap and then one bit field per entry, in order of index. Entry
+i sets bit `i + (index >> low_bits)` of the bitmap. Its field holds the low bits of its index, a
+sign bit, and the magnitude of its code minus one. That takes about 8.2 bits per index instead of
+12 at the density that large models use.
+"""
+
+import numpy as np
+
+from roundledger.protocol.encoding import Buffer
+from roundledger.protocol.recipe import CHUNK_PARAMETERS
+from roundledger.training.codecs.base import (
+    MAX_MAGNITUDE,
+    MAX_STORED_SCALE,
+    SCALE_BYTES,
+    Accumulator,
+    ByteArray,
+    Codec,
+    Defect,
+    Int32Array,
+    check_scale,
+    fit_scale,
+    read_scale,
+    write_magnitudes,
+    write_scale,
+)
+from roundledger.training.jit import jit
+
+# (capacity, low_bits, value_bits, fields_offset). A plain tuple keeps kernel dispatch fast.
+Layout = tuple[int, int, int, int]
+
+
+class TopKCodec(Codec):
+    def __init__(self, entries_per_chunk: int, value_bits: int) -> None:
+        low_bits = (CHUNK_PARAMETERS // entries_per_chunk).bit_length() - 1
+        bitmap_bits = entries_per_chunk + (CHUNK_PARAMETERS >> low_bits) - 1
+        fields_offset = SCALE_BYTES + (bitmap_bits + 7) // 8
+        self._record_bytes = fields_offset + (entries_per_chunk * (low_bits + value_bits) + 7) // 8
+        self._layout = (entries_per_chunk, low_bits, value_bits, fields_offset)
+
+    def decode_entries(
+        self, payload: Buffer, parameter_count: int
+    ) -> tuple[Int32Array, Int32Array]:
+        """Return the increasing indexes and the values of a valid payload's nonzero entries."""
+        records = self._split_records(self._view_payload(payload, parameter_count))
+        return _decode_entries(records, parameter_count, self._layout)
+
+    def _split_records(self, payload: ByteArray) -> ByteArray:
+        return payload.reshape(-1, self._record_bytes)
+
+    def _get_record_bytes(self, value_count: int) -> int:
+        return self._record_bytes
+
+    def _encode(self, values: Int32Array, squared_cap: int, payload: ByteArray) -> None:
+        _encode_chunks(values, squared_cap, self._split_records(payload), self._layout)
+
+    def _generate(
+        self, noise: ByteArray, parameter_count: int, magnitude: int, payload: ByteArray
+    ) -> None:
+        noise_records, records = self._split_records(noise), self._split_records(payload)
+        _generate_chunks(noise_records, parameter_count, magnitude, records, self._layout)
+
+    def _find_defect(
+        self, payload: ByteArray, parameter_count: int, squared_cap: int
+    ) -> tuple[int, int]:
+        records = self._split_records(payload)
+        return _find_defect(records, parameter_count, squared_cap, self._layout)
+
+    def _accumulate(self, payload: ByteArray, totals: Accumulator, sign: int) -> None:
+        _accumulate_chunks(self._split_records(payload), totals, sign, self._layout)
+
+
+@jit
+def _get_max_code(layout: Layout) -> int:
+    _, _, value_bits, _ = layout
+    return 1 << (value_bits - 1)
+
+
+@jit
+def _get_max_scale(layout: Layout) -> int:
+    return min(MAX_STORED_SCALE, MAX_MAGNITUDE // _get_max_code(layout))
+
+
+@jit
+def _allocate_entries(layout: Layout) -> tuple[Int32Array, Int32Array]:
+    """Return index and code buffers that are large enough for a bitmap with every bit set."""
+    _, _, _, fields_offset = layout
+    return np.empty(8 * fields_offset, np.int32), np.empty(8 * fields_offset, np.int32)
+
+
+@jit
+def _write_entries(
+    record: ByteArray, indexes: Int32Array, codes: Int32Array, entry_count: int, layout: Layout
+) -> None:
+    _, low_bits, value_bits, offset = layout
+    pending, pending_bits = 0, 0
+    for entry in range(entry_count):
+        position = entry + (indexes[entry] >> low_bits)
+        record[SCALE_BYTES + (position >> 3)] |= 1 << (position & 7)
+        value = (abs(codes[entry]) - 1) << 1 | (codes[entry] < 0)
+        pending |= (value << low_bits | indexes[entry] & ((1 << low_bits) - 1)) << pending_bits
+        pending_bits += low_bits + value_bits
+        while pending_bits >= 8:
+            record[offset] = pending & 0xFF
+            offset, pending, pending_bits = offset + 1, pending >> 8, pending_bits - 8
+    if pending_bits:
+        record[offset] = pending
+
+
+@jit
+def _read_fields(
+    record: ByteArray, indexes: Int32Array, codes: Int32Array, entry_count: int, layout: Layout
+) -> bool:
+    """Append the low bits to `indexes` and fill `codes`. Return whether the padding is zero."""
+    _, low_bits, value_bits, offset = layout
+    field_bits = low_bits + value_bits
+    pending, pending_bits = 0, 0
+    for entry in range(entry_count):
+        while pending_bits < field_bits:
+            pending |= int(np.int64(record[offset])) << pending_bits
+            offset, pending_bits = offset + 1, pending_bits + 8
+        codes[entry] = pending & ((1 << field_bits) - 1)
+        pending, pending_bits = pending >> field_bits, pending_bits - field_bits
+    # This part of the work is a separate loop so that it vectorizes.
+    for entry in range(entry_count):
+        field = codes[entry]
+        indexes[entry] = indexes[entry] << low_bits | field & ((1 << low_bits) - 1)
+        magnitude = (field >> (low_bits + 1)) + 1
+        codes[entry] = -magnitude if field >> low_bits & 1 else magnitude
+    for padding_offset in range(offset, len(record)):
+        pending |= int(np.int64(record[padding_offset]))
+    return pending == 0
+
+
+@jit
+def _read_bitmap(record: ByteArray, indexes: Int32Array, layout: Layout) -> int:
+    """Write the high bits of each index. Return the entry count, which may exceed the capacity."""
+    _, _, _, fields_offset = layout
+    entry_count = 0
+    for byte_index in range(fields_offset - SCALE_BYTES):
+        byte = int(np.int64(record[SCALE_BYTES + byte_index]))
+        # Half of the bits are set, so an unconditional store is cheaper than a branch.
+        for bit in range(8):
+            indexes[np.uint64(entry_count)] = 8 * byte_index + bit - entry_count
+            entry_count += byte >> bit & 1
+    return entry_count
+
+
+@jit
+def _count_greater(magnitudes: Int32Array, threshold: int) -> int:
+    count, narrow_threshold = np.int32(0), np.int32(threshold)
+    for index in range(len(magnitudes)):
+        count = np.int32(count + (magnitudes[index] > narrow_threshold))
+    return int(count)
+
+
+@jit
+def _select_largest(magnitudes: Int32Array, peak: int, capacity: int, indexes: Int32Array) -> int:
+    """Write the indexes of the largest nonzero magnitudes. A tie goes to the lower index."""
+    # Bisect for the lowest threshold that at most `capacity` magnitudes exceed.
+    threshold, upper_bound = 0, peak
+    while threshold < upper_bound:
+        middle = (threshold + upper_bound) // 2
+        if _count_greater(magnitudes, middle) > capacity:
+            threshold = middle + 1
+        else:
+            upper_bound = middle
+    tie_count = capacity - _count_greater(magnitudes, threshold) if threshold else 0
+    entry_count = 0
+    for index in range(len(magnitudes)):
+        if magnitudes[index] >= threshold + (tie_count == 0):
+            tie_count -= magnitudes[index] == threshold
+            indexes[entry_count] = index
+            entry_count += 1
+    return entry_count
+
+
+@jit
+def _encode_chunks(
+    values: Int32Array, squared_cap: int, records: ByteArray, layout: Layout
+) -> None:
+    capacity, _, _, _ = layout
+    max_code = _get_max_code(layout)
+    indexes, codes = _allocate_entries(layout)
+    magnitudes = np.empty(CHUNK_PARAMETERS, np.int32)
+    for chunk_index, start in enumerate(range(0, len(values), CHUNK_PARAMETERS)):
+        chunk = values[start : start + CHUNK_PARAMETERS]
+        peak = write_magnitudes(chunk, magnitudes)
+        entry_count = _select_largest(magnitudes[: len(chunk)], peak, capacity, indexes)
+        step = (peak + max_code - 1) // max_code
+        correlation, code_energy = 0, 0
+        for entry in range(entry_count):
+            magnitude = magnitudes[indexes[entry]]
+            code = max((magnitude + step // 2) // step, 1)
+            codes[entry] = -code if chunk[indexes[entry]] < 0 else code
+            correlation += code * magnitude
+            code_energy += code * code
+        scale = fit_scale(correlation, code_energy, squared_cap * len(chunk))
+        if scale:
+            write_scale(records[chunk_index], min(scale, _get_max_scale(layout)))
+            _write_entries(records[chunk_index], indexes, codes, entry_count, layout)
+
+
+@jit
+def _generate_chunks(
+    noise: ByteArray, parameter_count: int, magnitude: int, records: ByteArray, layout: Layout
+) -> None:
+    """Divide each chunk into equal intervals, and draw one entry from each."""
+    capacity, low_bits, _, _ = layout
+    indexes, codes = _allocate_entries(layout)
+    for chunk_index, start in enumerate(range(0, parameter_count, CHUNK_PARAMETERS)):
+        value_count = min(CHUNK_PARAMETERS, parameter_count - start)
+        entry_count = min(capacity, value_count)
+        interval = value_count // entry_count
+        indexes[:entry_count] = 0
+        _read_fields(noise[chunk_index], indexes, codes, entry_count, layout)
+        for entry in range(entry_count):
+            indexes[entry] = entry * interval + (indexes[entry] * interval >> low_bits)
+            codes[entry] = min(max(codes[entry], -magnitude), magnitude)
+        write_scale(records[chunk_index], max(magnitude // _get_max_code(layout), 1))
+        _write_entries(records[chunk_index], indexes, codes, entry_count, layout)
+
+
+@jit
+def _find_defect(
+    records: ByteArray, parameter_count: int, squared_cap: int, layout: Layout
+) -> tuple[int, int]:
+    capacity, _, _, _ = layout
+    max_scale = _get_max_scale(layout)
+    indexes, codes = _allocate_entries(layout)
+    for chunk_index, start in enumerate(range(0, parameter_count, CHUNK_PARAMETERS)):
+        value_count = min(CHUNK_PARAMETERS, parameter_count - start)
+        record = records[chunk_index]
+        entry_count = _read_bitmap(record, indexes, layout)
+        if entry_count > capacity:
+            return Defect.RANGE.value, chunk_index
+        is_canonical = _read_fields(record, indexes, codes, entry_count, layout)
+        for entry in range(entry_count - 1):
+            is_canonical &= indexes[entry] < indexes[entry + 1]
+        if not is_canonical:
+            return Defect.NOT_CANONICAL.value, chunk_index
+        if entry_count and indexes[entry_count - 1] >= value_count:
+            return Defect.RANGE.value, chunk_index
+        code_energy = 0
+        for entry in range(entry_count):
+            code_energy += codes[entry] * codes[entry]
+        defect = check_scale(read_scale(record), max_scale, code_energy, squared_cap * value_count)
+        if defect:
+            return defect, chunk_index
+    return Defect.NONE.value, 0
+
+
+@jit
+def _decode_entries(
+    records: ByteArray, parameter_count: int, layout: Layout
+) -> tuple[Int32Array, Int32Array]:
+    capacity, _, _, _ = layout
+    chunk_indexes, codes = _allocate_entries(layout)
+    indexes = np.empty(len(records) * capacity, np.int32)
+    values = np.empty_like(indexes)
+    total_count = 0
+    for chunk_index, start in enumerate(range(0, parameter_count, CHUNK_PARAMETERS)):
+        record = records[chunk_index]
+        # The two calls of min() keep an invalid payload within bounds.
+        entry_count = min(_read_bitmap(record, chunk_indexes, layout), capacity)
+        _read_fields(record, chunk_indexes, codes, entry_count, layout)
+        scale = read_scale(record)
+        for entry in range(entry_count):
+            output_index = np.uint64(total_count + entry)
+            indexes[output_index] = min(start + chunk_indexes[entry], parameter_count - 1)
+            values[output_index] = scale * codes[entry]
+        total_count += entry_count
+    return indexes[:total_count], values[:total_count]
+
+
+@jit
+def _accumulate_chunks(records: ByteArray, totals: Accumulator, sign: int, layout: Layout) -> None:
+    indexes, values = _decode_entries(records, len(totals), layout)
+    for entry in range(len(indexes)):
+        totals[indexes[entry]] += sign * values[entry]

@@ -1,0 +1,194 @@
+"""Screens: cheap statistics that select conspicuous updates for an audit.
+
+Screens never convict, and the ledger records their selection instead of recomputing it. They may
+therefore use floating point, which cannot overflow at any model size.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from roundledger.protocol.digests import hash_bytes
+from roundledger.protocol.encoding import Buffer, Record, Unsigned
+from roundledger.protocol.recipe import Recipe
+from roundledger.training.aggregation import StripeSum
+from roundledger.training.codecs import create_codec
+from roundledger.training.codecs.base import Accumulator, Int32Array
+from roundledger.training.codecs.top_k import TopKCodec
+from roundledger.training.jit import jit
+
+FloatArray = NDArray[np.float32]
+
+SKETCH_SIZE = 64
+# The columns of a host's row.
+SQUARED_NORM, AGGREGATE_DOT, SKETCH_START = range(3)
+COLUMN_COUNT = SKETCH_START + SKETCH_SIZE
+_SIMILARITY_BLOCK_ROWS = 128
+_TINY = 1e-6
+
+
+class StripeStatistics(Record, frozen=True):
+    """Statistics of one stripe of a sealed round's updates. Rows are additive over stripes."""
+
+    # In increasing order.
+    host_indexes: tuple[Unsigned, ...]
+    # One row of COLUMN_COUNT little-endian float32 values per host.
+    rows: bytes
+
+    def __post_init__(self) -> None:
+        if len(self.rows) != 4 * COLUMN_COUNT * len(self.host_indexes):
+            raise ValueError(
+                f"rows of {len(self.rows)} bytes do not match {len(self.host_indexes)} hosts"
+            )
+
+
+class StatisticsCollector:
+    """Builds `StripeStatistics` from a stream of payloads, none of which it retains."""
+
+    def __init__(
+        self, recipe: Recipe, stripe_index: int, stripe_sum: StripeSum, sketch_seed: bytes
+    ) -> None:
+        """`stripe_sum` is the sum of the sealed set, and must not change during collection.
+
+        Sketches are comparable only under one `sketch_seed`, so all stripes and rounds of a run
+        use the same one.
+        """
+        self._codec = create_codec(recipe.update_codec)
+        self._first_parameter = recipe.stripe_bounds[stripe_index]
+        self._totals = stripe_sum.totals
+        self._key = int.from_bytes(hash_bytes("sketch", sketch_seed)[:4], "little")
+        self._rows: dict[int, bytes] = {}
+
+    def add_payloads(self, host_indexes: Sequence[int], payloads: Sequence[Buffer]) -> None:
+        """Measure validated payloads, in any order. Batches are faster on large stripes."""
+        rows = np.zeros((len(payloads), COLUMN_COUNT), "<f4")
+        for parameter_slice, byte_slice in self._codec.iterate_blocks(len(self._totals)):
+            totals = self._totals[parameter_slice]
+            counter = self._key + self._first_parameter + parameter_slice.start
+            for payload, row in zip(payloads, rows, strict=True):
+                block = memoryview(payload)[byte_slice]
+                if isinstance(self._codec, TopKCodec):
+                    indexes, values = self._codec.decode_entries(block, len(totals))
+                    _measure_sparse(indexes, values, totals, counter, row)
+                else:
+                    _measure_dense(self._codec.decode(block, len(totals)), totals, counter, row)
+        self._rows.update(zip(host_indexes, (row.tobytes() for row in rows), strict=True))
+
+    def build_statistics(self) -> StripeStatistics:
+        host_indexes = tuple(sorted(self._rows))
+        return StripeStatistics(host_indexes, b"".join(self._rows[host] for host in host_indexes))
+
+
+@jit
+def _apply_random_sign(value: np.float32, counter: int) -> np.float32:
+    mixed = np.uint32(counter * 0x9E3779B1)
+    mixed = np.uint32(np.uint32(mixed ^ (mixed >> np.uint32(15))) * np.uint32(0x85EBCA6B))
+    return -value if np.int32(mixed) < 0 else value
+
+
+@jit
+def _measure_sparse(
+    indexes: Int32Array, values: Int32Array, totals: Accumulator, counter: int, row: FloatArray
+) -> None:
+    squared_norm, aggregate_dot = 0.0, 0.0
+    for entry in range(len(indexes)):
+        index, value = indexes[entry], np.float32(values[entry])
+        squared_norm += float(value * value)
+        aggregate_dot += float(value * np.float32(totals[index]))
+        row[SKETCH_START + index % SKETCH_SIZE] += _apply_random_sign(value, counter + index)
+    row[SQUARED_NORM] += squared_norm
+    row[AGGREGATE_DOT] += aggregate_dot
+
+
+@jit
+def _measure_dense(values: Int32Array, totals: Accumulator, counter: int, row: FloatArray) -> None:
+    # A floating-point sum vectorizes only if each lane has its own accumulator.
+    lanes = np.zeros((SKETCH_START + 1, SKETCH_SIZE), np.float32)
+    for start in range(0, len(values), SKETCH_SIZE):
+        for lane in range(min(SKETCH_SIZE, len(values) - start)):
+            index = np.uint64(start + lane)
+            value = np.float32(values[index])
+            lanes[SQUARED_NORM, lane] += value * value
+            lanes[AGGREGATE_DOT, lane] += value * np.float32(totals[index])
+            lanes[SKETCH_START, lane] += _apply_random_sign(value, counter + start + lane)
+    for lane in range(SKETCH_SIZE):
+        for column in range(SKETCH_START):
+            row[column] += lanes[column, lane]
+        row[SKETCH_START + lane] += lanes[SKETCH_START, lane]
+
+
+def select_outliers(
+    statistics: Sequence[StripeStatistics],
+    previous_statistics: Sequence[StripeStatistics] | None,
+    outlier_count: int,
+) -> tuple[int, ...]:
+    """Return the hosts of the `outlier_count` strongest outliers, strongest first.
+
+    Two near-duplicates within the round are one outlier, and both are returned, because either
+    may be the copy. This function does not import Numba.
+    """
+    host_indexes = statistics[0].host_indexes
+    if len(host_indexes) <= outlier_count or not outlier_count:
+        return host_indexes[:outlier_count]
+    rows = sum_statistics(statistics)
+    previous_rows = sum_statistics(previous_statistics) if previous_statistics else rows[:0]
+    similarities, neighbors = _find_nearest_neighbors(rows, previous_rows)
+    duplicate_scores = _standardize(-np.log(np.maximum(1 - similarities, _TINY)))
+    norm_scores = np.abs(_standardize(np.log(rows[:, SQUARED_NORM] + _TINY)))
+    cosine_scores = -_standardize(_compute_cosines_to_others(rows))
+    scores = np.maximum.reduce([duplicate_scores, norm_scores, cosine_scores])
+
+    selected: dict[int, None] = {}
+    for row_index in np.argsort(-scores, kind="stable"):
+        if host_indexes[row_index] in selected:
+            continue
+        selected[host_indexes[row_index]] = None
+        if scores[row_index] == duplicate_scores[row_index] and neighbors[row_index] < len(rows):
+            selected[host_indexes[neighbors[row_index]]] = None
+        outlier_count -= 1
+        if not outlier_count:
+            break
+    return tuple(selected)
+
+
+def sum_statistics(statistics: Sequence[StripeStatistics]) -> FloatArray:
+    """Return each host's row for its whole update, given the statistics of every stripe."""
+    host_indexes = statistics[0].host_indexes
+    rows = np.zeros((len(host_indexes), COLUMN_COUNT), np.float32)
+    for stripe_index, stripe in enumerate(statistics):
+        if stripe.host_indexes != host_indexes:
+            raise ValueError(f"stripes 0 and {stripe_index} have different host_indexes")
+        rows += np.frombuffer(stripe.rows, "<f4").reshape(rows.shape)
+    return rows
+
+
+def _standardize(values: FloatArray) -> FloatArray:
+    """Return each value's deviation from the median, in units of the median deviation."""
+    deviations: FloatArray = values - np.median(values)
+    return deviations / max(float(np.median(np.abs(deviations))), _TINY)
+
+
+def _compute_cosines_to_others(rows: FloatArray) -> FloatArray:
+    squared_norms, dots = rows[:, SQUARED_NORM], rows[:, AGGREGATE_DOT]
+    # The dot products of all updates with their sum add up to its squared norm.
+    other_norms = np.sqrt(np.maximum(dots.sum() - 2 * dots + squared_norms, 1))
+    cosines: FloatArray = (
+        (dots - squared_norms) / np.sqrt(np.maximum(squared_norms, 1)) / other_norms
+    )
+    return cosines
+
+
+def _find_nearest_neighbors(
+    rows: FloatArray, previous_rows: FloatArray
+) -> tuple[FloatArray, NDArray[np.intp]]:
+    """Return each row's highest sketch cosine, and its index in `rows` + `previous_rows`."""
+    sketches = np.concatenate([rows[:, SKETCH_START:], previous_rows[:, SKETCH_START:]])
+    sketches /= np.maximum(np.linalg.norm(sketches, axis=1, keepdims=True), _TINY)
+    neighbors = np.empty(len(rows), np.intp)
+    for start in range(0, len(rows), _SIMILARITY_BLOCK_ROWS):
+        block = slice(start, min(start + _SIMILARITY_BLOCK_ROWS, len(rows)))
+        cosines = sketches[block] @ sketches.T
+        np.fill_diagonal(cosines[:, block], -np.inf)
+        neighbors[block] = cosines.argmax(axis=1)
+    return (sketches[: len(rows)] * sketches[neighbors]).sum(axis=1), neighbors
