@@ -1,0 +1,118 @@
+"""An in-memory network with seeded delay, loss, duplication and one-way partitions.
+
+network = SimulatedNetwork(loop)
+network.attach("replica-0", service, process)
+await network.create_transport("host-7").call("replica-0", endpoint, request, timeout_ms=500)
+
+Requests and replies are encoded and decoded as on a socket, so nodes share no objects.
+"""
+
+import contextvars
+import itertools
+import random
+
+from roundledger.protocol.encoding import decode, encode
+from roundledger.protocol.errors import DecodingError
+from roundledger.protocol.replies import (
+    InvalidRequestError,
+    RequestError,
+    UnavailableError,
+    build_error,
+)
+
+
+class SimulatedNetwork:
+    def __init__(self, loop):
+        self.loop = loop
+        self.random = random.Random(loop.random.getrandbits(64))
+        # These apply to each request and each reply independently.
+        self.delay_ms = (0.1, 2.0)
+        self.loss_rate = 0.0
+        self.duplication_rate = 0.0
+        self.blocked_links = set()  # (source name, target name)
+        # Called with (source, target, endpoint, request, reply or error) when a handler ends.
+        self.observe_call = None
+        self.message_count = 0
+        self._nodes = {}
+        self._unowned_context = contextvars.Context()
+
+    def attach(self, node_name, service, process=None):
+        """Serve `service` under `node_name`, in place of any earlier one."""
+        self._nodes[node_name] = (service, process or self.loop.create_process(node_name))
+
+    def create_transport(self, source_name):
+        return SimulatedTransport(self, source_name)
+
+    def block(self, source_names, target_names):
+        """Drop what `source_names` send to `target_names`, but not the reverse."""
+        self.blocked_links.update(itertools.product(source_names, target_names))
+
+    def partition(self, *sides):
+        """Drop all messages between different sides. Names on no side reach everyone."""
+        for source_names, target_names in itertools.permutations(sides, 2):
+            self.block(source_names, target_names)
+
+    def heal(self):
+        self.blocked_links.clear()
+
+    def transmit(self, source, target, receive, *arguments):
+        """Call `receive` when the message arrives: never, once or twice."""
+        self.message_count += 1
+        if (source, target) in self.blocked_links or self.random.random() < self.loss_rate:
+            return
+        for _ in range(1 + (self.random.random() < self.duplication_rate)):
+            # A message in flight outlives the process that sent it.
+            delay_seconds = self.random.uniform(*self.delay_ms) / 1000
+            self.loop.call_later(delay_seconds, receive, *arguments, context=self._unowned_context)
+
+    def receive_request(self, source, target, endpoint, data, future):
+        service, process = self._nodes.get(target, (None, None))
+        if process and process.is_alive:
+            process.start(self._serve_request(service, source, target, endpoint, data, future))
+        else:
+            # To model a machine that is off and answers nothing, block its links too.
+            error = UnavailableError(f"{target} refused the connection")
+            self.transmit(target, source, _resolve_call, future, error)
+
+    async def _serve_request(self, service, source, target, endpoint, data, future):
+        try:
+            request = decode(data, endpoint.request_type)
+        except DecodingError as error:
+            self.transmit(target, source, _resolve_call, future, InvalidRequestError(str(error)))
+            return
+        try:
+            reply = await service.dispatch(endpoint, request)
+            outcome = encode(reply)
+        except RequestError as error:
+            reply = outcome = build_error(error.build_reply(service.get_position()))
+        if self.observe_call:
+            self.observe_call(source, target, endpoint, request, reply)
+        self.transmit(target, source, _resolve_call, future, outcome)
+
+
+def _resolve_call(future, outcome):
+    if not future.done():
+        future.set_result(outcome)
+
+
+class SimulatedTransport:
+    """The `protocol.rpc.Transport` of the node or client `source_name`."""
+
+    def __init__(self, network, source_name):
+        self._network = network
+        self._source_name = source_name
+
+    async def call(self, node_name, endpoint, request, *, timeout_ms):
+        network, link = self._network, (self._source_name, node_name)
+        future = network.loop.create_future()
+        network.transmit(*link, network.receive_request, *link, endpoint, encode(request), future)
+        timer = network.loop.call_later(timeout_ms / 1000, _resolve_call, future, None)
+        try:
+            outcome = await future
+        finally:
+            timer.cancel()
+        if outcome is None:
+            raise UnavailableError(f"{node_name} did not answer {endpoint.name} in {timeout_ms} ms")
+        if isinstance(outcome, RequestError):
+            raise outcome
+        return decode(outcome, endpoint.reply_type)
