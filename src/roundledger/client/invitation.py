@@ -1,0 +1,134 @@
+"""The token that an owner sends to a volunteer: everything needed to find, trust and join a run."""
+
+import base64
+import re
+
+from roundledger.network.tls import ServerTrust, normalize_url
+from roundledger.protocol.digests import Digest, hash_bytes
+from roundledger.protocol.encoding import Record, Unsigned, decode, encode
+from roundledger.protocol.enrollment import Invite
+from roundledger.protocol.errors import ConfigurationError, VerificationError
+from roundledger.protocol.rpc import NodeRole
+from roundledger.protocol.signatures import (
+    KeySeed,
+    PublicKey,
+    Signature,
+    Signed,
+    SigningKey,
+    verify_signature,
+)
+
+FORMAT_VERSION = 1
+MAX_TOKEN_CHARACTERS = 16_384
+_CHECKSUM_BYTES = 4
+# What mail and chat programs add: whitespace, invisible line-break hints, quotes and brackets.
+_DECORATION = re.compile(r"""[\s\u00ad\u200b\ufeff"'`<>\u2018\u2019\u201c\u201d]""")
+_TOKEN = re.compile(r"rl([0-9]{1,4})_(.*)")
+
+
+class _Payload(Record, frozen=True):
+    """An `Invitation` without the invite's public key, which follows from the seed."""
+
+    replica_urls: tuple[str, ...]
+    run_id: Digest
+    owner_key: PublicKey
+    system_roots: bool
+    participant_index: Unsigned
+    is_host: bool
+    is_auditor: bool
+    signature: Signature
+    invite_key_seed: KeySeed
+
+
+class Invitation(Record, frozen=True):
+    """A secret until it is redeemed: whoever holds it can enroll one key."""
+
+    # In order of replica index.
+    replica_urls: tuple[str, ...]
+    run_id: Digest
+    owner_key: PublicKey
+    invite: Signed[Invite]
+    invite_key_seed: KeySeed
+    # See `ServerTrust.system_roots`.
+    system_roots: bool = False
+
+    def __repr__(self) -> str:
+        return f"Invitation(participant_index={self.invite.body.participant_index})"
+
+    @property
+    def trust(self) -> ServerTrust:
+        return ServerTrust(self.owner_key, self.system_roots)
+
+    @property
+    def node_urls(self) -> dict[str, str]:
+        return {NodeRole.REPLICA.format_name(i): url for i, url in enumerate(self.replica_urls)}
+
+
+def format_invitation(invitation: Invitation) -> str:
+    """Return the token. It is one word of base32, so letter case does not matter."""
+    invite = invitation.invite.body
+    payload = encode(
+        _Payload(
+            invitation.replica_urls,
+            invitation.run_id,
+            invitation.owner_key,
+            invitation.system_roots,
+            invite.participant_index,
+            invite.is_host,
+            invite.is_auditor,
+            invitation.invite.signature,
+            invitation.invite_key_seed,
+        )
+    )
+    text = base64.b32encode(payload + _compute_checksum(payload)).decode()
+    return f"rl{FORMAT_VERSION}_{text.rstrip('=').lower()}"
+
+
+def parse_invitation(token: str) -> Invitation:
+    """Decode and verify a pasted token. Error messages never repeat it."""
+    try:
+        payload = decode(_extract_payload(token), _Payload)
+        invite_key = SigningKey(payload.invite_key_seed).public_key
+        invite = Signed(
+            Invite(payload.participant_index, payload.is_host, payload.is_auditor, invite_key),
+            payload.signature,
+        )
+        verify_signature(payload.run_id, invite, payload.owner_key)
+    except VerificationError as error:
+        raise ConfigurationError(f"the invite is not valid: {error}") from error
+    return Invitation(
+        tuple(map(normalize_url, payload.replica_urls)),
+        payload.run_id,
+        payload.owner_key,
+        invite,
+        payload.invite_key_seed,
+        payload.system_roots,
+    )
+
+
+def _compute_checksum(payload: bytes) -> bytes:
+    return hash_bytes("invitation", payload)[:_CHECKSUM_BYTES]
+
+
+def _extract_payload(token: str) -> bytes:
+    if len(token) > MAX_TOKEN_CHARACTERS:
+        raise ConfigurationError(
+            f"the invite has {len(token)} characters; the limit is {MAX_TOKEN_CHARACTERS}"
+        )
+    match = _TOKEN.fullmatch(_DECORATION.sub("", token).lower())
+    if match is None:
+        raise ConfigurationError(f"this is not an invite: it must start with rl{FORMAT_VERSION}_")
+    version, text = match.groups()
+    if int(version) != FORMAT_VERSION:
+        raise ConfigurationError(
+            f"the invite has format version {version}; this release reads version {FORMAT_VERSION}"
+        )
+    damage_message = "the invite is truncated or mistyped (checksum mismatch); copy all of it again"
+    try:
+        data = base64.b32decode(text + "=" * (-len(text) % 8), casefold=True)
+    except ValueError as error:
+        raise ConfigurationError(damage_message) from error
+    payload, checksum = data[:-_CHECKSUM_BYTES], data[-_CHECKSUM_BYTES:]
+    if checksum != _compute_checksum(payload):
+        raise ConfigurationError(damage_message)
+    return payload

@@ -1,0 +1,121 @@
+"""X.509 certificates, all in PEM.
+
+Clients verify the chain owner key -> run authority -> server. The authority and the servers use
+P-256, which browsers accept; the owner's key is Ed25519. Nodes authenticate each other with
+self-signed certificates from an allowlist, so that one can be withdrawn without the others.
+
+The owner's key cannot be made to confuse a certificate with a statement: the signed bytes of a
+certificate start with 0x30, and those of a statement with `roundledger/`.
+"""
+
+import ipaddress
+from datetime import UTC, datetime
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec, ed25519
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.signatures import KeySeed, PublicKey
+
+# Certificates are always valid, because neither clients' nor nodes' wall clocks are relied on.
+_NOT_BEFORE = datetime(1970, 1, 1, tzinfo=UTC)
+_NOT_AFTER = datetime(9999, 12, 31, 23, 59, 59, tzinfo=UTC)
+_OWNER_NAME = "roundledger owner"
+
+_PrivateKey = ec.EllipticCurvePrivateKey | ed25519.Ed25519PrivateKey
+_PublicKey = ec.EllipticCurvePublicKey | ed25519.Ed25519PublicKey
+
+
+class RunAuthority:
+    """Issues server certificates. Its key is never stored: the owner can certify a new one."""
+
+    def __init__(self, run_id: Digest, owner_seed: KeySeed) -> None:
+        self._name = f"roundledger run {run_id.hex()[:16]}"
+        self._key = ec.generate_private_key(ec.SECP256R1())
+        owner_key = ed25519.Ed25519PrivateKey.from_private_bytes(owner_seed)
+        builder = _start_certificate(self._name, self._key.public_key(), is_authority=True)
+        self._owner_signed_certificate = _sign_certificate(builder, _OWNER_NAME, owner_key)
+        # For browsers, curl and caches, which need a self-signed root.
+        self.root_certificate = _sign_certificate(builder, self._name, self._key)
+
+    def issue_server_identity(self, node_name: str, host: str) -> bytes:
+        """Return a new private key followed by its certificate chain."""
+        key = ec.generate_private_key(ec.SECP256R1())
+        builder = (
+            _start_certificate(node_name, key.public_key(), is_authority=False)
+            .add_extension(x509.SubjectAlternativeName([_build_host_name(host)]), critical=False)
+            .add_extension(x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH]), critical=False)
+        )
+        certificate = _sign_certificate(builder, self._name, self._key)
+        return _encode_private_key(key) + certificate + self._owner_signed_certificate
+
+
+def build_trust_anchor(owner_key: PublicKey) -> bytes:
+    """Wrap `owner_key` in a certificate. A verifier ignores the signature of a trust anchor."""
+    public_key = ed25519.Ed25519PublicKey.from_public_bytes(owner_key)
+    builder = _start_certificate(_OWNER_NAME, public_key, is_authority=True)
+    return _sign_certificate(builder, "roundledger client", ed25519.Ed25519PrivateKey.generate())
+
+
+def build_peer_certificate(node_name: str, seed: KeySeed) -> bytes:
+    """Return the node's self-signed certificate."""
+    key = ed25519.Ed25519PrivateKey.from_private_bytes(seed)
+    builder = _start_certificate(node_name, key.public_key(), is_authority=False)
+    return _sign_certificate(builder, node_name, key)
+
+
+def encode_peer_key(seed: KeySeed) -> bytes:
+    return _encode_private_key(ed25519.Ed25519PrivateKey.from_private_bytes(seed))
+
+
+def _build_name(common_name: str) -> x509.Name:
+    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
+
+
+def _build_host_name(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        return x509.DNSName(host)
+
+
+def _start_certificate(
+    subject: str, public_key: _PublicKey, *, is_authority: bool
+) -> x509.CertificateBuilder:
+    key_usage = x509.KeyUsage(
+        digital_signature=True,
+        content_commitment=False,
+        key_encipherment=False,
+        data_encipherment=False,
+        key_agreement=False,
+        key_cert_sign=is_authority,
+        crl_sign=False,
+        encipher_only=False,
+        decipher_only=False,
+    )
+    return (
+        x509.CertificateBuilder()
+        .subject_name(_build_name(subject))
+        .public_key(public_key)
+        .serial_number(x509.random_serial_number())
+        .not_valid_before(_NOT_BEFORE)
+        .not_valid_after(_NOT_AFTER)
+        .add_extension(x509.BasicConstraints(is_authority, path_length=None), critical=True)
+        .add_extension(key_usage, critical=True)
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(public_key), critical=False)
+    )
+
+
+def _sign_certificate(builder: x509.CertificateBuilder, issuer: str, key: _PrivateKey) -> bytes:
+    identifier = x509.AuthorityKeyIdentifier.from_issuer_public_key(key.public_key())
+    builder = builder.issuer_name(_build_name(issuer)).add_extension(identifier, critical=False)
+    algorithm = None if isinstance(key, ed25519.Ed25519PrivateKey) else hashes.SHA256()
+    return builder.sign(key, algorithm).public_bytes(serialization.Encoding.PEM)
+
+
+def _encode_private_key(key: _PrivateKey) -> bytes:
+    return key.private_bytes(
+        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    )

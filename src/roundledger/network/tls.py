@@ -1,0 +1,112 @@
+"""TLS contexts for clients and nodes, and the rule that plaintext stays on loopback."""
+
+import ipaddress
+import ssl
+from dataclasses import dataclass
+from functools import cache
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.signatures import PublicKey
+
+
+@dataclass(frozen=True)
+class ServerTrust:
+    """The server certificates that a client accepts."""
+
+    # The owner's key signs the run's certificate authority, so this key is the whole pin.
+    owner_key: PublicKey
+    # Also accept the operating system's authorities, for an owner's own certificate.
+    system_roots: bool = False
+
+
+@dataclass(frozen=True)
+class PeerContexts:
+    client: ssl.SSLContext
+    server: ssl.SSLContext
+
+
+def is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host.lower() == "localhost"
+
+
+def normalize_url(url: str) -> str:
+    """Return the base URL of a node without a trailing slash. Raise if it is not safe to use."""
+    try:
+        parts = urlsplit(url.strip())
+        is_valid = parts.scheme in ("http", "https") and parts.port != 0
+    except ValueError as error:
+        raise ConfigurationError(f"URL {url!r} is malformed: {error}") from error
+    if not is_valid or not parts.hostname or parts.query or parts.fragment or parts.username:
+        raise ConfigurationError(f"URL {url!r} must have the form https://HOST:PORT")
+    if parts.scheme == "http" and not is_loopback(parts.hostname):
+        raise ConfigurationError(f"URL {url!r} must use https, because its host is not loopback")
+    return parts.geturl().rstrip("/")
+
+
+def parse_address(address: str) -> tuple[str, int]:
+    """Split `HOST:PORT` or `[IPV6]:PORT`."""
+    try:
+        parts = urlsplit(f"//{address.strip()}")
+        if parts.hostname and parts.port is not None and not parts.path:
+            return parts.hostname, parts.port
+    except ValueError as error:
+        raise ConfigurationError(f"address {address!r} is malformed: {error}") from error
+    raise ConfigurationError(f"address {address!r} must have the form HOST:PORT")
+
+
+def format_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def _create_context(protocol: int) -> ssl.SSLContext:
+    context = ssl.SSLContext(protocol)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    if protocol == ssl.PROTOCOL_TLS_SERVER:
+        context.num_tickets = 0  # asyncio clients cannot resume a session.
+    return context
+
+
+@cache
+def get_client_context(trust: ServerTrust) -> ssl.SSLContext:
+    """Return the context that all clients of this process with the same `trust` share."""
+    # Imported here so that processes on plaintext loopback do not load `cryptography`.
+    from roundledger.network.certificates import build_trust_anchor
+
+    context = _create_context(ssl.PROTOCOL_TLS_CLIENT)
+    context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
+    context.load_verify_locations(cadata=build_trust_anchor(trust.owner_key).decode())
+    if trust.system_roots:
+        context.load_default_certs()
+    return context
+
+
+def create_server_context(chain_path: Path, key_path: Path) -> ssl.SSLContext:
+    return _load_chain(_create_context(ssl.PROTOCOL_TLS_SERVER), chain_path, key_path)
+
+
+def create_peer_contexts(identity_path: Path, peers_path: Path) -> PeerContexts:
+    """Return contexts for mutual TLS that accept exactly the certificates in `peers_path`."""
+    contexts = PeerContexts(
+        _create_context(ssl.PROTOCOL_TLS_CLIENT), _create_context(ssl.PROTOCOL_TLS_SERVER)
+    )
+    for context in (contexts.client, contexts.server):
+        context.check_hostname = False  # The peer handshake checks the node's name.
+        context.verify_mode = ssl.CERT_REQUIRED
+        context.load_verify_locations(peers_path)
+        _load_chain(context, identity_path, identity_path)
+    return contexts
+
+
+def _load_chain(context: ssl.SSLContext, chain_path: Path, key_path: Path) -> ssl.SSLContext:
+    try:
+        context.load_cert_chain(chain_path, key_path)
+    except OSError as error:
+        raise ConfigurationError(
+            f"cannot load the TLS certificate {chain_path} with the key {key_path}: {error}"
+        ) from error
+    return context
