@@ -77,7 +77,9 @@ class Program(ABC):
         """Return the weights before round 1. The default is uniform in [-1/8, 1/8)."""
         hasher = create_hasher("initial-weights").update(encode(self.recipe.seed))
         stream = hasher.digest(2 * len(parameter_range), seek=2 * parameter_range.start)
-        return (np.frombuffer(stream, "<i2") >> 2).astype(np.int32)
+        weights = np.frombuffer(stream, "<i2").astype(np.int32)
+        weights >>= 2
+        return weights
 
     def get_held_out_ranges(self) -> list[range]:
         """Return the byte ranges of the dataset that `compute_loss` reads."""
