@@ -32,6 +32,8 @@ class Participant(Struct, array_like=True, gc=False):
     enroll_index: int
     is_host: bool
     is_auditor: bool
+    # A pseudorandom number, not of the participant's choosing, for assigning audits.
+    rank_key: int
     credited_round_count: int = 0
     # The highest accept index among the contributions it executed that passed an audit, and the
     # same over final rounds alone, where passes can no longer be voided.
@@ -136,9 +138,9 @@ class Round(Struct):
     window_start_ms: int | None = None
     loss_micronats: int | None = None
 
-    # The value that drew its latest sample. It also assigns the round's audits.
+    # The reveal that drew its latest sample. That value also assigns the round's audits.
     beacon_value: bytes = b""
-    is_sample_drawn: bool = False
+    draw_index: int = 0
     is_screened: bool = False
     # Under block coverage: the last round of its block, once the block is drawn.
     block_end: int | None = None
@@ -149,8 +151,17 @@ class Round(Struct):
     def is_sealed(self) -> bool:
         return self.seal_index is not None
 
+    @property
+    def is_sample_drawn(self) -> bool:
+        return self.seal_index is not None and self.draw_index > self.seal_index
+
     def list_unfilled_hosts(self) -> list[int]:
         return sorted(self.host_indexes - self.contributions.keys())
+
+    def abandon_contribution(self, host_index: int) -> None:
+        contribution = self.contributions.pop(host_index)
+        if contribution.audit_reason:
+            self.abandoned[contribution.contribution_id] = contribution
 
     def iterate_all_contributions(self) -> Iterator[Contribution]:
         yield from self.contributions.values()
@@ -248,6 +259,12 @@ class LedgerState(Struct):
     def build_checkpoint(self, commit: CommittedRound | None) -> Checkpoint:
         """Return the checkpoint that `commit` produced, or the initial one for None."""
         return build_checkpoint(commit.results) if commit else self.manifest.initial_checkpoint
+
+    def get_open_round(self, open_index: int) -> Round:
+        round_ = self.open_round
+        if round_ is None or round_.open_index != open_index:
+            raise RejectedCommandError(f"open_index={open_index} is not the open round")
+        return round_
 
     def get_sealed_round(self, seal_index: int) -> Round:
         for round_ in self.rounds.values():

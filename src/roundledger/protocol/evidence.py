@@ -13,6 +13,12 @@ class EquivocationProof(Record, frozen=True):
     first: SignedHeader
     second: SignedHeader
 
+    @property
+    def is_conflicting(self) -> bool:
+        first, second = self.first.body, self.second.body
+        is_same_claim = (first.slot, first.executor_index) == (second.slot, second.executor_index)
+        return is_same_claim and first != second
+
 
 class TraceClaim(Statement, frozen=True):
     """A party's claim about the state after the first `operation_count` operations of a slot."""

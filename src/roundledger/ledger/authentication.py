@@ -1,0 +1,48 @@
+"""Checks the signatures inside a command against the keys that the ledger has enrolled."""
+
+from collections.abc import Iterator
+from typing import Any
+
+from roundledger.ledger.state import LedgerState
+from roundledger.protocol import entries
+from roundledger.protocol.enrollment import verify_enrollment
+from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.manifest import Run
+from roundledger.protocol.signatures import PublicKey, Signed, verify_signature
+
+
+def get_public_key(state: LedgerState, participant_index: int) -> PublicKey:
+    if participant_index not in state.participants:
+        raise VerificationError(f"participant {participant_index} is not enrolled")
+    return state.participants[participant_index].public_key
+
+
+def iterate_signed_statements(command: entries.Command) -> Iterator[tuple[Signed[Any], int]]:
+    """Yield each statement that a participant signed, with that participant's index."""
+    match command:
+        case entries.Accept(headers):
+            yield from ((header, header.body.executor_index) for header in headers)
+        case entries.RecordPasses(passes):
+            yield from ((audit_pass, audit_pass.body.auditor_index) for audit_pass in passes)
+        case entries.OpenDispute(challenge):
+            yield challenge, challenge.body.challenger_index
+            yield challenge.body.header, challenge.body.header.body.executor_index
+        case entries.RecordVerdict(verdict):
+            yield verdict.header, verdict.header.body.executor_index
+            for fraud_proof in verdict.fraud_proofs:
+                yield fraud_proof.before, fraud_proof.party_index
+                yield fraud_proof.after, fraud_proof.party_index
+        case entries.RecordEquivocation(proof):
+            yield proof.first, proof.first.body.executor_index
+            yield proof.second, proof.second.body.executor_index
+
+
+def verify_command_signatures(run: Run, state: LedgerState, command: entries.Command) -> None:
+    match command:
+        case entries.Enroll(enrollment):
+            verify_enrollment(run, enrollment)
+        case entries.ApplyOrder(order):
+            verify_signature(run.run_id, order, run.manifest.owner_key)
+        case _:
+            for signed, signer_index in iterate_signed_statements(command):
+                verify_signature(run.run_id, signed, get_public_key(state, signer_index))

@@ -1,0 +1,176 @@
+"""Challenges, verdicts and equivocation: who is convicted, and on what evidence."""
+
+from collections.abc import Iterator
+
+from roundledger.ledger.audits import extend_coverage, refresh_audit
+from roundledger.ledger.rollback import apply_convictions
+from roundledger.ledger.state import Contribution, Dispute, LedgerState, RejectedCommandError
+from roundledger.protocol.audits import Challenge, get_claimed_result
+from roundledger.protocol.contributions import Header
+from roundledger.protocol.entries import OpenDispute
+from roundledger.protocol.evidence import EquivocationProof, Verdict
+from roundledger.protocol.history import Advisory, Conviction, Offence
+
+
+def _list_contributions(state: LedgerState, header: Header) -> list[Contribution]:
+    """Return the records of `header` in its non-final round, in the lineage or abandoned."""
+    round_ = state.rounds.get(header.slot.round_number)
+    if round_ is None:
+        return []
+    candidates = (round_.contributions.get(header.slot.host_index), *round_.abandoned.values())
+    return [candidate for candidate in candidates if candidate and candidate.header == header]
+
+
+def _list_passing_auditors(state: LedgerState, header: Header) -> tuple[int, ...]:
+    sources: list[Contribution | Dispute] = [
+        *_list_contributions(state, header),
+        *state.list_disputes(header),
+    ]
+    return tuple(sorted({index for source in sources for index in source.auditor_indexes}))
+
+
+def _is_assigned(state: LedgerState, challenge: Challenge) -> bool:
+    return any(
+        challenge.challenger_index in audit.assignees
+        for contribution in _list_contributions(state, challenge.header.body)
+        if (audit := state.audits.get(contribution.contribution_id))
+    )
+
+
+def check_challenge(state: LedgerState, command: OpenDispute) -> None:
+    challenge = command.challenge.body
+    challenger, header = challenge.challenger_index, challenge.header.body
+    round_number = header.slot.round_number
+    own_disputes = [
+        dispute
+        for dispute in state.disputes
+        if dispute.challenge.body.challenger_index == challenger
+    ]
+    if challenger not in state.active_auditors:
+        raise RejectedCommandError(f"participant {challenger} is not an active auditor")
+    if challenger == header.executor_index:
+        raise RejectedCommandError(f"participant {challenger} cannot challenge its own header")
+    if challenge.result == get_claimed_result(header):
+        raise RejectedCommandError("the challenge has the same result as the header")
+    if any(dispute.header == header for dispute in own_disputes):
+        raise RejectedCommandError(f"auditor {challenger} already challenges this header")
+    if (round_number <= state.final_round) != (command.final_slot is not None):
+        raise RejectedCommandError(f"final_slot does not match the phase of round {round_number}")
+    if any(advisory.slot == header.slot for advisory in state.advisories):
+        raise RejectedCommandError("an advisory already covers this slot")
+    if _is_assigned(state, challenge):
+        return
+    if command.final_slot is None and state.find_contribution(header) is None:
+        raise RejectedCommandError(f"round {round_number} does not hold the challenged header")
+    if not all(dispute.is_assigned for dispute in own_disputes):
+        raise RejectedCommandError(f"auditor {challenger} already has an unassigned challenge open")
+
+
+def open_dispute(state: LedgerState, command: OpenDispute) -> None:
+    check_challenge(state, command)
+    challenge, final_slot = command.challenge.body, command.final_slot
+    header = challenge.header.body
+    if final_slot:
+        stripe_weights, auditors = final_slot.stripe_weights, final_slot.auditor_indexes
+    else:
+        stripe_weights = state.get_stripe_weights(header)
+        auditors = _list_passing_auditors(state, header)
+    state.disputes.append(
+        Dispute(
+            open_index=state.log_index,
+            challenge=command.challenge,
+            stripe_weights=stripe_weights,
+            is_assigned=_is_assigned(state, challenge),
+            is_final=final_slot is not None,
+            auditor_indexes=auditors,
+            last_held_round=state.last_opened_round,
+        )
+    )
+    for contribution in _list_contributions(state, header):
+        refresh_audit(state, contribution)
+
+
+def _is_header_false(verdict: Verdict) -> bool:
+    return verdict.reexecution not in (None, get_claimed_result(verdict.header.body))
+
+
+def _iterate_offences(
+    state: LedgerState, verdict: Verdict
+) -> Iterator[tuple[int, Offence, str | None]]:
+    """Yield (participant index, offence, operation name) for everyone who signed a wrong result."""
+    header = verdict.header.body
+    for proof in verdict.fraud_proofs:
+        yield proof.party_index, Offence.FALSE_OPERATION, proof.operation_name
+    if _is_header_false(verdict):
+        yield header.executor_index, Offence.FALSE_HEADER, None
+        for auditor_index in _list_passing_auditors(state, header):
+            yield auditor_index, Offence.FALSE_PASS, None
+    for dispute in state.list_disputes(header):
+        if verdict.reexecution not in (None, dispute.challenge.body.result):
+            yield dispute.challenge.body.challenger_index, Offence.FALSE_CHALLENGE, None
+
+
+def _list_convictions(state: LedgerState, verdict: Verdict) -> list[Conviction]:
+    convictions: dict[int, Conviction] = {}
+    slot = verdict.header.body.slot
+    for index, offence, operation_name in _iterate_offences(state, verdict):
+        if index not in state.participants:
+            raise RejectedCommandError(f"participant {index} is not enrolled")
+        if index not in state.convictions and index not in convictions:
+            convictions[index] = Conviction(index, state.log_index, offence, slot, operation_name)
+    return list(convictions.values())
+
+
+def check_verdict(state: LedgerState, verdict: Verdict) -> None:
+    header = verdict.header.body
+    disputes = state.list_disputes(header)
+    if verdict.reexecution is None:
+        if all(proof.party_index != header.executor_index for proof in verdict.fraud_proofs):
+            raise RejectedCommandError("only a re-execution can clear the executor")
+        if any(dispute.needs_reexecution for dispute in disputes):
+            raise RejectedCommandError("a pass or a final round needs a re-execution")
+    completes_audit = verdict.reexecution is not None and any(
+        contribution.contribution_id in state.audits
+        for contribution in _list_contributions(state, header)
+    )
+    if not (_list_convictions(state, verdict) or disputes or completes_audit):
+        raise RejectedCommandError("the header is already settled")
+
+
+def record_verdict(state: LedgerState, verdict: Verdict) -> None:
+    check_verdict(state, verdict)
+    header = verdict.header.body
+    convictions = _list_convictions(state, verdict)
+    is_final = any(dispute.is_final for dispute in state.list_disputes(header))
+    if is_final and _is_header_false(verdict):
+        state.advisories.append(Advisory(state.log_index, header.slot, header.executor_index))
+        state.certificate_link = state.link
+    state.disputes = [dispute for dispute in state.disputes if dispute.header != header]
+    if verdict.reexecution == get_claimed_result(header):
+        for contribution in _list_contributions(state, header):
+            contribution.is_passed_by_referee = True
+            extend_coverage(state, contribution)
+            refresh_audit(state, contribution)
+    if convictions:
+        apply_convictions(state, convictions)
+
+
+def check_equivocation(state: LedgerState, proof: EquivocationProof) -> None:
+    executor_index = proof.first.body.executor_index
+    if not proof.is_conflicting:
+        raise RejectedCommandError("the headers are not two results for one slot and executor")
+    if executor_index not in state.participants or executor_index in state.convictions:
+        raise RejectedCommandError(f"participant {executor_index} is convicted or not enrolled")
+
+
+def record_equivocation(state: LedgerState, proof: EquivocationProof) -> None:
+    check_equivocation(state, proof)
+    header = proof.first.body
+    apply_convictions(
+        state,
+        [
+            Conviction(
+                header.executor_index, state.log_index, Offence.EQUIVOCATION, header.slot, None
+            )
+        ],
+    )

@@ -1,0 +1,89 @@
+"""What the state asks of hosts, auditors and the referee."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+
+from roundledger.ledger.admission import is_eligible
+from roundledger.ledger.audits import get_excluded_auditors
+from roundledger.ledger.selection import AUDIT_PRIORITIES
+from roundledger.ledger.state import Audit, LedgerState
+from roundledger.protocol.api.participation import AuditTask, DisputeTask
+from roundledger.protocol.replies import Assignment
+
+
+def build_assignment(state: LedgerState, time_ms: int) -> Assignment | None:
+    round_, parent = state.open_round, state.head_commit
+    if round_ is None:
+        return None
+    return Assignment(
+        round_number=round_.round_number,
+        open_index=round_.open_index,
+        base_digest=round_.base_digest,
+        stripe_weights=round_.stripe_weights[round_.base_digest],
+        parent_digest=parent.base_digest if parent else None,
+        stripe_deltas=tuple(result.delta for result in parent.results) if parent else (),
+        remaining_ms=None if round_.has_roster else max(0, round_.deadline_ms - time_ms),
+    )
+
+
+def list_open_slots(state: LedgerState, participant_index: int) -> tuple[int, ...]:
+    """Return the hosts whose unfilled slots the participant may fill, its own first."""
+    round_ = state.open_round
+    if round_ is None:
+        return ()
+    substituted_hosts = [
+        host_index
+        for host_index, substitution in round_.substitutions.items()
+        if participant_index in substitution.executor_indexes
+    ]
+    return tuple(
+        host_index
+        for host_index in (participant_index, *substituted_hosts)
+        if host_index not in round_.contributions
+        and is_eligible(state, round_, host_index, participant_index)
+    )
+
+
+def _build_tasks(state: LedgerState, audits: Iterable[Audit]) -> tuple[AuditTask, ...]:
+    ordered = sorted(audits, key=lambda audit: (AUDIT_PRIORITIES[audit.reason], audit.round_number))
+    return tuple(
+        AuditTask(
+            audit.contribution_id,
+            audit.reason,
+            audit.signed_header,
+            state.get_stripe_weights(audit.signed_header.body),
+        )
+        for audit in ordered
+    )
+
+
+def group_audit_tasks(state: LedgerState) -> dict[int, tuple[AuditTask, ...]]:
+    """Return each auditor's current assignments, in order of priority."""
+    queues = defaultdict(list)
+    for audit in state.audits.values():
+        if audit.assignees and audit.assignees[-1] in state.active_auditors:
+            queues[audit.assignees[-1]].append(audit)
+    return {index: _build_tasks(state, audits) for index, audits in queues.items()}
+
+
+def list_referee_audits(state: LedgerState) -> tuple[AuditTask, ...]:
+    """Return the required audits that no active auditor may run."""
+    return _build_tasks(
+        state,
+        (
+            audit
+            for audit in state.audits.values()
+            if audit.is_required and state.active_auditors <= get_excluded_auditors(state, audit)
+        ),
+    )
+
+
+def list_dispute_tasks(state: LedgerState, participant_index: int) -> tuple[DisputeTask, ...]:
+    """Return one task per disputed header to which the participant is a party."""
+    tasks = {
+        dispute.header: DisputeTask(dispute.challenge.body.header, dispute.stripe_weights)
+        for dispute in state.disputes
+        if participant_index
+        in (dispute.header.executor_index, dispute.challenge.body.challenger_index)
+    }
+    return tuple(tasks.values())

@@ -1,0 +1,95 @@
+"""Enrollment and the owner's orders."""
+
+from roundledger.ledger.state import LedgerState, Participant, RejectedCommandError
+from roundledger.protocol.digests import hash_values
+from roundledger.protocol.enrollment import Enrollment
+from roundledger.protocol.orders import (
+    AmendAuditPolicy,
+    EndRun,
+    Order,
+    Pause,
+    Reinstate,
+    ReplaceBeacon,
+    ReplaceReplicaKey,
+    Resume,
+    Revoke,
+)
+from roundledger.protocol.signatures import Signed
+
+
+def refresh_roles(state: LedgerState, participant_index: int) -> None:
+    """Bring `active_hosts` and `active_auditors` up to date for one participant."""
+    participant = state.participants[participant_index]
+    is_barred = participant_index in state.revocations or participant_index in state.convictions
+    for members, has_role in (
+        (state.active_hosts, participant.is_host),
+        (state.active_auditors, participant.is_auditor),
+    ):
+        if has_role and not is_barred:
+            members.add(participant_index)
+        else:
+            members.discard(participant_index)
+
+
+def check_enrollment(state: LedgerState, enrollment: Enrollment) -> None:
+    index = enrollment.invite.body.participant_index
+    if index in state.participants:
+        raise RejectedCommandError(f"the invite of participant {index} is already redeemed")
+    if index in state.revocations:
+        raise RejectedCommandError(f"the invite of participant {index} is revoked")
+    if enrollment.public_key in state.enrolled_keys:
+        raise RejectedCommandError(f"key {enrollment.public_key.hex()} is already enrolled")
+
+
+def enroll_participant(state: LedgerState, enrollment: Enrollment) -> None:
+    check_enrollment(state, enrollment)
+    invite = enrollment.invite.body
+    state.enrolled_keys.add(enrollment.public_key)
+    rank_key = int.from_bytes(hash_values("rank", state.run_id, invite.participant_index)[:7])
+    state.participants[invite.participant_index] = Participant(
+        enrollment.public_key, state.log_index, invite.is_host, invite.is_auditor, rank_key
+    )
+    refresh_roles(state, invite.participant_index)
+
+
+def check_order(state: LedgerState, signed_order: Signed[Order]) -> None:
+    order = signed_order.body
+    if state.orders and order.sequence_number <= state.orders[-1].body.sequence_number:
+        raise RejectedCommandError(
+            f"order has sequence_number={order.sequence_number}, "
+            f"but order {state.orders[-1].body.sequence_number} is already applied"
+        )
+    if isinstance(action := order.action, ReplaceReplicaKey):
+        if action.replica_index >= len(state.replica_keys):
+            raise RejectedCommandError(f"the run has no replica_index={action.replica_index}")
+        if action.public_key in state.replica_keys:
+            raise RejectedCommandError(f"key {action.public_key.hex()} is already a replica key")
+
+
+def apply_order(state: LedgerState, signed_order: Signed[Order]) -> None:
+    check_order(state, signed_order)
+    state.orders.append(signed_order)
+    match signed_order.body.action:
+        case Revoke(indexes) | Reinstate(indexes) as action:
+            # An index that is not enrolled yet names an unredeemed invite.
+            for index in indexes:
+                if isinstance(action, Revoke):
+                    state.revocations.setdefault(index, state.last_opened_round)
+                else:
+                    state.revocations.pop(index, None)
+                if index in state.participants:
+                    refresh_roles(state, index)
+        case Pause():
+            state.is_paused = True
+        case Resume():
+            state.is_paused = False
+        case EndRun():
+            state.last_round, state.is_ending = state.last_opened_round, True
+        case AmendAuditPolicy(policy):
+            state.audit_policy = policy
+        case ReplaceReplicaKey(replica_index, public_key):
+            state.replica_keys[replica_index] = public_key
+            state.certificate_link = state.link
+        case ReplaceBeacon(commitment):
+            state.beacon_commitment = state.beacon_value = commitment
+            state.beacon_position = 0

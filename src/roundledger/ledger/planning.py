@@ -1,0 +1,160 @@
+"""The leader's scheduling of beacon reveals, audits and substitutes.
+
+These are heuristics: the entries name their results, so replay does not depend on this module.
+"""
+
+from collections import Counter, deque
+from collections.abc import Iterable, Iterator, Mapping
+from itertools import islice
+
+from roundledger.ledger.audits import iterate_assignable, list_next_auditors
+from roundledger.ledger.conditions import find_finality_blocker, is_coverage_due, iterate_uncovered
+from roundledger.ledger.rounds import can_substitute, is_substitute_due
+from roundledger.ledger.selection import find_due_block
+from roundledger.ledger.state import Audit, Contribution, LedgerState, Round
+from roundledger.protocol.entries import Appointment, AppointSubstitutes, AssignAudits, AuditTarget
+from roundledger.protocol.manifest import Coverage
+
+# The queue length of the referee while the run has no auditor.
+REFEREE_AUDIT_CAPACITY = 64
+
+
+def needs_beacon(state: LedgerState, time_ms: int) -> bool:
+    """Return whether a draw is due. Repeats wait for the next seal unless they delay finality."""
+    if any(round_.is_sealed and not round_.is_sample_drawn for round_ in state.rounds.values()):
+        return True
+    if find_due_block(state, time_ms):
+        return True
+    oldest = state.rounds.get(state.final_round + 1)
+    if oldest is None or not state.undrawn_repeats:
+        return False
+    blocker = find_finality_blocker(state, oldest, time_ms)
+    return blocker is not None and blocker.code == "repeats"
+
+
+def _find_latest_work(drawn_rounds: list[Round], uncovered: Contribution) -> Contribution:
+    """Return the newest contribution whose audit would cover `uncovered`."""
+    executor_index = uncovered.header.executor_index
+    for round_ in reversed(drawn_rounds):
+        own = round_.contributions.get(executor_index)
+        if own and own.header.executor_index == executor_index:
+            return own if own.accept_index > uncovered.accept_index else uncovered
+    return uncovered
+
+
+def _iterate_coverage_targets(state: LedgerState, time_ms: int) -> Iterator[AuditTarget]:
+    """Serve the oldest round first, and audit each executor's newest work, which covers most."""
+    drawn_rounds = [round_ for round_ in state.rounds.values() if round_.is_sample_drawn]
+    # By executor: the covered index that it reaches once its pending audits pass.
+    pending_coverage: Counter[int] = Counter()
+    pending_ids = set()
+
+    def expect_pass(contribution: Contribution) -> None:
+        executor = contribution.header.executor_index
+        pending_coverage[executor] = max(pending_coverage[executor], contribution.accept_index)
+        pending_ids.add(contribution.contribution_id)
+
+    for audit in state.audits.values():
+        if audit.is_required:
+            expect_pass(state.get_audited_contribution(audit))
+    accused = {dispute.header.executor_index for dispute in state.disputes}
+    for round_ in drawn_rounds:
+        if round_.audit_policy.coverage is not Coverage.LATEST:
+            continue
+        if not is_coverage_due(state, round_, time_ms):
+            return
+        # Newest first: one audit then covers all the slots that a substitute filled.
+        for uncovered in reversed(list(iterate_uncovered(state, round_))):
+            executor_index = uncovered.header.executor_index
+            if (
+                executor_index not in accused
+                and uncovered.contribution_id not in pending_ids
+                and pending_coverage[executor_index] <= uncovered.accept_index
+            ):
+                target = _find_latest_work(drawn_rounds, uncovered)
+                expect_pass(target)
+                yield AuditTarget(target.header.slot.round_number, target.header.slot.host_index)
+
+
+def _iterate_best_effort_targets(state: LedgerState) -> Iterator[AuditTarget]:
+    """Serve the newest round first, since finalization cancels the oldest round's audits."""
+    for round_ in reversed(state.rounds.values()):
+        if round_.audit_policy.best_effort:
+            for host_index in round_.unselected_hosts:
+                yield AuditTarget(round_.round_number, host_index)
+
+
+def _count_free_capacity(audits: Iterable[Audit], capacities: Mapping[int, int]) -> int:
+    """Count per auditor, so that one who never answers cannot use up the others' capacity."""
+    queue_lengths = Counter(audit.assignees[-1] for audit in audits if audit.assignees)
+    return sum(max(0, capacity - queue_lengths[index]) for index, capacity in capacities.items())
+
+
+def plan_audits(
+    state: LedgerState, time_ms: int, capacities: Mapping[int, int]
+) -> AssignAudits | None:
+    """Return the entry that keeps the live auditors busy, or None if it would change nothing.
+
+    Capacity decides how many audits start, never who gets them. Starting a coverage audit late
+    lets it cover more rounds.
+    """
+    capacities = {
+        index: capacity
+        for index, capacity in capacities.items()
+        if capacity and index in state.active_auditors
+    }
+    if state.active_auditors and not capacities:
+        return None
+    moved_audits = [
+        audit
+        for audit in iterate_assignable(state)
+        if list_next_auditors(state, audit, capacities, time_ms)
+    ]
+    required_audits = [audit for audit in state.audits.values() if audit.is_required]
+    if capacities:
+        coverage_count = _count_free_capacity(required_audits, capacities)
+    else:
+        coverage_count = REFEREE_AUDIT_CAPACITY - len(required_audits)
+    coverage_count -= sum(audit.is_required for audit in moved_audits)
+    coverage = tuple(islice(_iterate_coverage_targets(state, time_ms), max(0, coverage_count)))
+
+    # During re-derivation, auditors' cores are better spent on substituting.
+    is_rederiving = state.head_round + 1 < state.last_opened_round
+    idle_count = _count_free_capacity(state.audits.values(), capacities)
+    idle_count = 0 if is_rederiving else max(0, idle_count - len(moved_audits) - len(coverage))
+    best_effort = tuple(islice(_iterate_best_effort_targets(state), idle_count))
+    if not (moved_audits or coverage or best_effort):
+        return None
+    return AssignAudits(tuple(sorted(capacities)), coverage, best_effort)
+
+
+def plan_substitutes(
+    state: LedgerState, time_ms: int, candidates: Iterable[int]
+) -> AppointSubstitutes | None:
+    """Spread the overdue slots of the open round over the live `candidates` that are idle."""
+    round_ = state.open_round
+    if round_ is None or len(round_.contributions) == len(round_.host_indexes):
+        return None
+    unfilled_hosts = round_.list_unfilled_hosts()
+    due_hosts = [host for host in unfilled_hosts if is_substitute_due(state, round_, host, time_ms)]
+    if not due_hosts:
+        return None
+    workloads = Counter(unfilled_hosts)
+    for host_index in unfilled_hosts:
+        if substitution := round_.substitutions.get(host_index):
+            workloads.update(substitution.executor_indexes)
+    # Dedicated auditors come first: they have no slot of their own to recompute.
+    idle_candidates = deque(
+        sorted(
+            (index for index in candidates if not workloads[index]),
+            key=lambda index: (index in round_.host_indexes, index),
+        )
+    )
+    appointments = []
+    for host_index in due_hosts:
+        for _ in range(len(idle_candidates)):
+            idle_candidates.rotate(-1)
+            if can_substitute(state, round_, host_index, idle_candidates[-1]):
+                appointments.append(Appointment(host_index, idle_candidates[-1]))
+                break
+    return AppointSubstitutes(round_.open_index, tuple(appointments)) if appointments else None

@@ -1,0 +1,178 @@
+"""The life of a round: open, accept, seal, commit, finalize.
+
+A round that a rollback abandoned passes through the same functions again.
+"""
+
+from collections.abc import Sequence
+
+from roundledger.ledger.admission import Admission, judge_header
+from roundledger.ledger.conditions import (
+    find_finality_blocker,
+    find_open_blocker,
+    find_seal_blocker,
+    reject_if_blocked,
+)
+from roundledger.ledger.state import (
+    Contribution,
+    LedgerState,
+    RejectedCommandError,
+    Round,
+    Substitution,
+)
+from roundledger.protocol.api.reads import Phase
+from roundledger.protocol.checkpoints import StripeResult
+from roundledger.protocol.contributions import SignedHeader
+from roundledger.protocol.entries import Appointment
+from roundledger.protocol.history import CommittedRound, FinalContribution, FinalRound
+
+# A round that opens within this share of its length after the last deadline keeps the cadence.
+CADENCE_TOLERANCE_PERCENT = 10
+MAX_TIMEOUT_DOUBLINGS = 6
+
+
+def open_round(state: LedgerState, round_number: int) -> None:
+    if round_number != state.head_round + 1:
+        raise RejectedCommandError(f"round {round_number} does not follow {state.head_round}")
+    reject_if_blocked(find_open_blocker(state))
+    base = state.build_checkpoint(state.head_commit)
+    base_digest = base.compute_weights_digest()
+    round_ms, delay_ms = state.policy.round_ms, state.time_ms - state.last_deadline_ms
+    keeps_cadence = (
+        round_number > max(1, state.last_opened_round)
+        and 0 <= 100 * delay_ms <= CADENCE_TOLERANCE_PERCENT * round_ms
+    )
+    state.last_deadline_ms = round_ms + (state.last_deadline_ms if keeps_cadence else state.time_ms)
+
+    round_ = state.rounds.setdefault(
+        round_number, Round(round_number, state.audit_policy, base_digest)
+    )
+    if round_.base_digest != base_digest:
+        for host_index in list(round_.contributions):
+            round_.abandon_contribution(host_index)
+    round_.phase, round_.open_index = Phase.OPEN, state.log_index
+    round_.opened_ms, round_.deadline_ms = state.time_ms, state.last_deadline_ms
+    round_.base_digest = base_digest
+    round_.stripe_weights[base_digest] = base.stripe_weights
+    for substitution in round_.substitutions.values():
+        substitution.next_due_ms = state.time_ms + state.policy.substitute_timeout_ms
+
+
+def accept_headers(state: LedgerState, headers: Sequence[SignedHeader]) -> None:
+    for signed_header in headers:
+        header = signed_header.body
+        if judge_header(state, header) is not Admission.ADMISSIBLE:
+            continue
+        round_, host_index = state.rounds[header.slot.round_number], header.slot.host_index
+        round_.contributions[host_index] = Contribution(
+            state.next_contribution_id, signed_header, state.log_index
+        )
+        state.next_contribution_id += 1
+        round_.host_indexes.add(host_index)
+        if header.executor_index != host_index:
+            round_.substitute_indexes.add(header.executor_index)
+        # New work gets a full window and its own coverage draw.
+        round_.window_start_ms = round_.block_end = None
+
+
+def is_substitute_due(state: LedgerState, round_: Round, host_index: int, time_ms: int) -> bool:
+    """Return whether the unfilled slot of `host_index` should get one more eligible executor."""
+    if substitution := round_.substitutions.get(host_index):
+        return time_ms >= substitution.next_due_ms
+    timeout_ms = 0 if host_index in state.revocations else state.policy.substitute_timeout_ms
+    return time_ms >= round_.opened_ms + timeout_ms
+
+
+def can_substitute(state: LedgerState, round_: Round, host_index: int, candidate: int) -> bool:
+    substitution = round_.substitutions.get(host_index)
+    return (
+        candidate != host_index
+        and (candidate in state.active_hosts or candidate in state.active_auditors)
+        and not (substitution and candidate in substitution.executor_indexes)
+    )
+
+
+def appoint_substitutes(
+    state: LedgerState, open_index: int, appointments: Sequence[Appointment]
+) -> None:
+    round_ = state.get_open_round(open_index)
+    unfilled_hosts = set(round_.list_unfilled_hosts())
+    for appointment in appointments:
+        host_index, substitute_index = appointment.host_index, appointment.substitute_index
+        if (
+            host_index in unfilled_hosts
+            and is_substitute_due(state, round_, host_index, state.time_ms)
+            and can_substitute(state, round_, host_index, substitute_index)
+        ):
+            substitution = round_.substitutions.setdefault(host_index, Substitution([], 0))
+            substitution.executor_indexes.append(substitute_index)
+            doublings = min(len(substitution.executor_indexes), MAX_TIMEOUT_DOUBLINGS)
+            timeout_ms = state.policy.substitute_timeout_ms << doublings
+            substitution.next_due_ms = state.time_ms + timeout_ms
+
+
+def seal_round(state: LedgerState, open_index: int) -> None:
+    round_ = state.get_open_round(open_index)
+    reject_if_blocked(find_seal_blocker(state, round_, state.time_ms))
+    round_.phase, round_.seal_index, round_.has_roster = Phase.SEALED, state.log_index, True
+    round_.audit_policy = state.audit_policy
+    round_.is_screened = not (round_.audit_policy.screen_count and round_.contributions)
+
+
+def commit_round(state: LedgerState, seal_index: int, results: tuple[StripeResult, ...]) -> None:
+    round_ = state.get_sealed_round(seal_index)
+    if round_.commit:
+        raise RejectedCommandError(f"round {round_.round_number} is already committed")
+    if len(results) != (stripe_count := state.manifest.recipe.stripe_count):
+        raise RejectedCommandError(f"commit has {len(results)} results for {stripe_count} stripes")
+    round_.phase, state.head_round = Phase.COMMITTED, round_.round_number
+    round_.commit = CommittedRound(
+        round_number=round_.round_number,
+        base_digest=round_.base_digest,
+        seal_index=seal_index,
+        commit_index=state.log_index,
+        committed_ms=state.time_ms,
+        contribution_count=len(round_.contributions),
+        results=results,
+    )
+    if round_.window_start_ms is None:
+        round_.window_start_ms = state.time_ms
+
+
+def finalize_round(state: LedgerState, seal_index: int) -> FinalRound:
+    round_ = state.get_sealed_round(seal_index)
+    if round_.commit is None:
+        raise RejectedCommandError(f"round {round_.round_number} is not committed")
+    reject_if_blocked(find_finality_blocker(state, round_, state.time_ms))
+
+    for contribution in round_.iterate_all_contributions():
+        state.audits.pop(contribution.contribution_id, None)  # Only best-effort audits remain.
+        if contribution.is_reexecuted:
+            executor = state.participants[contribution.header.executor_index]
+            executor.final_covered_index = max(
+                executor.final_covered_index, contribution.accept_index
+            )
+    contributions = tuple(
+        FinalContribution(
+            host_index,
+            contribution.header.executor_index,
+            contribution.accept_index,
+            contribution.auditor_indexes,
+            contribution.is_reexecuted,
+        )
+        for host_index, contribution in sorted(round_.contributions.items())
+    )
+    for final_contribution in contributions:
+        state.participants[final_contribution.host_index].credited_round_count += 1
+        state.lineage_reexecuted_count += final_contribution.is_reexecuted
+    state.lineage_contribution_count += len(contributions)
+    state.final_commit = round_.commit
+    del state.rounds[round_.round_number]
+    return FinalRound(
+        commit=round_.commit,
+        link=state.link,
+        finalized_ms=state.time_ms,
+        loss_micronats=round_.loss_micronats,
+        lineage_contribution_count=state.lineage_contribution_count,
+        lineage_reexecuted_count=state.lineage_reexecuted_count,
+        contributions=contributions,
+    )

@@ -1,0 +1,86 @@
+"""The one state transition that replicas, aggregators, referees and offline replay share.
+
+It is deterministic and total. A command whose precondition does not hold stays in the ledger and
+changes nothing, so a leader may propose from a state that is slightly out of date. Signatures
+are checked when a request arrives, and again offline with `authentication`.
+"""
+
+from dataclasses import dataclass
+from typing import assert_never
+
+from roundledger.ledger import audits, disputes, participants, rounds, selection
+from roundledger.ledger.state import LedgerState, RejectedCommandError
+from roundledger.protocol import entries
+from roundledger.protocol.audits import AuditReason
+from roundledger.protocol.encoding import Buffer, decode
+from roundledger.protocol.entries import Command, Entry, extend_chain
+from roundledger.protocol.history import FinalRound
+
+
+@dataclass(frozen=True)
+class Outcome:
+    # None for an index that consensus used for itself.
+    command: Command | None
+    rejection: str | None = None
+    # The record that the state drops when it finalizes a round.
+    final_round: FinalRound | None = None
+
+
+def apply_entry(state: LedgerState, encoded_entry: Buffer) -> Outcome:
+    """Advance `state` by the entry at `state.log_index + 1`."""
+    entry = decode(encoded_entry, Entry) if encoded_entry else None
+    state.log_index += 1
+    state.chain_digest = extend_chain(state.chain_digest, encoded_entry)
+    if entry is None:
+        return Outcome(None)
+    state.time_ms = max(state.time_ms, entry.time_ms)
+    try:
+        return Outcome(entry.command, final_round=_apply_command(state, entry.command))
+    except RejectedCommandError as error:
+        return Outcome(entry.command, rejection=str(error))
+
+
+def _apply_command(state: LedgerState, command: Command) -> FinalRound | None:
+    match command:
+        case entries.Tick():
+            pass
+        case entries.Enroll(enrollment):
+            participants.enroll_participant(state, enrollment)
+        case entries.ApplyOrder(order):
+            participants.apply_order(state, order)
+
+        case entries.OpenRound(round_number):
+            rounds.open_round(state, round_number)
+        case entries.Accept(headers):
+            rounds.accept_headers(state, headers)
+        case entries.AppointSubstitutes(open_index, appointments):
+            rounds.appoint_substitutes(state, open_index, appointments)
+        case entries.Seal(open_index):
+            rounds.seal_round(state, open_index)
+        case entries.Commit(seal_index, results):
+            rounds.commit_round(state, seal_index, results)
+        case entries.RecordLoss(seal_index, loss_micronats):
+            state.get_sealed_round(seal_index).loss_micronats = loss_micronats
+        case entries.Finalize(seal_index):
+            return rounds.finalize_round(state, seal_index)
+
+        case entries.RevealBeacon(value):
+            selection.reveal_beacon(state, value)
+        case entries.RecordScreens(seal_index, host_indexes):
+            selection.record_screens(state, seal_index, host_indexes)
+        case entries.AssignAudits(live_auditors, coverage, best_effort):
+            selection.select_targets(state, coverage, AuditReason.COVERAGE)
+            selection.select_targets(state, best_effort, AuditReason.BEST_EFFORT)
+            audits.assign_audits(state, live_auditors)
+        case entries.RecordPasses(passes):
+            audits.record_passes(state, passes)
+
+        case entries.OpenDispute():
+            disputes.open_dispute(state, command)
+        case entries.RecordVerdict(verdict):
+            disputes.record_verdict(state, verdict)
+        case entries.RecordEquivocation(proof):
+            disputes.record_equivocation(state, proof)
+        case _:
+            assert_never(command)
+    return None

@@ -1,0 +1,72 @@
+"""A signed run with all its secret keys, derived from labels."""
+
+from dataclasses import dataclass
+
+from roundledger.protocol.beacon import BeaconChain, build_beacon_chain
+from roundledger.protocol.digests import hash_values
+from roundledger.protocol.enrollment import Invite, build_enrollment
+from roundledger.protocol.manifest import Manifest, Policy, Run, sign_manifest
+from roundledger.protocol.signatures import SigningKey
+from roundledger.training.aggregation import compute_initial_checkpoint
+from roundledger.training.program import create_initial_stripe
+from roundledger.training.registry import build_recipe, load_program
+
+TEST_TEXT = b"".join(b"line %d of the test text\n" % number for number in range(2000))
+
+
+def derive_seed(*labels):
+    return hash_values("test-seed", *labels)
+
+
+def derive_key(*labels):
+    return SigningKey(derive_seed(*labels))
+
+
+@dataclass(frozen=True)
+class KeyedRun:
+    run: Run
+    text: bytes
+    owner_key: SigningKey
+    replica_keys: list[SigningKey]
+    beacon: BeaconChain
+
+    def get_participant_key(self, index):
+        return derive_key("participant", index)
+
+    def sign_invite(self, index, *, is_host=True, is_auditor=False):
+        invite = Invite(index, is_host, is_auditor, derive_key("invite", index).public_key)
+        return self.owner_key.sign(self.run.run_id, invite)
+
+    def build_enrollment(self, index, **roles):
+        invite = self.sign_invite(index, **roles)
+        return build_enrollment(
+            self.run, invite, derive_key("invite", index), self.get_participant_key(index)
+        )
+
+    def sign_as(self, participant_index, statement):
+        return self.get_participant_key(participant_index).sign(self.run.run_id, statement)
+
+
+def build_test_run(
+    policy=None, *, recipe=None, text=TEST_TEXT, replica_count=3, stripe_groups=None, seed=0
+):
+    """Return a run of a small synthetic program, unless `recipe` (built on `text`) is given."""
+    recipe = recipe or build_recipe("synthetic", {"parameter_count": 64}, text)
+    program = load_program(recipe)
+    owner_key = derive_key("owner")
+    replica_keys = [derive_key("replica", index) for index in range(replica_count)]
+    beacon = build_beacon_chain(derive_seed("beacon", seed), segment_count=4)
+    manifest = Manifest(
+        format_version=1,
+        name="test",
+        owner_key=owner_key.public_key,
+        recipe=recipe,
+        initial_checkpoint=compute_initial_checkpoint(
+            recipe, lambda stripe_index: create_initial_stripe(program, stripe_index)
+        ),
+        stripe_groups=stripe_groups or (tuple(range(replica_count)),) * recipe.stripe_count,
+        replica_keys=tuple(key.public_key for key in replica_keys),
+        beacon_commitment=beacon.commitment,
+        policy=policy or Policy(),
+    )
+    return KeyedRun(sign_manifest(manifest, owner_key), text, owner_key, replica_keys, beacon)
