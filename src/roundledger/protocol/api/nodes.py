@@ -4,7 +4,7 @@ from roundledger.protocol.api.common import Empty, Reply
 from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.encoding import Message, Unsigned
+from roundledger.protocol.encoding import Message, Positive, Unsigned
 from roundledger.protocol.entries import Command
 from roundledger.protocol.rpc import Endpoint
 
@@ -30,12 +30,14 @@ class AggregatorReport(Message, frozen=True):
     aggregator_index: Unsigned
     stripes: tuple[StripeReport, ...]
     has_disk_space: bool
+    # The leadership that, with this report, has been sent every durable header still unaccepted.
+    leadership_id: Unsigned
 
 
 class ReportReply(Reply, frozen=True):
-    """The report counts only if `leader_name` is the node that replied."""
+    """The leader has the report. Any other replica forwards it."""
 
-    leader_name: str | None
+    leader_name: str
     # When this changes, the leader has lost earlier reports, and durable headers must be resent.
     leadership_id: Unsigned
 
@@ -47,6 +49,20 @@ class ProposeRequest(Message, frozen=True):
 class ProposeReply(Reply, frozen=True):
     # Why the ledger rejected the command, or None if the command took effect.
     rejection: str | None
+
+
+class FollowRequest(Message, frozen=True):
+    # None asks for no entries.
+    first_index: Positive | None
+    # The replica waits up to `wait_ms` for an entry or for a later leadership than this one.
+    leadership_id: Unsigned
+    wait_ms: Unsigned
+
+
+class FollowReply(Reply, frozen=True):
+    entries: tuple[bytes, ...]
+    leader_name: str
+    leadership_id: Unsigned
 
 
 class SnapshotReply(Reply, frozen=True):
@@ -71,6 +87,9 @@ PROPOSE = Endpoint(
     ProposeRequest,
     ProposeReply,
     "Log a verified command through any replica, and wait until it is applied.",
+)
+FOLLOW_LEDGER = Endpoint(
+    "follow_ledger", FollowRequest, FollowReply, "Wait for committed entries or a new leader."
 )
 GET_SNAPSHOT = Endpoint("get_snapshot", Empty, SnapshotReply, "The current ledger state.")
 GET_COMMIT_POSITION = Endpoint(

@@ -1,0 +1,1 @@
+"""The replica: the replicated log, the ledger state machine and the leader's driver."""

@@ -1,0 +1,78 @@
+"""Waiting for a condition, and sharing one operation between concurrent callers."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import Generic, TypeVar
+
+from roundledger.protocol.replies import RequestError, UnavailableError
+
+ItemT = TypeVar("ItemT")
+
+
+def get_monotonic_ms() -> int:
+    return round(asyncio.get_running_loop().time() * 1000)
+
+
+class ChangeNotifier:
+    """Wakes every task that is waiting at the time of `notify`."""
+
+    def __init__(self) -> None:
+        self._waiters: dict[asyncio.Future[None], None] = {}
+
+    def notify(self) -> None:
+        for waiter in self._waiters:
+            if not waiter.done():
+                waiter.set_result(None)
+        self._waiters.clear()
+
+    async def wait_for_change(self) -> None:
+        waiter = asyncio.get_running_loop().create_future()
+        self._waiters[waiter] = None
+        try:
+            await waiter
+        finally:
+            self._waiters.pop(waiter, None)
+
+    async def wait_until(self, condition: Callable[[], object], timeout_ms: int | None) -> bool:
+        """Return whether `condition` holds within `timeout_ms`. None waits without a limit."""
+        if condition():
+            return True
+        with suppress(TimeoutError):
+            async with asyncio.timeout(None if timeout_ms is None else timeout_ms / 1000):
+                while True:
+                    await self.wait_for_change()
+                    if condition():
+                        return True
+        return bool(condition())
+
+
+class Batcher(Generic[ItemT]):
+    """Processes one batch at a time. Each item joins a batch that starts after its submission."""
+
+    def __init__(self, process_batch: Callable[[list[ItemT]], Awaitable[object]]) -> None:
+        self._process_batch = process_batch
+        self._queue: list[tuple[ItemT, asyncio.Future[str | None]]] = []
+        self._has_items = asyncio.Event()
+
+    async def submit_item(self, item: ItemT) -> None:
+        """Return once `item` is processed, or raise `UnavailableError` if its batch fails."""
+        completion: asyncio.Future[str | None] = asyncio.get_running_loop().create_future()
+        self._queue.append((item, completion))
+        self._has_items.set()
+        if failure := await completion:
+            raise UnavailableError(failure)
+
+    async def run(self) -> None:
+        while True:
+            await self._has_items.wait()
+            self._has_items.clear()
+            batch, self._queue = self._queue, []
+            failure = None
+            try:
+                await self._process_batch([item for item, _ in batch])
+            except RequestError as error:
+                failure = str(error)
+            for _, completion in batch:
+                if not completion.done():
+                    completion.set_result(failure)
