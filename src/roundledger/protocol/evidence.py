@@ -1,10 +1,20 @@
 """The evidence on which the ledger convicts."""
 
+from typing import Annotated
+
+import msgspec
+
 from roundledger.protocol.audits import SlotResult
 from roundledger.protocol.contributions import SignedHeader, Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Label, Record, Unsigned
 from roundledger.protocol.signatures import Signed, Statement
+
+# Replicas log every fraud proof. A dispute about a larger operation ends in a re-execution.
+MAX_WITNESS_BYTES = 8 * 1024 * 1024
+# A canonical `training.trace.OperationWitness`: the opening of a state, and the input values and
+# dataset chunks of the next operation. Only nodes that run the program decode it.
+EncodedWitness = Annotated[bytes, msgspec.Meta(max_length=MAX_WITNESS_BYTES)]
 
 
 class EquivocationProof(Record, frozen=True):
@@ -21,12 +31,13 @@ class EquivocationProof(Record, frozen=True):
 
 
 class TraceClaim(Statement, frozen=True):
-    """A party's claim about the state after the first `operation_count` operations of a slot."""
+    """A party's claim about the state after the first `operation_count` operations of a step."""
 
     DOMAIN = "trace-claim"
 
     party_index: Unsigned
     slot: Slot
+    step_index: Unsigned
     operation_count: Unsigned
     state_digest: Digest
 
@@ -37,6 +48,7 @@ class FraudProof(Record, frozen=True):
     operation_name: Label
     before: Signed[TraceClaim]
     after: Signed[TraceClaim]
+    witness: EncodedWitness
 
     @property
     def party_index(self) -> int:

@@ -1,0 +1,174 @@
+"""The referee's side of the bisection game between an executor and one challenger.
+
+| Question   | Asked of   | What its answers settle                                         |
+|------------|------------|-----------------------------------------------------------------|
+| commitment | both       | the first step after which the two traces differ                |
+| claims     | both       | which of `arity` equal parts of the interval holds a divergence |
+| witness    | challenger | whose claim about the one remaining operation is false          |
+
+A missing or invalid answer ends the game without a fraud proof. It convicts and clears nobody:
+the referee then executes the whole slot.
+"""
+
+from collections.abc import Mapping
+from typing import TypeVar
+
+from roundledger.dispute.proofs import compute_next_state
+from roundledger.protocol.api.disputes import (
+    Answer,
+    ClaimsAnswer,
+    ClaimsQuestion,
+    CommitmentAnswer,
+    CommitmentQuestion,
+    Question,
+    WitnessAnswer,
+    WitnessQuestion,
+)
+from roundledger.protocol.audits import Challenge, get_claimed_result
+from roundledger.protocol.contributions import compute_trace_commitment
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.evidence import MAX_WITNESS_BYTES, FraudProof, TraceClaim
+from roundledger.protocol.manifest import Run
+from roundledger.protocol.signatures import PublicKey, Signed, verify_signature
+from roundledger.training.program import Program
+
+AnswerT = TypeVar("AnswerT", bound=Answer)
+# By party index. A silent party has no entry.
+Answers = Mapping[int, Answer]
+
+
+def split_interval(start: int, stop: int, arity: int) -> tuple[int, ...]:
+    """Return the points strictly between `start` and `stop` that give up to `arity` even parts."""
+    part_count = min(arity, stop - start)
+    return tuple(start + (stop - start) * index // part_count for index in range(1, part_count))
+
+
+def _get_answer(answers: Answers, party_index: int, answer_type: type[AnswerT]) -> AnswerT:
+    answer = answers.get(party_index)
+    if not isinstance(answer, answer_type):
+        raise VerificationError(f"party {party_index} sent no {answer_type.__name__}")
+    return answer
+
+
+class Game:
+    """Put `question` to `asked_parties` and pass the answers to `advance`, until it is None."""
+
+    def __init__(
+        self,
+        run: Run,
+        program: Program,
+        challenge: Challenge,
+        public_keys: Mapping[int, PublicKey],
+    ) -> None:
+        self.question: Question | None = CommitmentQuestion()
+        self.exchange_count = 0
+        # A finished game has either at least one fraud proof or an abort reason.
+        self.fraud_proofs: tuple[FraudProof, ...] = ()
+        self.abort_reason: str | None = None
+
+        header = challenge.header.body
+        self._run = run
+        self._program = program
+        self._public_keys = public_keys
+        self._slot = header.slot
+        self._executor, self._challenger = header.executor_index, challenge.challenger_index
+        self._results = {
+            self._executor: get_claimed_result(header),
+            self._challenger: challenge.result,
+        }
+        # By party index, then by operation count within the disputed step.
+        self._committed_states: dict[int, dict[int, Digest]] = {}
+        self._claims: dict[int, dict[int, Signed[TraceClaim]]] = {
+            party_index: {} for party_index in self._results
+        }
+
+    @property
+    def asked_parties(self) -> tuple[int, ...]:
+        if isinstance(self.question, WitnessQuestion):
+            return (self._challenger,)
+        return (self._executor, self._challenger)
+
+    def advance(self, answers: Answers) -> None:
+        """Complete one exchange. The caller has checked that each answer comes from its party."""
+        self.exchange_count += 1
+        try:
+            match self.question:
+                case CommitmentQuestion():
+                    self.question = self._find_step(answers)
+                case ClaimsQuestion() as question:
+                    self.question = self._narrow_interval(question, answers)
+                case WitnessQuestion() as question:
+                    self.question, self.fraud_proofs = None, self._build_proofs(question, answers)
+        except VerificationError as error:
+            self.question, self.abort_reason = None, str(error)
+
+    def _open_commitment(self, party_index: int, answers: Answers) -> tuple[Digest, ...]:
+        """Return the party's states between steps, from the base weights to the update."""
+        step_digests = _get_answer(answers, party_index, CommitmentAnswer).step_digests
+        result = self._results[party_index]
+        if len(step_digests) != self._program.step_count - 1 or (
+            compute_trace_commitment(self._run.run_id, self._slot, step_digests)
+            != result.trace_commitment
+        ):
+            raise VerificationError(f"party {party_index} cannot open its trace commitment")
+        return (self._slot.base_digest, *step_digests, result.update_digest)
+
+    def _find_step(self, answers: Answers) -> ClaimsQuestion:
+        traces = {party: self._open_commitment(party, answers) for party in self._results}
+        # The ledger opens a dispute only between different results, so such a step exists.
+        step_index = next(
+            index
+            for index in range(self._program.step_count)
+            if traces[self._executor][index + 1] != traces[self._challenger][index + 1]
+        )
+        operation_count = self._program.count_operations(step_index)
+        self._committed_states = {
+            party: {0: trace[step_index], operation_count: trace[step_index + 1]}
+            for party, trace in traces.items()
+        }
+        split_points = split_interval(0, operation_count, self._run.manifest.policy.dispute_arity)
+        return ClaimsQuestion(step_index, (0, *split_points, operation_count))
+
+    def _record_claims(self, party_index: int, question: ClaimsQuestion, answers: Answers) -> None:
+        claims = _get_answer(answers, party_index, ClaimsAnswer).claims
+        if len(claims) != len(question.operation_counts):
+            raise VerificationError(f"party {party_index} sent {len(claims)} claims for {question}")
+        for count, signed in zip(question.operation_counts, claims, strict=True):
+            claim = verify_signature(self._run.run_id, signed, self._public_keys[party_index])
+            digest = self._committed_states[party_index].get(count, claim.state_digest)
+            if claim != TraceClaim(party_index, self._slot, question.step_index, count, digest):
+                raise VerificationError(
+                    f"the claim of party {party_index} for operation_count={count} contradicts "
+                    "the question or its commitment"
+                )
+            self._claims[party_index][count] = signed
+
+    def _narrow_interval(self, question: ClaimsQuestion, answers: Answers) -> Question:
+        for party_index in self._results:
+            self._record_claims(party_index, question, answers)
+        executor, challenger = self._claims[self._executor], self._claims[self._challenger]
+        stop = min(
+            count
+            for count, claim in executor.items()
+            if claim.body.state_digest != challenger[count].body.state_digest
+        )
+        start = max(count for count in executor if count < stop)
+        if split_points := split_interval(start, stop, self._run.manifest.policy.dispute_arity):
+            return ClaimsQuestion(question.step_index, split_points)
+        return WitnessQuestion(question.step_index, start)
+
+    def _build_proofs(self, question: WitnessQuestion, answers: Answers) -> tuple[FraudProof, ...]:
+        """Judge each party against the referee's own result, so that both can lose."""
+        witness = _get_answer(answers, self._challenger, WitnessAnswer).witness
+        index = question.operation_index
+        name = self._program.graph.get_operation(question.step_index, index).name
+        if witness is None:
+            raise VerificationError(f"the witness of {name!r} exceeds {MAX_WITNESS_BYTES} bytes")
+        agreed_claim = self._claims[self._challenger][index].body
+        next_state = compute_next_state(self._program, agreed_claim, witness)
+        return tuple(
+            FraudProof(name, claims[index], claims[index + 1], witness)
+            for claims in self._claims.values()
+            if claims[index + 1].body.state_digest != next_state
+        )

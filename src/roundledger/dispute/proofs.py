@@ -1,0 +1,61 @@
+"""Verification of fraud proofs and equivocation proofs. It needs no ledger and no server."""
+
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import decode_canonical
+from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.evidence import EquivocationProof, FraudProof, TraceClaim
+from roundledger.protocol.signatures import PublicKey, verify_signature
+from roundledger.training.program import Program
+from roundledger.training.trace import OperationWitness, execute_operation
+
+
+def compute_next_state(program: Program, claim: TraceClaim, encoded_witness: bytes) -> Digest:
+    """Return the digest of the state one operation after `claim`."""
+    witness = decode_canonical(encoded_witness, OperationWitness)
+    position = (claim.step_index, claim.operation_count)
+    try:
+        return execute_operation(program, claim.slot, *position, claim.state_digest, witness)
+    except VerificationError:
+        raise
+    except Exception as error:
+        # Two liars can agree on inputs that no honest execution reaches.
+        operation_name = program.graph.get_operation(*position).name
+        raise VerificationError(f"operation {operation_name!r} raised {error!r}") from error
+
+
+def verify_fraud_proof(
+    run_id: Digest, program: Program, proof: FraudProof, public_key: PublicKey
+) -> None:
+    """Raise unless `public_key` signed two claims that cannot both be true.
+
+    A true state has exactly one witness, and the operation maps it to the next true state. No
+    proof therefore exists against a party that signed only true claims.
+    """
+    before = verify_signature(run_id, proof.before, public_key)
+    after = verify_signature(run_id, proof.after, public_key)
+    next_claim = TraceClaim(
+        before.party_index,
+        before.slot,
+        before.step_index,
+        before.operation_count + 1,
+        after.state_digest,
+    )
+    if after != next_claim:
+        raise VerificationError("the claims are not consecutive states of one party, slot and step")
+    operation_name = program.graph.get_operation(before.step_index, before.operation_count).name
+    if proof.operation_name != operation_name:
+        raise VerificationError(
+            f"the proof has operation_name={proof.operation_name!r}, expected {operation_name!r}"
+        )
+    if compute_next_state(program, before, proof.witness) == after.state_digest:
+        raise VerificationError(f"the claims about operation {operation_name!r} are consistent")
+
+
+def verify_equivocation_proof(
+    run_id: Digest, proof: EquivocationProof, public_key: PublicKey
+) -> None:
+    """Raise unless `public_key` signed two different headers for one slot."""
+    verify_signature(run_id, proof.first, public_key)
+    verify_signature(run_id, proof.second, public_key)
+    if not proof.is_conflicting:
+        raise VerificationError("the headers are not two results for one slot and executor")

@@ -1,0 +1,93 @@
+"""Referee endpoints. A party polls every referee for questions and posts signed answers."""
+
+from typing import Annotated
+
+import msgspec
+
+from roundledger.protocol.api.common import Reply
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import Message, Record, Unsigned
+from roundledger.protocol.evidence import MAX_WITNESS_BYTES, EncodedWitness, TraceClaim
+from roundledger.protocol.rpc import DEFAULT_MAX_REQUEST_BYTES, Endpoint, NodeRole, Route
+from roundledger.protocol.signatures import Signed, Statement
+
+# Both ends of an interval and its split points at the largest `Policy.dispute_arity`.
+MAX_CLAIMS_PER_MOVE = 257
+MAX_MOVE_BYTES = MAX_WITNESS_BYTES + DEFAULT_MAX_REQUEST_BYTES
+
+
+class CommitmentQuestion(Record, frozen=True, tag="commitment"):
+    """Asks for the step digests behind the party's trace commitment."""
+
+
+class ClaimsQuestion(Record, frozen=True, tag="claims"):
+    """Asks for one signed claim about the state after each of `operation_counts` operations."""
+
+    step_index: Unsigned
+    operation_counts: Annotated[tuple[Unsigned, ...], msgspec.Meta(max_length=MAX_CLAIMS_PER_MOVE)]
+
+
+class WitnessQuestion(Record, frozen=True, tag="witness"):
+    """Asks for the inputs of one operation."""
+
+    step_index: Unsigned
+    operation_index: Unsigned
+
+
+class CommitmentAnswer(Record, frozen=True, tag="commitment"):
+    step_digests: tuple[Digest, ...]
+
+
+class ClaimsAnswer(Record, frozen=True, tag="claims"):
+    claims: Annotated[tuple[Signed[TraceClaim], ...], msgspec.Meta(max_length=MAX_CLAIMS_PER_MOVE)]
+
+
+class WitnessAnswer(Record, frozen=True, tag="witness"):
+    # None if the witness exceeds `MAX_WITNESS_BYTES`.
+    witness: EncodedWitness | None
+
+
+Question = CommitmentQuestion | ClaimsQuestion | WitnessQuestion
+Answer = CommitmentAnswer | ClaimsAnswer | WitnessAnswer
+
+
+class Move(Statement, frozen=True):
+    """An honest answer depends only on the header and the question, so a replay is harmless."""
+
+    DOMAIN = "dispute-move"
+
+    party_index: Unsigned
+    header_digest: Digest
+    question: Question
+    answer: Answer
+
+
+class QuestionRead(Message, frozen=True):
+    header_digest: Digest
+    party_index: Unsigned
+    # How long to wait for a question that the party has not answered.
+    wait_ms: Unsigned = 0
+
+
+class QuestionReply(Reply, frozen=True):
+    question: Question | None
+
+
+class MoveRequest(Message, frozen=True):
+    move: Signed[Move]
+
+
+GET_QUESTION = Endpoint(
+    "get_question",
+    QuestionRead,
+    QuestionReply,
+    "The question that this referee awaits an answer to from one party of a dispute.",
+    Route(NodeRole.REFEREE, "GET", "/v1/disputes/{header_digest}/questions/{party_index}"),
+)
+SUBMIT_MOVE = Endpoint(
+    "submit_move",
+    MoveRequest,
+    Reply,
+    "Answer a question. A move that answers no pending question is ignored.",
+    Route(NodeRole.REFEREE, "POST", "/v1/moves"),
+)

@@ -1,0 +1,1 @@
+"""The referee: settles disputes and re-executes slots. It stores nothing."""

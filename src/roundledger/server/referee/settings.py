@@ -1,0 +1,16 @@
+"""The `[referee]` table of node.toml."""
+
+from msgspec import Struct
+
+from roundledger.protocol.encoding import Positive, Unsigned
+
+
+class RefereeSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    # The number of whole contributions that are executed at once. Each holds its base weights.
+    max_reexecutions: Positive = 2
+    # Referee i starts a job after i times this delay, so that healthy referees repeat little work.
+    standby_delay_ms: Unsigned = 2_000
+    # The delay before a failed job is attempted again.
+    retry_interval_ms: Positive = 200
+    # Whether to log the held-out loss of each committed round, which needs all of its weights.
+    records_loss: bool = True
