@@ -14,7 +14,7 @@ from roundledger.protocol.encoding import Buffer, Record, Unsigned
 from roundledger.protocol.recipe import Recipe
 from roundledger.training.aggregation import StripeSum
 from roundledger.training.codecs import create_codec
-from roundledger.training.codecs.base import Accumulator, Int32Array
+from roundledger.training.codecs.base import Accumulator, Int32Array, prefetch_block
 from roundledger.training.codecs.top_k import TopKCodec
 from roundledger.training.jit import jit
 
@@ -65,6 +65,7 @@ class StatisticsCollector:
         rows = np.zeros((len(payloads), COLUMN_COUNT), "<f4")
         for parameter_slice, byte_slice in self._codec.iterate_blocks(len(self._totals)):
             totals = self._totals[parameter_slice]
+            prefetch_block(totals)
             counter = self._key + self._first_parameter + parameter_slice.start
             for payload, row in zip(payloads, rows, strict=True):
                 block = memoryview(payload)[byte_slice]

@@ -29,6 +29,8 @@ SCALE_BYTES = 2
 MAX_STORED_SCALE = 2**16 - 1
 # 512 KiB of int32 values, which stay in the L2 cache while a batch of payloads is added to them.
 BLOCK_PARAMETERS = 32 * CHUNK_PARAMETERS
+# Fewer sparse payloads than this leave most of a block's cache lines untouched.
+_MIN_PREFETCH_BATCH = 4
 
 
 class Defect(IntEnum):
@@ -90,6 +92,8 @@ class Codec(ABC):
         arrays = [self._view_payload(payload, len(totals)) for payload in payloads]
         for parameter_slice, byte_slice in self.iterate_blocks(len(totals)):
             block = totals[parameter_slice]
+            if len(arrays) >= _MIN_PREFETCH_BATCH:
+                prefetch_block(block)
             for array in arrays:
                 self._accumulate(array[byte_slice], block, sign)
 
@@ -139,6 +143,12 @@ class Codec(ABC):
 def _square_cap(norm_cap: int | None) -> int:
     cap = 2 * MAX_MAGNITUDE if norm_cap is None else min(norm_cap, 2 * MAX_MAGNITUDE)
     return cap * cap
+
+
+@jit
+def prefetch_block(block: Accumulator) -> int:
+    """Read `block` in order, which is much cheaper than the cache misses of sparse accesses."""
+    return int(block.sum())
 
 
 @jit

@@ -212,11 +212,15 @@ def _generate_chunks(
     for chunk_index, start in enumerate(range(0, parameter_count, CHUNK_PARAMETERS)):
         value_count = min(CHUNK_PARAMETERS, parameter_count - start)
         entry_count = min(capacity, value_count)
-        interval = value_count // entry_count
+        interval_q16 = (value_count << 16) // entry_count + 1
+        # An interval can be longer than 2 ** low_bits, so the draws share 16 more random bits.
+        shared_bits = read_scale(noise[chunk_index])
         indexes[:entry_count] = 0
         _read_fields(noise[chunk_index], indexes, codes, entry_count, layout)
         for entry in range(entry_count):
-            indexes[entry] = entry * interval + (indexes[entry] * interval >> low_bits)
+            first, stop = entry * interval_q16 >> 16, (entry + 1) * interval_q16 >> 16
+            fraction = indexes[entry] << 16 | shared_bits
+            indexes[entry] = first + (fraction * (stop - first) >> (low_bits + 16))
             codes[entry] = min(max(codes[entry], -magnitude), magnitude)
         write_scale(records[chunk_index], max(magnitude // _get_max_code(layout), 1))
         _write_entries(records[chunk_index], indexes, codes, entry_count, layout)
@@ -278,4 +282,4 @@ def _decode_entries(
 def _accumulate_chunks(records: ByteArray, totals: Accumulator, sign: int, layout: Layout) -> None:
     indexes, values = _decode_entries(records, len(totals), layout)
     for entry in range(len(indexes)):
-        totals[indexes[entry]] += sign * values[entry]
+        totals[np.uint32(indexes[entry])] += sign * values[entry]
