@@ -1,0 +1,80 @@
+"""Typed reads of a run's ledger."""
+
+from collections.abc import AsyncIterator
+
+from roundledger.client.session import Session
+from roundledger.protocol.api import reads
+from roundledger.protocol.api.common import Empty, Read
+from roundledger.protocol.certificates import Certificate, InclusionProof
+from roundledger.protocol.manifest import Run, verify_manifest
+from roundledger.protocol.signatures import PublicKey
+
+ROUNDS_PER_PAGE = 100
+FOLLOW_WAIT_MS = 2_000
+
+
+class Reader:
+    """Reads through any replica, and never from an older state than an earlier read showed.
+
+    A method with an `epoch` raises `EpochSupersededError` if a rollback has replaced that lineage.
+    """
+
+    def __init__(self, session: Session) -> None:
+        self.session = session
+
+    async def fetch_run(self, owner_key: PublicKey) -> tuple[Run, dict[str, str]]:
+        """Return the run, verified against `owner_key`, and the URL of each node by name."""
+        reply = await self.session.call_replica(reads.GET_RUN, Empty())
+        return verify_manifest(reply.manifest, owner_key), reply.node_urls
+
+    async def fetch_status(self) -> reads.Status:
+        return await self.session.call_replica(reads.GET_STATUS, Read())
+
+    async def fetch_round(self, round_number: int, epoch: int | None = None) -> reads.RoundReply:
+        request = reads.RoundRead(round_number, epoch=epoch)
+        return await self.session.call_replica(reads.GET_ROUND, request)
+
+    async def list_rounds(
+        self, first_round: int = 1, last_round: int | None = None, epoch: int | None = None
+    ) -> list[reads.RoundSummary]:
+        """Return consecutive rounds of one lineage: the first page pins the epoch for the rest."""
+        rounds: list[reads.RoundSummary] = []
+        while last_round is None or first_round <= last_round:
+            remaining_count = last_round - first_round + 1 if last_round else ROUNDS_PER_PAGE
+            page_size = min(remaining_count, ROUNDS_PER_PAGE)
+            request = reads.RoundsRead(first_round, page_size, epoch=epoch)
+            reply = await self.session.call_replica(reads.LIST_ROUNDS, request)
+            if not reply.rounds:
+                break
+            rounds += reply.rounds
+            first_round += len(reply.rounds)
+            epoch = reply.position.epoch
+        return rounds
+
+    async def fetch_participant(self, participant_index: int) -> reads.ParticipantReply:
+        request = reads.ParticipantRead(participant_index)
+        return await self.session.call_replica(reads.GET_PARTICIPANT, request)
+
+    async def fetch_incidents(self, epoch: int | None = None) -> reads.IncidentsReply:
+        return await self.session.call_replica(reads.GET_INCIDENTS, Read(epoch=epoch))
+
+    async def fetch_certificate(self, round_number: int | None = None) -> Certificate:
+        """Return the unverified certificate of a final round, by default the latest."""
+        request = reads.CertificateRead(round_number)
+        return (await self.session.call_replica(reads.GET_CERTIFICATE, request)).certificate
+
+    async def fetch_inclusion_proof(self, round_number: int, host_index: int) -> InclusionProof:
+        """Return the unverified proof that a final round holds the contribution of a host."""
+        request = reads.InclusionRead(round_number, host_index)
+        return (await self.session.call_replica(reads.GET_INCLUSION_PROOF, request)).proof
+
+    async def follow_entries(
+        self, first_index: int = 1, last_index: int | None = None
+    ) -> AsyncIterator[bytes]:
+        """Yield encoded entries, for `apply_entry`, as they commit, up to `last_index` if given."""
+        while last_index is None or first_index <= last_index:
+            request = reads.EntriesRead(first_index, wait_ms=FOLLOW_WAIT_MS)
+            entries = (await self.session.call_replica(reads.READ_ENTRIES, request)).entries
+            for entry in entries[: None if last_index is None else last_index - first_index + 1]:
+                yield entry
+            first_index += len(entries)

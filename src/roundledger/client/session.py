@@ -1,0 +1,256 @@
+"""Calls that survive node failures: failover, hedged requests and backoff over any `Transport`.
+
+Every endpoint is idempotent, so a request may be in flight at several nodes at once. A slow
+attempt is never aborted in favour of a new one: under overload, that would discard queued work.
+"""
+
+import asyncio
+import math
+from collections import defaultdict, deque
+from collections.abc import Callable, Sequence
+from random import Random
+from statistics import median_low
+from typing import Any, Generic, cast
+
+from msgspec import Struct, structs
+
+from roundledger.client.concurrency import get_time_ms
+from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.replies import NotFoundError, Position, RequestError, UnavailableError
+from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport
+
+DEFAULT_MIN_HEDGE_MS = 1_000
+# An attempt fails after this long without progress, beyond the request's own `wait_ms`.
+STALL_TIMEOUT_MS = 20_000
+MIN_BACKOFF_MS = 20
+MAX_BACKOFF_MS = 2_000
+# The backoff is this fraction of the time since the call's first failure.
+BACKOFF_FRACTION = 1 / 3
+# A node that failed or lost a hedge is tried last for about this long.
+SUSPICION_MS = 20_000
+LATENCY_SAMPLE_COUNT = 7
+HEDGE_LATENCY_FACTOR = 3
+
+
+class Session:
+    """One client's view of a cluster: the highest position seen, latencies and suspect nodes.
+
+    Clients with consecutive values of `affinity` spread evenly over the nodes, also after a
+    failure. A call raises `UnavailableError` once attempts have failed for `retry_timeout_ms`;
+    with None, it retries until it is cancelled.
+    """
+
+    def __init__(
+        self,
+        transport: Transport,
+        replica_names: Sequence[str],
+        random: Random,
+        *,
+        affinity: int | None = None,
+        retry_timeout_ms: int | None = None,
+    ) -> None:
+        self.transport = transport
+        self.replica_names = replica_names
+        self.random = random
+        self.retry_timeout_ms = retry_timeout_ms
+        self.min_hedge_ms: float = DEFAULT_MIN_HEDGE_MS
+        self.position = Position(epoch=0, log_index=0)
+        # Called with each failed attempt that will be retried.
+        self.on_retry: Callable[[Exception], None] | None = None
+        self._affinity = random.getrandbits(32) if affinity is None else affinity
+        self._suspect_until_ms: dict[str, float] = {}
+        self._latencies_ms: defaultdict[str, deque[float]] = defaultdict(
+            lambda: deque(maxlen=LATENCY_SAMPLE_COUNT)
+        )
+
+    async def call_replica(self, endpoint: Endpoint[RequestT, ReplyT], request: RequestT) -> ReplyT:
+        return await self.call(self.replica_names, endpoint, request)
+
+    async def call(
+        self,
+        node_names: Sequence[str],
+        endpoint: Endpoint[RequestT, ReplyT],
+        request: RequestT,
+        *,
+        hedge_ms: float | None = None,
+        rotation: int = 0,
+        verify_reply: Callable[[ReplyT], object] | None = None,
+    ) -> ReplyT:
+        """Return the first reply of any of `node_names` for which `verify_reply` does not raise.
+
+        The request's `min_log_index` is raised to the highest index seen. A second node is asked
+        after `hedge_ms`, by default the request's `wait_ms` plus `min_hedge_ms`, or later if
+        recent calls were slow. `rotation` shifts the preferred node.
+        """
+        ordered_names = self._order_nodes(node_names, rotation)
+        return await _Call(self, ordered_names, endpoint, request, hedge_ms, verify_reply).run()
+
+    def observe_position(self, position: Position | None) -> None:
+        if position is not None and position.log_index > self.position.log_index:
+            self.position = position
+
+    def suspect_node(self, node_name: str) -> None:
+        self._suspect_until_ms[node_name] = get_time_ms() + SUSPICION_MS * self.random.uniform(1, 2)
+
+    def record_success(self, node_name: str, endpoint_name: str, latency_ms: float | None) -> None:
+        self._suspect_until_ms.pop(node_name, None)
+        if latency_ms is not None:
+            self._latencies_ms[endpoint_name].append(latency_ms)
+
+    def estimate_slow_latency_ms(self, endpoint_name: str) -> float:
+        """Use the median, which follows sustained overload and ignores a single failover."""
+        samples = self._latencies_ms[endpoint_name]
+        return HEDGE_LATENCY_FACTOR * median_low(samples) if samples else 0
+
+    def _order_nodes(self, node_names: Sequence[str], rotation: int) -> list[str]:
+        """Decode the affinity as a permutation, then move suspect nodes to the end."""
+        remaining, ordered, code = list(node_names), [], self._affinity + rotation
+        while remaining:
+            code, index = divmod(code, len(remaining))
+            ordered.append(remaining.pop(index))
+        if self._suspect_until_ms:
+            now_ms = get_time_ms()
+            ordered.sort(key=lambda name: max(now_ms, self._suspect_until_ms.get(name, 0)))
+        return ordered
+
+
+class _Call(Generic[RequestT, ReplyT]):
+    """The attempts of one call. Each node has at most one in flight."""
+
+    def __init__(
+        self,
+        session: Session,
+        node_names: list[str],
+        endpoint: Endpoint[RequestT, ReplyT],
+        request: RequestT,
+        hedge_ms: float | None,
+        verify_reply: Callable[[ReplyT], object] | None,
+    ) -> None:
+        self._session = session
+        self._endpoint = endpoint
+        self._request = request
+        self._verify_reply = verify_reply
+        now_ms = get_time_ms()
+        self._wait_end_ms: float = now_ms + getattr(request, "wait_ms", 0)
+        # Before this time, silence is no sign of a failure.
+        self._reply_due_ms = self._wait_end_ms if hedge_ms is None else now_ms
+        self._hedge_ms = max(
+            hedge_ms or 0, session.min_hedge_ms, session.estimate_slow_latency_ms(endpoint.name)
+        )
+        self._next_attempt_ms = now_ms
+        # The earliest time of the next attempt at each node that has none in flight.
+        self._idle_nodes = dict.fromkeys(node_names, now_ms)
+        # The node name and start time of each attempt in flight, oldest first.
+        self._attempts: dict[asyncio.Task[ReplyT | Exception], tuple[str, float]] = {}
+        self._nodes_without_failure = set(node_names)
+        self._first_failure_ms: float | None = None
+        self._not_found_error: NotFoundError | None = None
+
+    async def run(self) -> ReplyT:
+        try:
+            while True:
+                task = await self._wait_for_attempt()
+                outcome = task.result()
+                if not isinstance(outcome, Exception):
+                    self._record_winner(task)
+                    return outcome
+                node_name, _ = self._attempts.pop(task)
+                self._handle_failure(node_name, outcome)
+        finally:
+            for task in self._attempts:
+                task.cancel()
+
+    async def _wait_for_attempt(self) -> asyncio.Task[ReplyT | Exception]:
+        """Start attempts as they become due, until one has ended."""
+        while True:
+            node_name = min(self._idle_nodes, key=self._idle_nodes.__getitem__, default=None)
+            delay_seconds = None
+            if node_name is not None:
+                start_ms = max(self._next_attempt_ms, self._idle_nodes[node_name])
+                delay_seconds = max(0, start_ms - get_time_ms()) / 1000
+            if self._attempts:
+                await asyncio.wait(
+                    self._attempts, timeout=delay_seconds, return_when=asyncio.FIRST_COMPLETED
+                )
+            elif delay_seconds:
+                await asyncio.sleep(delay_seconds)
+            for task in self._attempts:
+                if task.done():
+                    return task
+            if node_name is not None:
+                self._start_attempt(node_name)
+
+    def _start_attempt(self, node_name: str) -> None:
+        now_ms = get_time_ms()
+        del self._idle_nodes[node_name]
+        hedge_ms = self._hedge_ms * 2 ** len(self._attempts)
+        self._next_attempt_ms = max(now_ms, self._reply_due_ms) + hedge_ms
+        self._attempts[asyncio.create_task(self._send_request(node_name))] = (node_name, now_ms)
+
+    async def _send_request(self, node_name: str) -> ReplyT | Exception:
+        """Return errors, because nobody retrieves the exception of an attempt that lost."""
+        session, request = self._session, self._request
+        wait_ms = max(0, math.ceil(self._wait_end_ms - get_time_ms()))
+        changes: dict[str, Any] = {}
+        if getattr(request, "min_log_index", math.inf) < session.position.log_index:
+            changes["min_log_index"] = session.position.log_index
+        if getattr(request, "wait_ms", 0) > wait_ms:
+            changes["wait_ms"] = wait_ms
+        if changes:
+            request = cast(RequestT, structs.replace(cast(Struct, request), **changes))
+        stall_timeout_ms = min(STALL_TIMEOUT_MS, session.retry_timeout_ms or STALL_TIMEOUT_MS)
+        try:
+            reply = await session.transport.call(
+                node_name, self._endpoint, request, timeout_ms=wait_ms + stall_timeout_ms
+            )
+            if self._verify_reply:
+                self._verify_reply(reply)
+        except (RequestError, VerificationError) as error:
+            return error
+        session.observe_position(getattr(reply, "position", None))
+        return reply
+
+    def _record_winner(self, winner: asyncio.Task[ReplyT | Exception]) -> None:
+        for task, (node_name, start_ms) in self._attempts.items():
+            if task is winner:
+                # A long poll that ends early says nothing about latency.
+                latency_ms = get_time_ms() - max(start_ms, self._reply_due_ms)
+                self._session.record_success(
+                    node_name, self._endpoint.name, latency_ms if latency_ms >= 0 else None
+                )
+                return
+            self._session.suspect_node(node_name)
+
+    def _handle_failure(self, node_name: str, error: Exception) -> None:
+        """Schedule the next attempt, or raise if no attempt can succeed."""
+        self._nodes_without_failure.discard(node_name)
+        route = self._endpoint.route
+        if isinstance(error, NotFoundError) and route and route.immutable:
+            # Another member of the group may hold the object.
+            self._not_found_error = error
+            self._next_attempt_ms = get_time_ms()
+        elif isinstance(error, RequestError) and not isinstance(error, UnavailableError):
+            self._session.observe_position(error.position)
+            raise error
+        else:
+            self._schedule_retry(node_name, error)
+        if self._not_found_error and not self._nodes_without_failure:
+            raise self._not_found_error
+
+    def _schedule_retry(self, node_name: str, error: Exception) -> None:
+        session, now_ms = self._session, get_time_ms()
+        session.suspect_node(node_name)
+        if self._first_failure_ms is None:
+            self._first_failure_ms = self._next_attempt_ms = now_ms
+        else:
+            elapsed_ms = now_ms - self._first_failure_ms
+            if session.retry_timeout_ms is not None and elapsed_ms >= session.retry_timeout_ms:
+                raise UnavailableError(
+                    f"{self._endpoint.name} failed for {elapsed_ms / 1000:.1f} s: {error}"
+                ) from error
+            backoff_ms = min(MAX_BACKOFF_MS, max(MIN_BACKOFF_MS, elapsed_ms * BACKOFF_FRACTION))
+            self._next_attempt_ms = now_ms + backoff_ms * session.random.uniform(0.5, 1.5)
+        retry_after_ms = getattr(error, "retry_after_ms", None) or MIN_BACKOFF_MS
+        self._idle_nodes[node_name] = now_ms + retry_after_ms * session.random.uniform(1, 1.5)
+        if session.on_retry:
+            session.on_retry(error)

@@ -1,0 +1,239 @@
+"""A bounded cache of verified weights, which the participants of one process may share.
+
+Each stripe advances on its own: from a cached version through deltas where that transfers fewer
+bytes, otherwise from a snapshot. A cancelled load keeps its progress, so a download that lasts
+several rounds is resumed by the next load and then caught up through deltas.
+"""
+
+import asyncio
+from collections import OrderedDict
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+
+from roundledger.client.concurrency import run_concurrently
+from roundledger.client.lineage import DeltaStep, Lineage, Version
+from roundledger.client.reader import Reader
+from roundledger.client.transfers import Download, Downloader
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import Buffer
+from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.merkle import compute_merkle_root
+from roundledger.protocol.recipe import Recipe
+from roundledger.protocol.replies import Assignment, EpochSupersededError, NotFoundError
+from roundledger.training.aggregation import deserialize_weights, hash_weights
+from roundledger.training.codecs import create_codec
+from roundledger.training.codecs.base import Int32Array
+from roundledger.training.weights import Weights
+
+DEFAULT_CACHE_BYTES = 1024**3
+MAX_VERSION_COUNT = 40
+# Each stripe in progress holds one more copy of itself.
+MAX_PARALLEL_STRIPES = 8
+
+
+class _Stripe:
+    def __init__(self, stripe_index: int, max_version_count: int) -> None:
+        self.index = stripe_index
+        self.lock = asyncio.Lock()
+        # Least recently used first.
+        self.versions: OrderedDict[Version, Int32Array] = OrderedDict()
+        self.partial_snapshot: tuple[Version, Download] | None = None
+        self._max_version_count = max_version_count
+
+    def get_values(self, version: Version) -> Int32Array | None:
+        if version in self.versions:
+            self.versions.move_to_end(version)
+        return self.versions.get(version)
+
+    def store_values(self, version: Version, values: Int32Array) -> None:
+        self.versions[version] = values
+        if len(self.versions) > self._max_version_count:
+            self.versions.popitem(last=False)
+
+
+class WeightsCache:
+    """Holds as many versions as fit in `max_bytes`, and at least one.
+
+    With `transfers_every_delta`, each caller of `load_assignment` downloads and checks the round's
+    delta even if the result is cached, so that a fleet loads the servers as separate hosts would.
+    """
+
+    def __init__(
+        self,
+        recipe: Recipe,
+        max_bytes: int = DEFAULT_CACHE_BYTES,
+        *,
+        transfers_every_delta: bool = False,
+    ) -> None:
+        version_count = min(MAX_VERSION_COUNT, max(1, max_bytes // (4 * recipe.parameter_count)))
+        self._stripes = [_Stripe(index, version_count) for index in range(recipe.stripe_count)]
+        self._delta_codec = create_codec(recipe.delta_codec)
+        self._transfers_every_delta = transfers_every_delta
+        self._lineage = Lineage()
+        self._stripe_permits = asyncio.Semaphore(MAX_PARALLEL_STRIPES)
+
+    async def load_assignment(self, downloader: Downloader, assignment: Assignment) -> Weights:
+        """Return the base of the open round."""
+        self._lineage.add_assignment(assignment)
+        round_number = assignment.round_number - 1
+        deltas: dict[Digest, Buffer] = {}
+        if self._transfers_every_delta:
+            payloads = await run_concurrently(
+                downloader.fetch_delta(stripe_index, round_number, digest)
+                for stripe_index, digest in enumerate(assignment.stripe_deltas)
+            )
+            deltas.update(zip(assignment.stripe_deltas, payloads, strict=True))
+        target = Version(round_number, assignment.base_digest)
+        return await self._load_version(downloader, target, assignment.stripe_weights, deltas)
+
+    async def load_weights(
+        self, downloader: Downloader, round_number: int, stripe_digests: Sequence[Digest]
+    ) -> Weights:
+        """Return the weights that `round_number` produced, in any lineage that ever existed.
+
+        The base of a slot has `round_number = slot.round_number - 1`.
+        """
+        target = Version(round_number, compute_merkle_root(stripe_digests))
+        return await self._load_version(downloader, target, tuple(stripe_digests), {})
+
+    async def _load_version(
+        self,
+        downloader: Downloader,
+        target: Version,
+        stripe_digests: tuple[Digest, ...],
+        deltas: Mapping[Digest, Buffer],
+    ) -> Weights:
+        async def load_stripe(stripe: _Stripe, digest: Digest) -> Int32Array:
+            if (values := stripe.get_values(target)) is not None:
+                return values
+            async with stripe.lock:
+                if (values := stripe.get_values(target)) is not None:
+                    return values
+                async with self._stripe_permits:
+                    source, steps = await self._prepare_path(downloader, stripe, target, digest)
+                    self._lineage.discard_old_links()
+                    return await self._apply_path(downloader, stripe, source, steps, digest, deltas)
+
+        stripes = await run_concurrently(map(load_stripe, self._stripes, stripe_digests))
+        return Weights(stripe_digests, tuple(stripes))
+
+    async def _prepare_path(
+        self, downloader: Downloader, stripe: _Stripe, target: Version, digest: Digest
+    ) -> tuple[Version, list[DeltaStep]]:
+        """Return a cached version and the steps from it, after fetching a snapshot if needed."""
+        if stripe.partial_snapshot:
+            with suppress(NotFoundError):
+                await _fetch_snapshot(downloader, stripe, *stripe.partial_snapshot)
+        weights_bytes = downloader.get_weights_bytes(stripe.index)
+        max_step_count = -(-weights_bytes // downloader.get_delta_bytes(stripe.index))
+        path = self._lineage.find_path(stripe.versions, target)
+        nearby_rounds = [
+            version.round_number
+            for version in stripe.versions
+            if abs(version.round_number - target.round_number) <= max_step_count
+        ]
+        if path is None and nearby_rounds:
+            rounds = [*nearby_rounds, target.round_number]
+            await self._fetch_links(downloader, min(rounds) - max_step_count, max(rounds))
+            path = self._lineage.find_path(stripe.versions, target)
+        if path and len(path[1]) <= max_step_count:
+            return path
+        try:
+            download = downloader.plan_weights(stripe.index, target.round_number, digest)
+            await _fetch_snapshot(downloader, stripe, target, download)
+        except NotFoundError:
+            return path or await self._prepare_path_from_final(downloader, stripe, target)
+        return target, []
+
+    async def _prepare_path_from_final(
+        self, downloader: Downloader, stripe: _Stripe, target: Version
+    ) -> tuple[Version, list[DeltaStep]]:
+        """Aggregators keep every delta, but the weights of recent rounds only."""
+        reader = Reader(downloader.session)
+        final_round = (await reader.fetch_status()).final_round
+        stripe_digests = downloader.manifest.initial_checkpoint.stripe_weights
+        for summary in await reader.list_rounds(max(1, final_round), final_round):
+            if summary.commit:
+                stripe_digests = tuple(result.weights for result in summary.commit.results)
+        source = Version(final_round, compute_merkle_root(stripe_digests))
+        if source not in stripe.versions:
+            digest = stripe_digests[stripe.index]
+            download = downloader.plan_weights(stripe.index, final_round, digest)
+            await _fetch_snapshot(downloader, stripe, source, download)
+        await self._fetch_links(downloader, *sorted((final_round, target.round_number)))
+        path = self._lineage.find_path(stripe.versions, target)
+        if path is None:
+            raise NotFoundError(
+                f"no commit of round {target.round_number} has weights "
+                f"{target.weights_digest.hex()}"
+            )
+        return path
+
+    async def _fetch_links(self, downloader: Downloader, first_round: int, last_round: int) -> None:
+        """Learn the current and abandoned commits that connect versions of the given rounds."""
+        reader = Reader(downloader.session)
+        while True:
+            incidents = await reader.fetch_incidents()
+            for rollback in incidents.rollbacks:
+                if any(first_round <= c.round_number <= last_round for c in rollback.abandoned):
+                    first_round = min(first_round, rollback.first_round - 1)
+                    for commit in rollback.abandoned:
+                        self._lineage.add_commit(commit)
+            with suppress(EpochSupersededError):
+                epoch = incidents.position.epoch
+                for summary in await reader.list_rounds(max(1, first_round), last_round, epoch):
+                    if summary.commit:
+                        self._lineage.add_commit(summary.commit)
+                return
+
+    async def _apply_path(
+        self,
+        downloader: Downloader,
+        stripe: _Stripe,
+        source: Version,
+        steps: list[DeltaStep],
+        target_digest: Digest,
+        deltas: Mapping[Digest, Buffer],
+    ) -> Int32Array:
+        values = stripe.versions[source]
+        for step in steps:
+            delta_digest = step.stripe_deltas[stripe.index]
+            delta = deltas.get(delta_digest) or await downloader.fetch_delta(
+                stripe.index, step.round_number, delta_digest
+            )
+            values, digest = await asyncio.to_thread(self._apply_delta, values, delta, step.sign)
+            if step is steps[-1]:
+                expected_digest = target_digest
+            elif link := self._lineage.links.get(step.result):
+                expected_digest = link.stripe_weights[stripe.index]
+            else:
+                continue
+            if digest != expected_digest:
+                # The delta was verified, so the cached values were damaged in memory.
+                stripe.versions.clear()
+                raise VerificationError(
+                    f"stripe {stripe.index} of round {step.result.round_number} has digest "
+                    f"{digest.hex()} after applying a delta, expected {expected_digest.hex()}"
+                )
+            stripe.store_values(step.result, values)
+        return values
+
+    def _apply_delta(
+        self, values: Int32Array, delta: Buffer, sign: int
+    ) -> tuple[Int32Array, Digest]:
+        result = values.copy()
+        self._delta_codec.accumulate([delta], result, sign)
+        result.flags.writeable = False
+        return result, hash_weights(result)
+
+
+async def _fetch_snapshot(
+    downloader: Downloader, stripe: _Stripe, version: Version, download: Download
+) -> None:
+    stripe.partial_snapshot = None
+    try:
+        data = await downloader.complete_download(download)
+    except asyncio.CancelledError:
+        stripe.partial_snapshot = (version, download) if download.ranges else None
+        raise
+    stripe.store_values(version, deserialize_weights(data))
