@@ -19,6 +19,7 @@ from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.protocol.rpc import Endpoint, NodeRole
+from roundledger.training.aggregation import StripeSum
 from roundledger.training.codecs import create_codec
 from roundledger.training.dataset import DatasetChunk, PartialDataset
 
@@ -168,6 +169,17 @@ class Downloader:
         if download.compute_digest is hash_object and download.total_bytes <= MAX_INLINE_HASH_BYTES:
             return download.assemble_ranges()
         return await asyncio.to_thread(download.assemble_ranges)
+
+    def _compute_aggregate_digest(
+        self, stripe_index: int, payload_bytes: int, data: Buffer
+    ) -> Digest:
+        view, stripe_sum = memoryview(data), StripeSum(self._recipe, stripe_index)
+        payloads = [view[i : i + payload_bytes] for i in range(0, len(view), payload_bytes)]
+        codec = create_codec(self._recipe.update_codec)
+        for payload in payloads:
+            codec.validate(payload, len(stripe_sum.totals), self._recipe.norm_cap)
+        stripe_sum.add_payloads(payloads)
+        return stripe_sum.compute_digest()
 
 
 def _verify_length(expected_bytes: int, reply: ByteRange) -> None:
