@@ -1,0 +1,251 @@
+"""What a leader does during its term: replicate, commit, admit and suspend replicas."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from roundledger.consensus.log import Log
+from roundledger.consensus.membership import NO_QUORUM
+from roundledger.consensus.messages import (
+    AppendReply,
+    AppendRequest,
+    Entry,
+    Envelope,
+    Incarnation,
+    MembershipChange,
+    MembershipKind,
+)
+from roundledger.consensus.settings import LogSettings
+from roundledger.consensus.status import ReplicaHealth
+
+MAX_BATCHES_IN_FLIGHT = 4
+
+
+@dataclass
+class Progress:
+    """What the leader knows about one incarnation of a follower."""
+
+    next_index: int
+    # The latest reply, whose `sender` is the incarnation.
+    reply: AppendReply | None = None
+    # Requests from this sequence number on were sent after that incarnation had started.
+    first_sequence: int = 0
+    matched_index: int = 0
+    durable_index: int = 0
+    # Until `next_index` is known to match, one request is sent at a time.
+    is_probing: bool = True
+    # Only heartbeats are sent until the next reply.
+    is_paused: bool = False
+    in_flight: set[int] = field(default_factory=set)
+    notified_commit_index: int = 0
+    # When the latest answered request was sent.
+    contact_ms: float = NO_QUORUM
+    absence_ms: int = 0
+
+
+class _Batch(NamedTuple):
+    sequence: int
+    previous_index: int
+    entries: tuple[Entry, ...] | None  # None if they have to be read from disk.
+
+
+class Leadership:
+    def __init__(self, log: Log, own: Incarnation, settings: LogSettings) -> None:
+        self._log = log
+        self._settings = settings
+        self._term = log.hard_state.term
+        self.first_index = log.last_index + 1
+        self.progress = {
+            replica_index: Progress(self.first_index)
+            for replica_index in range(len(log.membership.latest))
+            if replica_index != own.replica_index
+        }
+        self._next_sequence = 1
+        self._is_heartbeat_due = False
+        self._health: tuple[ReplicaHealth, ...] = ()
+        # A commit index that this replica's disk has yet to reach, and for how long it has lagged.
+        self._lagging_index = 0
+        self._lag_ms = 0
+        # Earlier terms' entries commit only together with an entry of this term.
+        self.append_payloads([b""])
+        self._admit_replica(own)
+
+    def append_payloads(self, payloads: Sequence[bytes]) -> None:
+        numbered = enumerate(payloads, self._log.last_index + 1)
+        self._log.append(tuple(Entry(self._term, index, payload) for index, payload in numbered))
+
+    def request_heartbeat(self, health: tuple[ReplicaHealth, ...] = ()) -> int:
+        """Have every follower sent a request. Return the lowest sequence number of those."""
+        self._is_heartbeat_due = True
+        self._health = health or self._health
+        return self._next_sequence
+
+    def suspend_absent_replicas(self, elapsed_ms: int) -> None:
+        for replica_index, progress in self.progress.items():
+            progress.absence_ms += elapsed_ms
+            is_overdue = progress.absence_ms >= self._settings.suspend_timeout_ms
+            if is_overdue and self._log.membership.can_suspend(replica_index):
+                nonce = self._log.membership.latest[replica_index].nonce
+                self._append_change(MembershipKind.SUSPEND, replica_index, nonce)
+
+    def measure_disk_lag_ms(self, elapsed_ms: int) -> int:
+        """Return how long the followers' disks have been ahead; zero if all are equally slow."""
+        if self._log.durable_index >= self._lagging_index:
+            self._lagging_index, self._lag_ms = self._log.commit_index, 0
+        else:
+            self._lag_ms += elapsed_ms
+        return self._lag_ms
+
+    def handle_reply(self, reply: AppendReply) -> None:
+        replica_index = reply.sender.replica_index
+        progress = self.progress[replica_index]
+        was_in_flight = reply.sequence in progress.in_flight
+        progress.in_flight.discard(reply.sequence)
+        if progress.reply is None:
+            progress.first_sequence = self._next_sequence
+        elif progress.reply.sender.nonce != reply.sender.nonce:
+            if reply.sequence < progress.first_sequence:
+                return  # It may be a delayed reply of an earlier incarnation.
+            # The follower may have lost any entry that it had acknowledged.
+            progress = Progress(self._log.last_index + 1, first_sequence=self._next_sequence)
+            self.progress[replica_index], was_in_flight = progress, False
+        self._admit_replica(reply.sender)
+        _record_reply(progress, reply)
+        if reply.conflict is None:
+            progress.is_probing &= progress.matched_index < progress.next_index - 1
+        elif was_in_flight:
+            progress.next_index = self._log.find_possible_match(reply.conflict).log_index + 1
+            progress.is_probing = True
+            progress.in_flight.clear()
+
+    def handle_lost_request(self, replica_index: int, sequence: int) -> None:
+        progress = self.progress[replica_index]
+        if sequence in progress.in_flight:
+            progress.in_flight.remove(sequence)
+            progress.is_paused = True
+
+    def advance_commit_index(self, own: Incarnation) -> None:
+        log = self._log
+        if log.commit_index == log.last_index:
+            return
+        quorum_index = self._compute_quorum_value(
+            own, log.durable_index, [progress.durable_index for progress in self.progress.values()]
+        )
+        if quorum_index < self.first_index or quorum_index <= log.commit_index:
+            return
+        log.commit_index = int(quorum_index)
+        for change in log.membership.latest:
+            if (
+                change.kind is MembershipKind.SUSPEND
+                and change in log.build_membership(log.commit_index).latest
+            ):
+                kind = MembershipKind.CONFIRM_SUSPEND
+                self._append_change(kind, change.replica_index, change.nonce)
+
+    def compute_contact_ms(self, own: Incarnation, now_ms: float) -> float:
+        """Return the latest time after which a quorum is known to have followed this leader."""
+        values = [progress.contact_ms for progress in self.progress.values()]
+        return self._compute_quorum_value(own, now_ms, values)
+
+    def is_confirmed(self, own: Incarnation, sequence: int) -> bool:
+        """Return whether a quorum has answered requests numbered `sequence` or later."""
+        replies = [progress.reply for progress in self.progress.values()]
+        values: list[float] = [reply.sequence if reply else 0 for reply in replies]
+        return self._compute_quorum_value(own, sequence, values) >= sequence
+
+    def build_requests(
+        self, own: Incarnation, now_ms: float, contact_timeout_ms: int
+    ) -> list[Envelope]:
+        """Return the entries, commit notifications and heartbeats that are due."""
+        batches = [
+            (replica_index, batch)
+            for replica_index, progress in self.progress.items()
+            for batch in self._plan_batches(progress)
+        ]
+        self._is_heartbeat_due = False
+        if not batches:
+            return []
+        has_quorum = now_ms - self.compute_contact_ms(own, now_ms) < contact_timeout_ms
+        envelopes = []
+        for replica_index, batch in batches:
+            reply = self.progress[replica_index].reply
+            request = AppendRequest(
+                own,
+                self._term,
+                batch.sequence,
+                now_ms,
+                self._log.get_position(batch.previous_index),
+                self._log.commit_index,
+                (reply.sender.nonce, reply.sent_ms) if reply and has_quorum else None,
+                batch.entries or (),
+                self._health,
+            )
+            envelopes.append(Envelope(replica_index, request, batch.entries is None))
+        self._health = ()
+        return envelopes
+
+    def _plan_batches(self, progress: Progress) -> list[_Batch]:
+        log = self._log
+        if not progress.is_probing and not progress.in_flight:
+            progress.next_index = progress.matched_index + 1
+        progress.next_index = max(progress.next_index, progress.matched_index + 1)
+        batches = []
+        while self._can_send_entries(progress):
+            first_index = progress.next_index
+            entries: tuple[Entry, ...] | None = None
+            if first_index >= log.first_tail_index:
+                max_bytes = self._settings.max_batch_bytes
+                entries = log.get_entries(first_index, log.last_index, max_bytes)
+                progress.next_index += 0 if progress.is_probing else len(entries)
+            batches.append(self._number_batch(progress, first_index - 1, entries))
+            progress.in_flight.add(batches[-1].sequence)
+        is_behind = progress.notified_commit_index < min(log.commit_index, progress.matched_index)
+        if self._is_heartbeat_due or is_behind:
+            batches.append(self._number_batch(progress, progress.matched_index, ()))
+        return batches
+
+    def _can_send_entries(self, progress: Progress) -> bool:
+        if progress.is_paused or progress.matched_index == self._log.last_index:
+            return False
+        return not progress.in_flight or (
+            not progress.is_probing
+            and len(progress.in_flight) < MAX_BATCHES_IN_FLIGHT
+            and self._log.first_tail_index <= progress.next_index <= self._log.last_index
+        )
+
+    def _number_batch(
+        self, progress: Progress, previous_index: int, entries: tuple[Entry, ...] | None
+    ) -> _Batch:
+        commit_index = min(self._log.commit_index, progress.matched_index)
+        progress.notified_commit_index = max(progress.notified_commit_index, commit_index)
+        self._next_sequence += 1
+        return _Batch(self._next_sequence - 1, previous_index, entries)
+
+    def _compute_quorum_value(
+        self, own: Incarnation, own_value: float, follower_values: Sequence[float]
+    ) -> float:
+        pairs = zip(self.progress.values(), follower_values, strict=True)
+        reports = [(progress.reply.sender, value) for progress, value in pairs if progress.reply]
+        return self._log.membership.compute_quorum_value([(own, own_value), *reports])
+
+    def _admit_replica(self, incarnation: Incarnation) -> None:
+        # A suspended incarnation keeps its nonce in the log, so it is never admitted twice.
+        latest = self._log.membership.latest[incarnation.replica_index]
+        if not incarnation.is_active and latest.nonce != incarnation.nonce:
+            self._append_change(MembershipKind.REJOIN, incarnation.replica_index, incarnation.nonce)
+
+    def _append_change(self, kind: MembershipKind, replica_index: int, nonce: int) -> None:
+        change = MembershipChange(kind, replica_index, nonce)
+        self._log.append((Entry(self._term, self._log.last_index + 1, change=change),))
+
+
+def _record_reply(progress: Progress, reply: AppendReply) -> None:
+    """Merge `reply` into `progress`. Replies can arrive twice and in any order."""
+    progress.contact_ms = max(progress.contact_ms, reply.request_sent_ms)
+    progress.matched_index = max(progress.matched_index, reply.matched_index)
+    progress.durable_index = max(progress.durable_index, reply.durable_index)
+    if progress.reply is None or reply.sequence >= progress.reply.sequence:
+        progress.reply = reply
+    progress.is_paused = reply.is_backlogged
+    if not reply.sender.is_disk_failing:
+        progress.absence_ms = 0

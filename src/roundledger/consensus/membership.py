@@ -1,0 +1,59 @@
+"""The rejoin rule: which replicas count toward a quorum.
+
+A process cannot tell whether its disk is old, so it may have forgotten votes and entries. It
+counts as an ordinary Raft member only after the others have committed its `REJOIN` entry.
+"""
+
+from collections.abc import Iterable
+
+from roundledger.consensus.messages import Incarnation, MembershipChange, MembershipKind
+
+NO_QUORUM = float("-inf")
+UNUSED_NONCE = 0
+
+
+class Membership:
+    """The latest membership entry of each replica in some log."""
+
+    def __init__(self, replica_count: int, changes: Iterable[MembershipChange]) -> None:
+        self.majority = replica_count // 2 + 1
+        self.latest = [
+            MembershipChange(MembershipKind.REJOIN, replica_index, UNUSED_NONCE)
+            for replica_index in range(replica_count)
+        ]
+        for change in changes:
+            self.latest[change.replica_index] = change
+        self._member_nonces = {
+            change.replica_index: change.nonce
+            for change in self.latest
+            if change.kind is MembershipKind.REJOIN
+        }
+        # `SUSPEND` alone excuses nobody: it could commit through the quorum that it creates.
+        self.cold_quorum = [
+            change.replica_index
+            for change in self.latest
+            if change.kind is not MembershipKind.CONFIRM_SUSPEND
+        ]
+
+    def is_member(self, incarnation: Incarnation) -> bool:
+        return self._member_nonces.get(incarnation.replica_index) == incarnation.nonce
+
+    def can_suspend(self, replica_index: int) -> bool:
+        return replica_index in self._member_nonces and len(self._member_nonces) > self.majority
+
+    def compute_quorum_value(self, reports: list[tuple[Incarnation, float]]) -> float:
+        """Return the greatest value that a normal or a cold quorum has reached, or `NO_QUORUM`.
+
+        `reports` holds at most one value per replica, such as a log index or a time.
+        """
+        values = {sender.replica_index: value for sender, value in reports}
+        cold_value = min([values.get(index, NO_QUORUM) for index in self.cold_quorum])
+        active_values = sorted(
+            [value for sender, value in reports if sender.is_active and self.is_member(sender)]
+        )
+        if len(active_values) < self.majority:
+            return cold_value
+        return max(cold_value, active_values[-self.majority])
+
+    def is_quorum(self, voters: Iterable[Incarnation]) -> bool:
+        return self.compute_quorum_value([(voter, 0) for voter in voters]) != NO_QUORUM

@@ -1,0 +1,114 @@
+"""Log entries, and the messages that replicas exchange."""
+
+from enum import IntEnum
+from typing import NamedTuple
+
+from roundledger.consensus.status import ReplicaHealth
+from roundledger.protocol.encoding import Message, Record, Unsigned
+
+# Limits in bytes charge each entry this much besides its payload.
+ENTRY_OVERHEAD_BYTES = 128
+
+
+class LogPosition(NamedTuple):
+    """Identifies an entry and everything before it. The greater position is more up to date."""
+
+    term: int
+    log_index: int
+
+
+class MembershipKind(IntEnum):
+    REJOIN = 0
+    SUSPEND = 1
+    CONFIRM_SUSPEND = 2
+
+
+class MembershipChange(Record, frozen=True):
+    kind: MembershipKind
+    replica_index: Unsigned
+    nonce: Unsigned
+
+
+class Entry(Record, frozen=True, gc=False):
+    term: Unsigned
+    log_index: Unsigned
+    # Empty in the entries that consensus adds: the first of a term, and membership changes.
+    payload: bytes = b""
+    change: MembershipChange | None = None
+
+    def get_size(self) -> int:
+        return len(self.payload) + ENTRY_OVERHEAD_BYTES
+
+
+class HardState(Record, frozen=True):
+    term: Unsigned = 0
+    # The replica index and the nonce of the candidate that has this term's vote.
+    voted_for: tuple[Unsigned, Unsigned] | None = None
+
+
+class Incarnation(Record, frozen=True):
+    """One start of one replica, as it describes itself in every message."""
+
+    replica_index: Unsigned
+    nonce: Unsigned
+    # Its `REJOIN` entry is committed and on its own disk.
+    is_active: bool = False
+    is_disk_failing: bool = False
+
+
+class _PeerMessage(Message, frozen=True, tag=True, omit_defaults=True):
+    sender: Incarnation
+    term: Unsigned
+
+
+class VoteRequest(_PeerMessage, frozen=True):
+    # A pre-vote asks whether the sender could win `term + 1`, and changes nothing.
+    is_pre_vote: bool
+    last: LogPosition
+
+
+class VoteReply(_PeerMessage, frozen=True):
+    requester_nonce: Unsigned
+    is_pre_vote: bool
+    is_granted: bool
+
+
+class AppendRequest(_PeerMessage, frozen=True):
+    """Without entries, this is a heartbeat or a probe."""
+
+    sequence: Unsigned
+    # A time is only ever compared with the clock that it came from.
+    sent_ms: float
+    previous: LogPosition
+    commit_index: Unsigned
+    # The follower's nonce and its latest `sent_ms`, echoed while the leader has a quorum. The
+    # follower thus knows the age of a request even if it waited in a buffer during a pause.
+    echo: tuple[Unsigned, float] | None
+    entries: tuple[Entry, ...] = ()
+    health: tuple[ReplicaHealth, ...] = ()
+
+
+class AppendReply(_PeerMessage, frozen=True):
+    """Sent at once for each request, and again when more entries have become durable."""
+
+    requester_nonce: Unsigned
+    sequence: Unsigned
+    request_sent_ms: float
+    sent_ms: float
+    # The follower's log equals the leader's up to here in memory, and up to there on disk.
+    matched_index: Unsigned
+    durable_index: Unsigned
+    # Set if `previous` did not match: the follower's last entry that still can.
+    conflict: LogPosition | None = None
+    # The follower takes no more entries until its disk has caught up.
+    is_backlogged: bool = False
+
+
+PeerMessage = VoteRequest | VoteReply | AppendRequest | AppendReply
+
+
+class Envelope(NamedTuple):
+    target_index: int
+    message: PeerMessage
+    # The entries of this `AppendRequest` have left memory. The caller adds them from disk.
+    needs_stored_entries: bool = False

@@ -1,0 +1,58 @@
+"""What a replica reports about the cluster."""
+
+from enum import StrEnum
+
+from roundledger.protocol.encoding import Message, Unsigned
+from roundledger.protocol.rpc import NodeRole
+
+
+class ReplicaState(StrEnum):
+    ACTIVE = "active"
+    REJOINING = "rejoining"
+    DISK_FAILING = "disk_failing"
+    UNREACHABLE = "unreachable"
+    SUSPENDED = "suspended"
+
+
+class ReplicaHealth(Message, frozen=True):
+    state: ReplicaState
+    # None if it is unknown, as it is for other replicas while there is no leader.
+    durable_index: Unsigned | None
+
+
+class LogStatus(Message, frozen=True):
+    replica_index: Unsigned
+    term: Unsigned
+    leader_index: Unsigned | None
+    commit_index: Unsigned
+    last_index: Unsigned
+    is_available: bool
+    # The absent replicas that keep the cluster, as this replica sees it, from forming a quorum.
+    waiting_for: tuple[Unsigned, ...]
+    # Why this replica is not available, as a sentence for an operator.
+    stall_reason: str | None
+    replicas: tuple[ReplicaHealth, ...]
+
+
+def explain_stall(
+    replicas: tuple[ReplicaHealth, ...], leader_index: int | None
+) -> tuple[tuple[int, ...], str]:
+    """Return `waiting_for` and `stall_reason` for a replica that is not available."""
+    states = [health.state for health in replicas]
+    active_count = states.count(ReplicaState.ACTIVE)
+    absent_indexes = tuple(
+        replica_index
+        for replica_index, state in enumerate(states)
+        if state in (ReplicaState.UNREACHABLE, ReplicaState.DISK_FAILING)
+    )
+    if absent_indexes and active_count <= len(states) // 2:
+        names = ", ".join(
+            f"{NodeRole.REPLICA.format_name(index)} ({states[index]})" for index in absent_indexes
+        )
+        return absent_indexes, (
+            f"{active_count} of {len(states)} replicas are active, which is no majority; "
+            f"waiting for {names} to return or to be replaced on an empty disk"
+        )
+    if leader_index is None:
+        return (), "the replicas are electing a leader"
+    return (), f"catching up with the log of {NodeRole.REPLICA.format_name(leader_index)}"

@@ -1,0 +1,60 @@
+"""The randomized election timeout and its backoff."""
+
+from typing import Protocol
+
+from roundledger.consensus.settings import LogSettings
+
+MAX_RANDOM_FACTOR = 1.6
+MAX_BACKOFF_FACTOR = 16
+BACKOFF_WINDOW_MS = 10_000
+CONTACT_TIMEOUT_FACTOR = 3
+
+
+class RandomSource(Protocol):
+    def randint(self, a: int, b: int, /) -> int: ...
+
+
+class ElectionTimer:
+    """Counts ticks instead of reading the clock, so that a process that was paused or starved of
+    CPU reads its waiting messages before it suspects the leader.
+    """
+
+    def __init__(self, settings: LogSettings, random: RandomSource) -> None:
+        self._settings = settings
+        self._random = random
+        self.timeout_ms = settings.election_timeout_ms
+        self._silence_ms = 0
+        self._deadline_ms = 0
+        self._term_age_ms = BACKOFF_WINDOW_MS
+        self._steady_ms = 0
+        self.restart()
+
+    @property
+    def contact_timeout_ms(self) -> int:
+        """How long ago an exchange may have begun and still count as recent contact."""
+        return CONTACT_TIMEOUT_FACTOR * self.timeout_ms
+
+    def restart(self, extra_ms: int = 0) -> None:
+        max_timeout_ms = int(self.timeout_ms * MAX_RANDOM_FACTOR)
+        self._silence_ms = 0
+        self._deadline_ms = self._random.randint(self.timeout_ms, max_timeout_ms) + extra_ms
+
+    def advance(self) -> bool:
+        """Count one tick, and return whether the timeout has expired."""
+        tick_ms = self._settings.heartbeat_interval_ms
+        self._silence_ms += tick_ms
+        self._term_age_ms += tick_ms
+        # Halve the timeout only when the result would have left a margin of two for a while.
+        is_steady = self._silence_ms <= self.timeout_ms // 4
+        self._steady_ms = self._steady_ms + tick_ms if is_steady else 0
+        if self._steady_ms >= BACKOFF_WINDOW_MS:
+            self._steady_ms = 0
+            self.timeout_ms = max(self.timeout_ms // 2, self._settings.election_timeout_ms)
+        return self._silence_ms >= self._deadline_ms
+
+    def record_new_term(self) -> None:
+        """Back off if the previous term was short: the timeout may be too tight for the load."""
+        if self._term_age_ms < BACKOFF_WINDOW_MS:
+            max_timeout_ms = MAX_BACKOFF_FACTOR * self._settings.election_timeout_ms
+            self.timeout_ms = min(2 * self.timeout_ms, max_timeout_ms)
+        self._term_age_ms = self._steady_ms = 0

@@ -1,0 +1,179 @@
+"""Reads log entries from memory or disk, and repairs damaged ones from other replicas."""
+
+import asyncio
+import logging
+from collections.abc import Sequence
+from itertools import takewhile
+
+from roundledger.consensus.core import Consensus
+from roundledger.consensus.messages import Entry, LogPosition
+from roundledger.consensus.settings import LogSettings
+from roundledger.protocol.encoding import Message
+from roundledger.protocol.replies import RequestError, UnavailableError
+from roundledger.protocol.rpc import Endpoint, NodeRole, Transport
+from roundledger.server.replica.log_store import LogStore
+from roundledger.storage.disk import DamagedRecordError, StorageError
+
+logger = logging.getLogger(__name__)
+
+
+class CopyRequest(Message, frozen=True):
+    first: LogPosition
+
+
+class CopyReply(Message, frozen=True):
+    # Empty if the replica's log does not contain `first`.
+    entries: tuple[Entry, ...]
+
+
+COPY_ENTRIES = Endpoint(
+    "log.copy_entries", CopyRequest, CopyReply, "Copy entries that another replica cannot read."
+)
+
+
+class LogReader:
+    def __init__(
+        self,
+        core: Consensus,
+        store: LogStore,
+        transport: Transport,
+        settings: LogSettings,
+        write_lock: asyncio.Lock,
+        known_commit_index: int,
+    ) -> None:
+        """`known_commit_index` is an index that was committed before this process started."""
+        self._core = core
+        self._log = core.log
+        self._store = store
+        self._transport = transport
+        self._settings = settings
+        self._write_lock = write_lock
+        self._known_commit_index = known_commit_index
+
+    async def read_entries(
+        self, first_index: int, last_index: int, max_bytes: int
+    ) -> Sequence[Entry]:
+        """Return one or more entries from `first_index`, or raise `UnavailableError`."""
+        first = self._log.get_position(first_index)
+        try:
+            return await self._read_own_copy(first_index, last_index, max_bytes)
+        except StorageError as error:
+            entries = await self._fetch_copy(first)
+            if not entries:
+                raise UnavailableError(f"{error}, and no reachable replica has a copy") from error
+        await self._store_copy(entries)
+        end = 0
+        while end < min(len(entries), last_index + 1 - first_index) and max_bytes > 0:
+            max_bytes -= entries[end].get_size()
+            end += 1
+        return entries[:end]
+
+    async def handle_copy_request(self, request: CopyRequest) -> CopyReply:
+        if not self._log.contains(request.first):
+            return CopyReply(())
+        try:
+            entries = await self._read_own_copy(
+                request.first.log_index, self._log.last_index, self._settings.max_batch_bytes
+            )
+        except StorageError as error:
+            raise UnavailableError(str(error)) from error
+        return CopyReply(tuple(entries))
+
+    async def scrub_entries(self) -> None:
+        """Read the stored log over and over, so that damage is repaired while copies exist."""
+        next_index = 1
+        while True:
+            await asyncio.sleep(self._settings.scrub_interval_ms / 1000)
+            last_index = min(self._log.commit_index, self._log.durable_index)
+            next_index = next_index if next_index <= last_index else 1
+            while next_index <= last_index:
+                try:
+                    max_bytes = self._settings.max_batch_bytes
+                    next_index += len(await self._read_disk(next_index, last_index, max_bytes))
+                    break
+                except StorageError:
+                    repaired_count = await self._repair_entries(next_index, last_index)
+                next_index += max(repaired_count, 1)
+                if not repaired_count:
+                    break
+
+    async def _repair_entries(self, first_index: int, last_index: int) -> int:
+        log = self._log
+        entries: Sequence[Entry]
+        if first_index >= log.first_tail_index:
+            entries = log.get_entries(first_index, last_index, self._settings.max_batch_bytes)
+        else:
+            entries = await self._fetch_copy(log.get_position(first_index))
+        if not entries:
+            logger.error("log entry %d is damaged and no reachable replica has it", first_index)
+        await self._store_copy(entries)
+        return len(entries)
+
+    async def _read_own_copy(
+        self, first_index: int, last_index: int, max_bytes: int
+    ) -> Sequence[Entry]:
+        if first_index >= self._log.first_tail_index:
+            return self._log.get_entries(first_index, last_index, max_bytes)
+        return await self._read_disk(
+            first_index, min(last_index, self._log.durable_index), max_bytes
+        )
+
+    async def _read_disk(
+        self, first_index: int, last_index: int, max_bytes: int
+    ) -> Sequence[Entry]:
+        stored = await asyncio.to_thread(
+            self._store.read_entries, first_index, last_index, max_bytes
+        )
+        entries = self._select_matching(stored, first_index)
+        if not entries:
+            raise DamagedRecordError(f"stored entry {first_index} belongs to another log")
+        return entries
+
+    def _select_matching(self, entries: Sequence[Entry], first_index: int) -> Sequence[Entry]:
+        """Return the prefix of `entries` that is in the log now; index and term identify each."""
+        for offset, entry in enumerate(entries):
+            position = LogPosition(entry.term, first_index + offset)
+            if entry.log_index != position.log_index or not self._log.contains(position):
+                return entries[:offset]
+        return entries
+
+    async def _fetch_copy(self, first: LogPosition) -> Sequence[Entry]:
+        core, log = self._core, self._log
+        membership = log.build_membership(first.log_index - 1)
+        peer_indexes = [
+            index for index in range(len(membership.latest)) if index != core.own.replica_index
+        ]
+        possible_holders = set(peer_indexes) & set(membership.cold_quorum)
+        for replica_index in sorted(peer_indexes, key=lambda index: index != core.leader_index):
+            try:
+                reply = await self._transport.call(
+                    NodeRole.REPLICA.format_name(replica_index),
+                    COPY_ENTRIES,
+                    CopyRequest(first),
+                    timeout_ms=self._settings.peer_timeout_ms,
+                )
+            except RequestError:
+                continue
+            if reply.entries:
+                return self._select_matching(reply.entries, first.log_index)
+            possible_holders.discard(replica_index)
+        is_committed = first.log_index <= max(log.commit_index, self._known_commit_index)
+        if peer_indexes and not possible_holders and not is_committed and log.contains(first):
+            # No quorum has it. Keeping it would block every election that needs this replica.
+            logger.warning("discarding damaged, uncommitted log entry %d", first.log_index)
+            core.discard_entries(first.log_index)
+        return ()
+
+    async def _store_copy(self, entries: Sequence[Entry]) -> None:
+        def is_stored(entry: Entry) -> bool:
+            position = LogPosition(entry.term, entry.log_index)
+            return entry.log_index <= self._log.durable_index and self._log.contains(position)
+
+        async with self._write_lock:
+            if replacements := list(takewhile(is_stored, entries)):
+                first_index = replacements[0].log_index
+                try:
+                    await asyncio.to_thread(self._store.repair_entries, replacements)
+                    logger.warning("repaired damaged log entry %d", first_index)
+                except StorageError as error:
+                    logger.warning("cannot repair log entry %d: %s", first_index, error)

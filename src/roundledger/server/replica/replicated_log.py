@@ -1,0 +1,400 @@
+"""Runs the consensus state machine on a disk, a transport and the event loop's clock."""
+
+import asyncio
+import logging
+from collections.abc import AsyncIterator, Coroutine, Sequence
+from random import Random
+from typing import Any
+
+from msgspec.structs import replace
+
+from roundledger.consensus.core import Consensus
+from roundledger.consensus.leadership import Leadership
+from roundledger.consensus.log import LogDivergedError, StoredState
+from roundledger.consensus.messages import (
+    AppendReply,
+    AppendRequest,
+    Envelope,
+    PeerMessage,
+    VoteReply,
+)
+from roundledger.consensus.settings import LogSettings
+from roundledger.consensus.status import LogStatus, explain_stall
+from roundledger.protocol.encoding import Message, Unsigned
+from roundledger.protocol.replies import RequestError, UnavailableError
+from roundledger.protocol.rpc import Endpoint, NodeRole, Service, Transport
+from roundledger.server.replica.log_reader import COPY_ENTRIES, CopyReply, CopyRequest, LogReader
+from roundledger.server.replica.log_store import LogStore
+from roundledger.server.replica.read_barrier import ReadIndexBatcher
+from roundledger.storage.disk import Disk, StorageError
+
+logger = logging.getLogger(__name__)
+
+
+class MessageRequest(Message, frozen=True):
+    message: PeerMessage
+
+
+class MessageReply(Message, frozen=True):
+    # The replies that need no write. The others follow as requests of their own.
+    replies: list[VoteReply | AppendReply]
+
+
+class ReadIndexRequest(Message, frozen=True):
+    pass
+
+
+class ReadIndexReply(Message, frozen=True):
+    commit_index: Unsigned
+
+
+DELIVER_MESSAGE = Endpoint(
+    "log.deliver_message", MessageRequest, MessageReply, "Deliver one consensus message."
+)
+GET_READ_INDEX = Endpoint(
+    "log.get_read_index", ReadIndexRequest, ReadIndexReply, "Confirm the leader's commit index."
+)
+
+
+class ReplicatedLog:
+    """One replica of a log of byte strings. Run `run` and iterate `follow` side by side."""
+
+    def __init__(
+        self,
+        replica_index: int,
+        replica_count: int,
+        disk: Disk,
+        transport: Transport,
+        service: Service,
+        random: Random,
+        settings: LogSettings,
+        applied_index: int = 0,
+    ) -> None:
+        """`applied_index` is the index of the owner's snapshot.
+
+        `random` draws the nonce, so it must not repeat the values of an earlier start.
+        """
+        self._replica_index = replica_index
+        self._replica_count = replica_count
+        self._disk = disk
+        self._transport = transport
+        self._random = random
+        self._settings = settings
+        self.applied_index = self._snapshot_index = applied_index
+        # An idle core answers for the properties until `run` has read the disk.
+        self._core = Consensus(replica_index, replica_count, StoredState(), settings, random)
+        self._reader: LogReader | None = None
+        self._tasks = asyncio.TaskGroup()
+        self._write_lock = asyncio.Lock()
+        self._has_requests = asyncio.Event()
+        self._has_changes = asyncio.Event()
+        self._has_flushed = asyncio.Event()
+        self._changed = asyncio.Event()
+        self._published_state: tuple[object, ...] = ()
+        self._read_error: str | None = None
+        self._fatal_error: LogDivergedError | None = None
+        self._read_indexes = ReadIndexBatcher(self._fetch_read_index, settings.retry_interval_ms)
+        service.bind(DELIVER_MESSAGE, self._handle_message)
+        service.bind(GET_READ_INDEX, self._handle_read_index)
+        service.bind(COPY_ENTRIES, self._handle_copy_request)
+
+    @property
+    def term(self) -> int:
+        return self._core.term
+
+    @property
+    def leader_index(self) -> int | None:
+        return self._core.leader_index
+
+    @property
+    def is_leader(self) -> bool:
+        return isinstance(self._core.role, Leadership)
+
+    @property
+    def commit_index(self) -> int:
+        return self._core.log.commit_index
+
+    @property
+    def last_index(self) -> int:
+        return self._core.log.last_index
+
+    def get_term(self, log_index: int) -> int:
+        return self._core.log.outline.get_term(log_index)
+
+    def is_available(self) -> bool:
+        """Return whether this replica has rejoined, caught up and lately heard from a quorum.
+
+        It reads the clock, so it is also right in the first callback after a process pause.
+        """
+        core = self._core
+        return (
+            self._reader is not None
+            and core.own.is_active
+            and self.applied_index >= core.rejoin_index > self._snapshot_index
+            and self._read_error is None
+            and core.has_quorum_contact(_get_time_ms())
+        )
+
+    def is_ready_leader(self) -> bool:
+        """Return whether this replica leads, is available and has applied all earlier terms."""
+        role = self._core.role
+        is_current = isinstance(role, Leadership) and self.applied_index >= role.first_index
+        return is_current and self.is_available()
+
+    def get_status(self) -> LogStatus:
+        replicas = self._core.get_health(_get_time_ms())
+        is_available = self.is_available()
+        waiting_for, stall_reason = explain_stall(replicas, self.leader_index)
+        return LogStatus(
+            self._replica_index,
+            self.term,
+            self.leader_index,
+            self.commit_index,
+            self.last_index,
+            is_available,
+            () if is_available else waiting_for,
+            None if is_available else self._read_error or stall_reason,
+            replicas,
+        )
+
+    def wait_for_change(self) -> Coroutine[Any, Any, object]:
+        """Wait for a new term, leader, availability, commit index or applied index."""
+        return self._changed.wait()
+
+    def propose(self, payloads: Sequence[bytes], expected_term: int) -> int:
+        """Append `payloads` and return the index of the last, or raise `UnavailableError`.
+
+        They took effect if `commit_index` reaches that index and its term is `expected_term`.
+        """
+        last_index = self._core.propose(payloads, expected_term)
+        self._has_requests.set()
+        self._has_changes.set()
+        return last_index
+
+    async def follow(self) -> AsyncIterator[list[tuple[int, bytes]]]:
+        """Yield batches of committed (log index, payload) after `applied_index`, without end.
+
+        Consensus's own entries are empty. A batch counts as applied when the next is requested.
+        """
+        while True:
+            while self.commit_index <= self.applied_index:
+                await self.wait_for_change()
+            first_index = self.applied_index + 1
+            try:
+                payloads = await self.read_entries(first_index, self._settings.max_batch_bytes)
+            except UnavailableError as error:
+                self._read_error = str(error)
+                await asyncio.sleep(self._settings.retry_interval_ms / 1000)
+                continue
+            yield list(enumerate(payloads, first_index))
+            self.applied_index, self._read_error = first_index + len(payloads) - 1, None
+            self._publish_changes()
+
+    async def read_entries(self, first_index: int, max_bytes: int) -> list[bytes]:
+        """Return committed payloads from `first_index`, until they reach `max_bytes`."""
+        if not 1 <= first_index <= self.commit_index:
+            return []
+        reader = self._get_reader()
+        entries = await reader.read_entries(first_index, self.commit_index, max(max_bytes, 1))
+        return [entry.payload for entry in entries]
+
+    async def wait_for_read_barrier(self, timeout_ms: int) -> int:
+        """Return an applied index that covers every entry committed before this call."""
+        try:
+            async with asyncio.timeout(timeout_ms / 1000):
+                read_index = await self._read_indexes.get_read_index()
+                while self.applied_index < read_index:
+                    await self.wait_for_change()
+                return read_index
+        except TimeoutError:
+            reason = self.get_status().stall_reason or "the leader did not answer"
+            raise UnavailableError(f"no read barrier within {timeout_ms} ms: {reason}") from None
+
+    async def run(self) -> None:
+        """Replicate until cancelled. Raise `LogDivergedError` instead of serving a wrong log."""
+        is_only_copy = self._replica_count == 1
+        self._snapshot_index = self.applied_index
+        store = await asyncio.to_thread(LogStore, self._disk, is_only_copy=is_only_copy)
+        try:
+            if is_only_copy:
+                self._require_snapshot_entries(store.initial_state.last_index)
+            self._core = Consensus(
+                self._replica_index,
+                self._replica_count,
+                store.initial_state,
+                self._settings,
+                self._random,
+            )
+            reader = LogReader(
+                self._core,
+                store,
+                self._transport,
+                self._settings,
+                self._write_lock,
+                self._snapshot_index,
+            )
+            async with self._tasks:
+                self._tasks.create_task(self._write_changes(store))
+                self._tasks.create_task(self._send_requests())
+                self._tasks.create_task(self._read_indexes.run())
+                self._tasks.create_task(reader.scrub_entries())
+                self._reader = reader
+                try:
+                    await self._send_ticks()
+                finally:
+                    self._reader = None
+        except* LogDivergedError as errors:
+            raise errors.exceptions[0] from None
+        finally:
+            store.close()
+
+    def _require_snapshot_entries(self, last_index: int) -> None:
+        if last_index < self._snapshot_index:
+            raise LogDivergedError(
+                f"the log ends at index {last_index}, but index {self._snapshot_index} was "
+                "applied before: restore the replicas' log directories"
+            )
+
+    def _get_reader(self) -> LogReader:
+        if self._reader is None:
+            raise UnavailableError("the replicated log is not running")
+        return self._reader
+
+    async def _send_ticks(self) -> None:
+        tick_seconds = self._settings.heartbeat_interval_ms / 1000
+        self._flush_core()
+        # Replicas that start together must not time out on the same tick.
+        await asyncio.sleep(tick_seconds * self._random.random())
+        while self._fatal_error is None:
+            if self._core.own.is_active:
+                self._require_snapshot_entries(self._core.rejoin_index - 1)
+            self._core.tick(_get_time_ms())
+            self._flush_core()
+            await asyncio.sleep(tick_seconds)
+        raise self._fatal_error
+
+    async def _send_requests(self) -> None:
+        """Send the proposals and read barriers of one pass of the event loop together."""
+        while True:
+            await self._has_requests.wait()
+            self._has_requests.clear()
+            self._flush_core()
+
+    async def _write_changes(self, store: LogStore) -> None:
+        while True:
+            await self._has_changes.wait()
+            try:
+                async with self._write_lock:
+                    self._has_changes.clear()
+                    if not (write := self._core.begin_write()):
+                        continue
+                    await asyncio.to_thread(store.write, write)
+                self._core.end_write(True, _get_time_ms())
+                self._flush_core()
+            except StorageError as error:
+                if not self._core.own.is_disk_failing:
+                    logger.error("cannot write the replicated log: %s", error)
+                self._core.end_write(False, _get_time_ms())
+                self._flush_core()
+                await asyncio.sleep(self._settings.retry_interval_ms / 1000)
+
+    def _flush_core(self, caller_index: int | None = None) -> list[VoteReply | AppendReply]:
+        """Act on the core's output. The replies for `caller_index` are returned, not sent."""
+        replies = []
+        for envelope in self._core.take_envelopes(_get_time_ms()):
+            message = envelope.message
+            if envelope.target_index == caller_index and isinstance(
+                message, VoteReply | AppendReply
+            ):
+                replies.append(message)
+            elif self._reader:
+                self._tasks.create_task(self._send_envelope(envelope))
+        if not self._core.log.is_durable:
+            self._has_changes.set()
+        self._has_flushed.set()
+        self._publish_changes()
+        return replies
+
+    def _publish_changes(self) -> None:
+        leadership = (self.term, self.leader_index)
+        state = (*leadership, self.is_available(), self.commit_index, self.applied_index)
+        if state != self._published_state:
+            if self.leader_index is not None and leadership != self._published_state[:2]:
+                logger.info("the leader of term %d is replica %d", *leadership)
+            self._published_state = state
+            self._changed.set()
+            self._changed = asyncio.Event()
+
+    def _receive_message(self, message: PeerMessage) -> None:
+        try:
+            self._core.receive(message, _get_time_ms())
+        except LogDivergedError as error:
+            self._fatal_error, self._reader = error, None
+
+    async def _send_envelope(self, envelope: Envelope) -> None:
+        message = envelope.message
+        try:
+            if envelope.needs_stored_entries and isinstance(message, AppendRequest):
+                message = await self._add_stored_entries(message)
+            result = await self._transport.call(
+                NodeRole.REPLICA.format_name(envelope.target_index),
+                DELIVER_MESSAGE,
+                MessageRequest(message),
+                timeout_ms=self._settings.peer_timeout_ms,
+            )
+            for reply in result.replies:
+                self._receive_message(reply)
+        except RequestError:
+            self._core.report_lost(envelope)
+        self._flush_core()
+
+    async def _add_stored_entries(self, request: AppendRequest) -> AppendRequest:
+        first_index = request.previous.log_index + 1
+        self._core.get_leadership(request.term)
+        try:
+            entries = await self._get_reader().read_entries(
+                first_index, self.last_index, self._settings.max_batch_bytes
+            )
+        except UnavailableError:
+            if first_index > self.commit_index and self.is_leader:
+                self._core.yield_leadership()  # Nothing can commit behind an unreadable entry.
+            raise
+        # Only while the term's leadership lasts are these still the entries after `previous`.
+        self._core.get_leadership(request.term)
+        return replace(request, entries=tuple(entries))
+
+    async def _fetch_read_index(self) -> int:
+        if self.leader_index is None or self.is_leader:
+            reply = await self._handle_read_index(ReadIndexRequest())
+        else:
+            reply = await self._transport.call(
+                NodeRole.REPLICA.format_name(self.leader_index),
+                GET_READ_INDEX,
+                ReadIndexRequest(),
+                timeout_ms=self._core.timer.contact_timeout_ms,
+            )
+        return reply.commit_index
+
+    async def _handle_read_index(self, _: ReadIndexRequest) -> ReadIndexReply:
+        term = self.term
+        leadership = self._core.get_leadership(term)
+        # Until the term's first entry commits, earlier commits may be unknown to this leader.
+        read_index = max(self.commit_index, leadership.first_index)
+        sequence = leadership.request_heartbeat()
+        self._has_requests.set()
+        while not self._core.get_leadership(term).is_confirmed(self._core.own, sequence):
+            self._has_flushed.clear()
+            await self._has_flushed.wait()
+        return ReadIndexReply(read_index)
+
+    async def _handle_message(self, request: MessageRequest) -> MessageReply:
+        self._get_reader()
+        self._receive_message(request.message)
+        return MessageReply(self._flush_core(request.message.sender.replica_index))
+
+    async def _handle_copy_request(self, request: CopyRequest) -> CopyReply:
+        return await self._get_reader().handle_copy_request(request)
+
+
+def _get_time_ms() -> float:
+    return asyncio.get_running_loop().time() * 1000
