@@ -1,6 +1,7 @@
 """TLS contexts for clients and nodes, and the rule that plaintext stays on loopback."""
 
 import ipaddress
+import socket
 import ssl
 from dataclasses import dataclass
 from functools import cache
@@ -32,6 +33,12 @@ def is_loopback(host: str) -> bool:
         return ipaddress.ip_address(host).is_loopback
     except ValueError:
         return host.lower() == "localhost"
+
+
+def check_listener(listener: socket.socket, *, is_encrypted: bool) -> None:
+    host = listener.getsockname()[0]
+    if not is_encrypted and not is_loopback(host):
+        raise ConfigurationError(f"listening on {host} needs TLS, because it is not loopback")
 
 
 def normalize_url(url: str) -> str:

@@ -1,0 +1,75 @@
+"""Division of a limited resource among client addresses."""
+
+import asyncio
+from collections import Counter, OrderedDict
+
+
+class FairShare:
+    """Grants units to an address only while it holds fewer than remain free.
+
+    This is the dynamic threshold of switch buffers. A lone address reaches half of `capacity`, so
+    thousands of hosts can share one. N saturating addresses converge to 1/(N+1) each, so a
+    newcomer finds room. The total exceeds `capacity` by less than one grant.
+    """
+
+    def __init__(self, capacity: int) -> None:
+        self._capacity = capacity
+        self.used = 0
+        self._held: Counter[str] = Counter()
+        self._waiters: dict[str, OrderedDict[asyncio.Future[bool], int]] = {}
+
+    def try_acquire(self, address: str, amount: int = 1) -> bool:
+        if self._held[address] >= self._capacity - self.used:
+            return False
+        self._held[address] += amount
+        self.used += amount
+        return True
+
+    async def acquire(self, address: str, amount: int, *, timeout_ms: int) -> bool:
+        """Wait behind the address's earlier requests. Return False after `timeout_ms`."""
+        if self.try_acquire(address, amount):
+            return True
+        loop = asyncio.get_running_loop()
+        granted: asyncio.Future[bool] = loop.create_future()
+        self._waiters.setdefault(address, OrderedDict())[granted] = amount
+        timer = loop.call_later(timeout_ms / 1000, self._resolve_waiter, address, granted, False)
+        try:
+            return await asyncio.shield(granted)
+        except asyncio.CancelledError:
+            self._resolve_waiter(address, granted, False)
+            if granted.result():
+                self.release(address, amount)
+            raise
+        finally:
+            timer.cancel()
+
+    def release(self, address: str, amount: int = 1) -> None:
+        self.used -= amount
+        self._held[address] -= amount
+        if not self._held[address]:
+            del self._held[address]
+        if self._waiters:
+            self._grant_waiters()
+
+    def release_all(self) -> None:
+        self.used = 0
+        self._held.clear()
+        self._grant_waiters()
+
+    def _grant_waiters(self) -> None:
+        while self._waiters:
+            address = min(self._waiters, key=self._held.__getitem__)
+            granted, amount = next(iter(self._waiters[address].items()))
+            if not self.try_acquire(address, amount):
+                return
+            self._resolve_waiter(address, granted, True)
+
+    def _resolve_waiter(self, address: str, granted: asyncio.Future[bool], result: bool) -> None:
+        if granted.done():
+            return
+        granted.set_result(result)
+        # Reinsertion moves the address behind the others that hold the same amount.
+        waiters = self._waiters.pop(address)
+        del waiters[granted]
+        if waiters:
+            self._waiters[address] = waiters

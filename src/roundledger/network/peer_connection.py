@@ -1,0 +1,188 @@
+"""Multiplexed messages on one authenticated connection between two nodes.
+
+A frame is a header (payload size, call id, kind) and a payload. A small message is one frame,
+written at once. Large messages queue and leave in fragments at the pace of the socket, so that a
+consensus heartbeat waits for a few fragments and not for a whole relayed update.
+"""
+
+import asyncio
+import socket
+import struct
+from abc import ABC, abstractmethod
+from collections import OrderedDict
+from enum import IntEnum
+from typing import cast
+
+from roundledger.network.peer_handshake import Handshake
+from roundledger.network.settings import MEBIBYTE, PeerSettings
+from roundledger.protocol.encoding import Buffer
+from roundledger.protocol.errors import VerificationError
+
+FRAME_HEADER = struct.Struct("<IQB")
+SMALL_MESSAGE_BYTES = 16 * 1024
+FRAGMENT_BYTES = 256 * 1024
+MAX_HANDSHAKE_BYTES = 1024
+MAX_MESSAGE_BYTES = 2048 * MEBIBYTE
+_PINGS_PER_SILENCE_TIMEOUT = 8
+
+
+class FrameKind(IntEnum):
+    # These four end a message.
+    HANDSHAKE = 1
+    REQUEST = 2
+    REPLY = 3
+    ERROR = 4
+    # A part of a message that a later frame with the same call id ends.
+    FRAGMENT = 5
+    # The fragments of this call id will not be completed.
+    DISCARD = 6
+    PING = 7
+
+
+class PeerConnection(asyncio.Protocol, ABC):
+    def __init__(self, handshake: Handshake, settings: PeerSettings) -> None:
+        self.loop = asyncio.get_running_loop()
+        # Set when the peer is authenticated, or when the connection closes before that.
+        self.handshake_finished = asyncio.Event()
+        self.close_reason: str | None = None
+        self._handshake: Handshake | None = handshake
+        self._settings = settings
+        self._silent_tick_count = 0
+        self._is_writing_paused = False
+        self._outgoing: OrderedDict[int, tuple[FrameKind, memoryview]] = OrderedDict()
+        self._incoming: dict[int, list[memoryview]] = {}
+        self._last_send_time = self._last_fragment_time = 0.0
+        self._partial_header = b""
+        self._frame_call_id = self._frame_kind = self._frame_remaining_bytes = 0
+
+    @abstractmethod
+    def handle_message(self, call_id: int, kind: int, data: bytes) -> None:
+        """Take a complete message from the authenticated peer."""
+
+    def handle_sent(self, call_id: int) -> None:
+        """Note that the last fragment of a large message has been written."""
+        return
+
+    def send_message(self, call_id: int, kind: FrameKind, prefix: bytes, body: bytes) -> None:
+        """Send the short `prefix` and `body` as one message, without copying a large `body`."""
+        if len(body) <= SMALL_MESSAGE_BYTES:
+            self._write_frame(call_id, kind, prefix + body)
+        elif self.close_reason is None:
+            # This frame also tells the peer that the message is queued, which counts as progress.
+            self._write_frame(call_id, FrameKind.FRAGMENT, prefix)
+            self._outgoing[call_id] = (kind, memoryview(body))
+            self._write_fragments()
+
+    def discard_message(self, call_id: int) -> None:
+        """Stop sending a message, if a part of it is still queued."""
+        if self._outgoing.pop(call_id, None):
+            self._write_frame(call_id, FrameKind.DISCARD, b"")
+
+    def get_progress_time(self, call_id: int) -> float:
+        """Return when the queue that holds a message of `call_id` last moved, or 0."""
+        if call_id in self._outgoing:
+            return self._last_send_time
+        return self._last_fragment_time if call_id in self._incoming else 0.0
+
+    def close(self, reason: str) -> None:
+        self.close_reason = self.close_reason or reason
+        self._transport.abort()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._schedule_tick()
+        self._transport.set_write_buffer_limits(high=FRAGMENT_BYTES // 4)
+        # Unsent bytes must wait in `_outgoing`, where small messages can pass them.
+        transport.get_extra_info("socket").setsockopt(
+            socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, FRAGMENT_BYTES
+        )
+        if self._handshake:
+            self._write_frame(0, FrameKind.HANDSHAKE, self._handshake.build_hello())
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.close_reason = self.close_reason or f"connection lost ({exc or 'closed by the peer'})"
+        self._tick_timer.cancel()
+        self._outgoing.clear()
+        self._incoming.clear()
+        self.handshake_finished.set()
+
+    def pause_writing(self) -> None:
+        self._is_writing_paused = True
+
+    def resume_writing(self) -> None:
+        self._is_writing_paused = False
+        self._write_fragments()
+
+    def data_received(self, data: bytes) -> None:
+        view = memoryview(self._partial_header + data)
+        self._partial_header = b""
+        try:
+            while view and self.close_reason is None:
+                view = self._parse_frame(view)
+        except VerificationError as error:
+            self.close(f"peer rejected: {error}")
+        if self._handshake is None:
+            self._silent_tick_count = 0
+
+    def _parse_frame(self, view: memoryview) -> memoryview:
+        """Consume `view` up to the end of the current frame, and return the rest."""
+        if not self._frame_remaining_bytes:
+            if len(view) < FRAME_HEADER.size:
+                self._partial_header = bytes(view)
+                return view[:0]
+            size, self._frame_call_id, self._frame_kind = FRAME_HEADER.unpack_from(view)
+            is_handshake = self._frame_kind == FrameKind.HANDSHAKE and size <= MAX_HANDSHAKE_BYTES
+            if self._handshake and not is_handshake:
+                raise VerificationError("the first frames are not a roundledger peer handshake")
+            self._frame_remaining_bytes = size
+            view = view[FRAME_HEADER.size :]
+        part = view[: self._frame_remaining_bytes]
+        parts = self._incoming.setdefault(self._frame_call_id, [])
+        if parts or self._frame_kind == FrameKind.FRAGMENT:
+            self._last_fragment_time = self.loop.time()
+        parts.append(part)
+        self._frame_remaining_bytes -= len(part)
+        if not self._frame_remaining_bytes and self._frame_kind != FrameKind.FRAGMENT:
+            del self._incoming[self._frame_call_id]
+            if self._handshake:
+                self._continue_handshake(self._handshake, b"".join(parts))
+            elif self._frame_kind < FrameKind.FRAGMENT:
+                self.handle_message(self._frame_call_id, self._frame_kind, b"".join(parts))
+        return view[len(part) :]
+
+    def _continue_handshake(self, handshake: Handshake, data: bytes) -> None:
+        if (message := handshake.receive_message(data)) is not None:
+            self._write_frame(0, FrameKind.HANDSHAKE, message)
+        else:
+            self._handshake = None
+            self.handshake_finished.set()
+
+    def _write_frame(self, call_id: int, kind: FrameKind, payload: Buffer) -> None:
+        if not self._transport.is_closing():
+            self._transport.writelines((FRAME_HEADER.pack(len(payload), call_id, kind), payload))
+
+    def _write_fragments(self) -> None:
+        while self._outgoing and not self._is_writing_paused:
+            self._last_send_time = self.loop.time()
+            call_id, (kind, rest) = next(iter(self._outgoing.items()))
+            if len(rest) > FRAGMENT_BYTES:
+                self._outgoing[call_id] = (kind, rest[FRAGMENT_BYTES:])
+                self._write_frame(call_id, FrameKind.FRAGMENT, rest[:FRAGMENT_BYTES])
+            else:
+                del self._outgoing[call_id]
+                self._write_frame(call_id, kind, rest)
+                self.handle_sent(call_id)
+
+    def _schedule_tick(self) -> None:
+        interval_seconds = self._settings.silence_timeout_ms / 1000 / _PINGS_PER_SILENCE_TIMEOUT
+        self._tick_timer = self.loop.call_later(interval_seconds, self._check_silence)
+
+    def _check_silence(self) -> None:
+        # Counting ticks instead of time keeps a pause of this process from closing connections.
+        self._silent_tick_count += 1
+        if self._silent_tick_count > _PINGS_PER_SILENCE_TIMEOUT:
+            self.close(f"no data for silence_timeout_ms={self._settings.silence_timeout_ms}")
+            return
+        if self._handshake is None:
+            self._write_frame(0, FrameKind.PING, b"")
+        self._schedule_tick()

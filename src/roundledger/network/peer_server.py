@@ -1,0 +1,100 @@
+"""Serves every endpoint of a `Service` to authenticated nodes."""
+
+import asyncio
+import logging
+import socket
+import ssl
+
+from roundledger.network.peer_connection import FrameKind, PeerConnection
+from roundledger.network.peer_handshake import Handshake, PeerIdentity
+from roundledger.network.settings import PeerSettings
+from roundledger.network.tls import check_listener
+from roundledger.protocol.encoding import decode, encode
+from roundledger.protocol.errors import DecodingError
+from roundledger.protocol.replies import (
+    InvalidRequestError,
+    NotFoundError,
+    RequestError,
+    UnavailableError,
+)
+from roundledger.protocol.rpc import Service
+
+LISTEN_BACKLOG = 1024
+
+logger = logging.getLogger(__name__)
+
+
+class PeerServer:
+    def __init__(self, service: Service, identity: PeerIdentity, settings: PeerSettings) -> None:
+        self._service = service
+        self._identity = identity
+        self._settings = settings
+        self.connections: set[PeerConnection] = set()
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    async def serve(self, listener: socket.socket, tls_context: ssl.SSLContext | None) -> None:
+        """Accept connections on the bound socket `listener` until cancelled."""
+        check_listener(listener, is_encrypted=tls_context is not None)
+        server = await asyncio.get_running_loop().create_server(
+            lambda: _ServerConnection(self, Handshake(self._identity, None), self._settings),
+            sock=listener,
+            backlog=LISTEN_BACKLOG,
+            ssl=tls_context,
+            ssl_handshake_timeout=self._settings.connect_timeout_ms / 1000 if tls_context else None,
+        )
+        try:
+            await asyncio.Future()
+        finally:
+            server.close()
+            for connection in list(self.connections):
+                connection.close("the server stopped")
+            for task in self._tasks:
+                task.cancel()
+
+    def start_request(self, connection: PeerConnection, call_id: int, data: bytes) -> None:
+        """Run the handler to its end, even if the caller disconnects."""
+        task = connection.loop.create_task(self._answer_request(connection, call_id, data))
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    async def _answer_request(self, connection: PeerConnection, call_id: int, data: bytes) -> None:
+        try:
+            kind, body = FrameKind.REPLY, await self._dispatch_request(data)
+        except RequestError as error:
+            kind, body = FrameKind.ERROR, encode(error.build_reply(self._service.get_position()))
+        connection.send_message(call_id, kind, b"", body)
+
+    async def _dispatch_request(self, data: bytes) -> bytes:
+        """Answer a message that holds an endpoint name, a zero byte and the encoded request."""
+        name_end = data.find(b"\0")
+        name = data[:name_end].decode(errors="replace")
+        binding = self._service.bindings.get(name)
+        if binding is None:
+            raise NotFoundError(f"{self._identity.node_name} has no endpoint {name!r:.200}")
+        try:
+            request = decode(memoryview(data)[name_end + 1 :], binding.endpoint.request_type)
+            return encode(await self._service.dispatch(binding.endpoint, request))
+        except RequestError:
+            raise
+        except DecodingError as error:
+            raise InvalidRequestError(str(error)) from error
+        except Exception as error:
+            logger.exception("handler of endpoint %s failed", name)
+            raise UnavailableError(f"internal error in {name}: {type(error).__name__}") from error
+
+
+class _ServerConnection(PeerConnection):
+    def __init__(self, server: PeerServer, handshake: Handshake, settings: PeerSettings) -> None:
+        super().__init__(handshake, settings)
+        self._server = server
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._server.connections.add(self)
+        super().connection_made(transport)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._server.connections.discard(self)
+        super().connection_lost(exc)
+
+    def handle_message(self, call_id: int, kind: int, data: bytes) -> None:
+        self._server.start_request(self, call_id, data)

@@ -1,0 +1,181 @@
+"""The `Transport` between nodes: one multiplexed connection to each peer, opened on demand."""
+
+import asyncio
+import itertools
+import logging
+import ssl
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from roundledger.network.peer_connection import MAX_MESSAGE_BYTES, FrameKind, PeerConnection
+from roundledger.network.peer_handshake import Handshake, PeerIdentity
+from roundledger.network.settings import PeerSettings
+from roundledger.network.tls import is_loopback, parse_address
+from roundledger.protocol.encoding import decode, encode
+from roundledger.protocol.errors import ConfigurationError, DecodingError
+from roundledger.protocol.replies import ErrorReply, TooLargeError, UnavailableError, build_error
+from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT
+
+# The least time between two attempts to connect to one peer.
+RECONNECT_INTERVAL_MS = 20
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(slots=True)
+class _PendingCall:
+    # The kind and the bytes of the answer.
+    answer: asyncio.Future[tuple[int, bytes]]
+    timeout_ms: int
+    timer: asyncio.TimerHandle
+    sent_time: float = 0.0
+
+
+class _CallerConnection(PeerConnection):
+    def __init__(self, node_name: str, identity: PeerIdentity, settings: PeerSettings) -> None:
+        super().__init__(Handshake(identity, node_name), settings)
+        self._node_name = node_name
+        self._call_ids = itertools.count(1)
+        self._calls: dict[int, _PendingCall] = {}
+
+    async def exchange(self, prefix: bytes, body: bytes, timeout_ms: int) -> tuple[int, bytes]:
+        if self.close_reason is not None:
+            raise UnavailableError(f"{self._node_name}: {self.close_reason}")
+        call_id = next(self._call_ids)
+        timer = self.loop.call_later(timeout_ms / 1000, self._check_timeout, call_id)
+        call = self._calls[call_id] = _PendingCall(self.loop.create_future(), timeout_ms, timer)
+        try:
+            self.send_message(call_id, FrameKind.REQUEST, prefix, body)
+            return await call.answer
+        finally:
+            call.timer.cancel()
+            del self._calls[call_id]
+            self.discard_message(call_id)
+
+    def handle_message(self, call_id: int, kind: int, data: bytes) -> None:
+        if (call := self._calls.get(call_id)) and not call.answer.done():
+            call.answer.set_result((kind, data))
+
+    def handle_sent(self, call_id: int) -> None:
+        self._calls[call_id].sent_time = self.loop.time()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        super().connection_lost(exc)
+        for call in self._calls.values():
+            self._fail_call(call, str(self.close_reason))
+
+    def _check_timeout(self, call_id: int) -> None:
+        call = self._calls[call_id]
+        deadline = max(call.sent_time, self.get_progress_time(call_id)) + call.timeout_ms / 1000
+        if deadline > self.loop.time():
+            call.timer = self.loop.call_at(deadline, self._check_timeout, call_id)
+        else:
+            self._fail_call(call, f"no progress for timeout_ms={call.timeout_ms}")
+
+    def _fail_call(self, call: _PendingCall, reason: str) -> None:
+        if not call.answer.done():
+            call.answer.set_exception(UnavailableError(f"{self._node_name}: {reason}"))
+
+
+@dataclass
+class _Peer:
+    host: str
+    port: int
+    connection: _CallerConnection | None = None
+    # The attempt that all waiting calls share. It outlives a call with a short timeout.
+    attempt: asyncio.Task[None] | None = None
+    next_attempt_time: float = 0.0
+    failure: str | None = None
+
+
+class PeerTransport:
+    def __init__(
+        self,
+        addresses: Mapping[str, str],
+        identity: PeerIdentity,
+        settings: PeerSettings,
+        tls_context: ssl.SSLContext | None,
+    ) -> None:
+        self._peers = {name: _Peer(*parse_address(address)) for name, address in addresses.items()}
+        self._identity = identity
+        self._settings = settings
+        self._tls_context = tls_context
+        for name, peer in self._peers.items():
+            if tls_context is None and not is_loopback(peer.host):
+                raise ConfigurationError(
+                    f"reaching {name} at {peer.host!r} needs TLS, because it is not loopback"
+                )
+
+    async def call(
+        self,
+        node_name: str,
+        endpoint: Endpoint[RequestT, ReplyT],
+        request: RequestT,
+        *,
+        timeout_ms: int,
+    ) -> ReplyT:
+        connection = await self._get_connection(node_name, timeout_ms)
+        body = encode(request)
+        if len(body) > MAX_MESSAGE_BYTES:
+            raise TooLargeError(f"{len(body)} bytes exceed MAX_MESSAGE_BYTES={MAX_MESSAGE_BYTES}")
+        kind, data = await connection.exchange(f"{endpoint.name}\0".encode(), body, timeout_ms)
+        try:
+            if kind == FrameKind.ERROR:
+                raise build_error(decode(data, ErrorReply))
+            return decode(data, endpoint.reply_type)
+        except DecodingError as error:
+            raise UnavailableError(f"{node_name}: {error}") from error
+
+    def close(self) -> None:
+        for peer in self._peers.values():
+            if peer.attempt:
+                peer.attempt.cancel()
+            if peer.connection:
+                peer.connection.close("the transport was closed")
+
+    async def _get_connection(self, node_name: str, timeout_ms: int) -> _CallerConnection:
+        peer = self._peers.get(node_name)
+        if peer is None:
+            raise UnavailableError(f"the address of node {node_name!r} is unknown")
+        if peer.connection is None or peer.connection.close_reason is not None:
+            if peer.attempt is None or peer.attempt.done():
+                peer.connection = None
+                peer.attempt = asyncio.create_task(self._attempt_connection(node_name, peer))
+            await asyncio.wait([peer.attempt], timeout=timeout_ms / 1000)
+        if peer.connection is None:
+            reason = peer.failure or f"not connected within timeout_ms={timeout_ms}"
+            raise UnavailableError(f"{node_name} at {peer.host}:{peer.port}: {reason}")
+        return peer.connection
+
+    async def _attempt_connection(self, node_name: str, peer: _Peer) -> None:
+        loop = asyncio.get_running_loop()
+        await asyncio.sleep(peer.next_attempt_time - loop.time())
+        peer.next_attempt_time = loop.time() + RECONNECT_INTERVAL_MS / 1000
+        connect_timeout_ms = self._settings.connect_timeout_ms
+        try:
+            async with asyncio.timeout(connect_timeout_ms / 1000):
+                peer.connection = await self._open_connection(node_name, peer)
+        except OSError as error:
+            failure = str(error) or f"{type(error).__name__} ({connect_timeout_ms=})"
+            if failure != peer.failure:
+                logger.warning("cannot connect to %s: %s", node_name, failure)
+            peer.failure = failure
+        else:
+            logger.info("connected to %s", node_name)
+            peer.failure = None
+
+    async def _open_connection(self, node_name: str, peer: _Peer) -> _CallerConnection:
+        _, connection = await asyncio.get_running_loop().create_connection(
+            lambda: _CallerConnection(node_name, self._identity, self._settings),
+            peer.host,
+            peer.port,
+            ssl=self._tls_context,
+        )
+        try:
+            await connection.handshake_finished.wait()
+        except asyncio.CancelledError:
+            connection.close("the handshake did not finish")
+            raise
+        if connection.close_reason is not None:
+            raise ConnectionError(f"handshake failed: {connection.close_reason}")
+        return connection

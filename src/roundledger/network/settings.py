@@ -1,0 +1,35 @@
+"""The limits of a node's two listeners."""
+
+from typing import Annotated
+
+import msgspec
+
+from roundledger.protocol.encoding import Positive
+
+MEBIBYTE = 1024 * 1024
+
+
+class HttpSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Limits on clients. One address can use up to half of each of the first four."""
+
+    max_connections: Positive = 65_536
+    max_requests_per_second: Positive = 40_000
+    # The total size of the request bodies in memory.
+    max_upload_bytes: Positive = 1024 * MEBIBYTE
+    # The total size of the reply bodies that wait for their readers.
+    max_download_bytes: Positive = 512 * MEBIBYTE
+    # The time for a TLS handshake or a first request, and the longest stall of a transfer.
+    stall_timeout_ms: Positive = 30_000
+    # A transfer that averages less than this is disconnected.
+    min_bytes_per_second: Positive = 2048
+    # Much longer than a round, so that connections to standby nodes survive until a failover.
+    idle_timeout_ms: Positive = 900_000
+
+
+class PeerSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Timeouts of connections between nodes."""
+
+    # The time to connect and authenticate, which takes up to four round trips.
+    connect_timeout_ms: Positive = 3000
+    # A connection that delivers no byte for this long is closed. Idle nodes exchange pings.
+    silence_timeout_ms: Annotated[int, msgspec.Meta(ge=50)] = 4000
