@@ -1,10 +1,43 @@
-"""Concurrent awaiting that raises plain exceptions, which callers can match by type."""
+"""Structured concurrency that raises plain exceptions, which callers can match by type."""
 
 import asyncio
 from collections.abc import Coroutine, Iterable
-from typing import Any, TypeVar
+from types import TracebackType
+from typing import Any, Self, TypeVar
 
 T = TypeVar("T")
+
+
+class TaskScope:
+    """A task group that cancels its tasks at the end of the block and raises its first error."""
+
+    def __init__(self) -> None:
+        self._group = asyncio.TaskGroup()
+        self._tasks: dict[asyncio.Task[Any], None] = {}
+
+    async def __aenter__(self) -> Self:
+        await self._group.__aenter__()
+        return self
+
+    async def __aexit__(
+        self,
+        error_type: type[BaseException] | None,
+        error: BaseException | None,
+        traceback: TracebackType | None,
+    ) -> None:
+        for task in self._tasks:
+            task.cancel()
+        try:
+            await self._group.__aexit__(error_type, error, traceback)
+        except BaseExceptionGroup as errors:
+            first_error = errors.exceptions[0]
+            raise first_error from first_error.__cause__
+
+    def create_task(self, coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+        task = self._group.create_task(coroutine)
+        self._tasks[task] = None
+        task.add_done_callback(self._tasks.pop)
+        return task
 
 
 async def run_concurrently(coroutines: Iterable[Coroutine[Any, Any, T]]) -> list[T]:
@@ -12,13 +45,9 @@ async def run_concurrently(coroutines: Iterable[Coroutine[Any, Any, T]]) -> list
     pending = list(coroutines)
     if len(pending) == 1:
         return [await pending[0]]
-    try:
-        async with asyncio.TaskGroup() as group:
-            tasks = [group.create_task(coroutine) for coroutine in pending]
-    except ExceptionGroup as errors:
-        first_error = errors.exceptions[0]
-        raise first_error from first_error.__cause__
-    return [task.result() for task in tasks]
+    async with TaskScope() as scope:
+        tasks = [scope.create_task(coroutine) for coroutine in pending]
+        return [await task for task in tasks]
 
 
 def get_time_ms() -> float:

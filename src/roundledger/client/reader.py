@@ -6,7 +6,9 @@ from roundledger.client.session import Session
 from roundledger.protocol.api import reads
 from roundledger.protocol.api.common import Empty, Read
 from roundledger.protocol.certificates import Certificate, InclusionProof
-from roundledger.protocol.manifest import Run, verify_manifest
+from roundledger.protocol.checkpoints import Checkpoint, build_checkpoint
+from roundledger.protocol.manifest import Manifest, Run, verify_manifest
+from roundledger.protocol.replies import NotFoundError
 from roundledger.protocol.signatures import PublicKey
 
 ROUNDS_PER_PAGE = 100
@@ -50,6 +52,17 @@ class Reader:
             first_round += len(reply.rounds)
             epoch = reply.position.epoch
         return rounds
+
+    async def fetch_checkpoint(
+        self, manifest: Manifest, round_number: int, epoch: int | None = None
+    ) -> Checkpoint:
+        """Return the digests that a round produced. Round 0 gives the initial checkpoint."""
+        if round_number == 0:
+            return manifest.initial_checkpoint
+        for summary in await self.list_rounds(round_number, round_number, epoch):
+            if summary.commit:
+                return build_checkpoint(summary.commit.results)
+        raise NotFoundError(f"round {round_number} is not committed")
 
     async def fetch_participant(self, participant_index: int) -> reads.ParticipantReply:
         request = reads.ParticipantRead(participant_index)

@@ -151,13 +151,10 @@ class WeightsCache:
         """Aggregators keep every delta, but the weights of recent rounds only."""
         reader = Reader(downloader.session)
         final_round = (await reader.fetch_status()).final_round
-        stripe_digests = downloader.manifest.initial_checkpoint.stripe_weights
-        for summary in await reader.list_rounds(max(1, final_round), final_round):
-            if summary.commit:
-                stripe_digests = tuple(result.weights for result in summary.commit.results)
-        source = Version(final_round, compute_merkle_root(stripe_digests))
+        checkpoint = await reader.fetch_checkpoint(downloader.manifest, final_round)
+        source = Version(final_round, checkpoint.compute_weights_digest())
         if source not in stripe.versions:
-            digest = stripe_digests[stripe.index]
+            digest = checkpoint.stripe_weights[stripe.index]
             download = downloader.plan_weights(stripe.index, final_round, digest)
             await _fetch_snapshot(downloader, stripe, source, download)
         await self._fetch_links(downloader, *sorted((final_round, target.round_number)))

@@ -1,0 +1,95 @@
+"""The settings and resources that a participant's duties have in common."""
+
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+
+from msgspec import Struct
+
+from roundledger.client.events import ParticipantEvent
+from roundledger.client.executor import Executor
+from roundledger.client.session import Session
+from roundledger.client.transfers import Downloader
+from roundledger.client.weights_cache import WeightsCache
+from roundledger.protocol.api.participation import MAX_AUDIT_CAPACITY
+from roundledger.protocol.contributions import Slot
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.manifest import Run
+from roundledger.protocol.rpc import NodeRole
+from roundledger.protocol.signatures import Signed, SigningKey, StatementT
+from roundledger.training.dataset import Dataset, PartialDataset
+from roundledger.training.registry import load_program
+from roundledger.training.weights import Weights
+
+
+class ParticipantSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    """A participant takes a role only if both its invite and its settings allow it."""
+
+    is_host: bool = True
+    is_auditor: bool = True
+    accepts_substitution: bool = True
+    # The queue length below which an auditor asks for more audits.
+    audit_capacity: int = 8
+    max_parallel_audits: int = 1
+    # Per `Policy.round_ms`, evenly paced. None: no limit.
+    max_audits_per_round: float | None = None
+
+    def __post_init__(self) -> None:
+        for name in ("audit_capacity", "max_parallel_audits"):
+            if not 1 <= (value := getattr(self, name)) <= MAX_AUDIT_CAPACITY:
+                raise ConfigurationError(f"{name}={value} is not in 1..{MAX_AUDIT_CAPACITY}")
+        if self.max_audits_per_round is not None and not self.max_audits_per_round > 0:
+            raise ConfigurationError(
+                f"max_audits_per_round={self.max_audits_per_round} must be positive"
+            )
+
+
+class RunResources:
+    """Verified data of one run. The participants of one event loop may share it."""
+
+    def __init__(
+        self, run: Run, node_names: Iterable[str], weights_cache: WeightsCache | None = None
+    ) -> None:
+        recipe = run.manifest.recipe
+        self.run = run
+        self.referee_names = sorted(
+            name for name in node_names if name.startswith(NodeRole.REFEREE)
+        )
+        self.program = load_program(recipe)
+        self.dataset = PartialDataset(recipe.dataset)
+        self.weights_cache = weights_cache or WeightsCache(recipe)
+
+
+@dataclass(frozen=True)
+class ParticipantContext:
+    resources: RunResources
+    settings: ParticipantSettings
+    participant_index: int
+    signing_key: SigningKey
+    session: Session
+    downloader: Downloader
+    executor: Executor
+    emit_event: Callable[[ParticipantEvent], None]
+
+    @property
+    def run(self) -> Run:
+        return self.resources.run
+
+    def sign_statement(self, statement: StatementT) -> Signed[StatementT]:
+        return self.signing_key.sign(self.run.run_id, statement)
+
+    async def load_dataset(self, slot: Slot) -> Dataset:
+        byte_ranges = self.resources.program.get_data_ranges(slot.round_number, slot.host_index)
+        await self.downloader.fill_dataset(self.resources.dataset, byte_ranges)
+        return self.resources.dataset
+
+    async def load_inputs(
+        self, slot: Slot, stripe_weights: tuple[Digest, ...]
+    ) -> tuple[Weights, Dataset]:
+        """Return what an execution of `slot` reads, in any lineage."""
+        weights = Weights(stripe_weights)
+        if self.resources.program.reads_weights:
+            weights = await self.resources.weights_cache.load_weights(
+                self.downloader, slot.round_number - 1, stripe_weights
+            )
+        return weights, await self.load_dataset(slot)

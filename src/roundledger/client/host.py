@@ -1,0 +1,147 @@
+"""Fills the open slots of a participant: its own, and those for which it is a substitute."""
+
+import asyncio
+from dataclasses import dataclass
+
+from roundledger.client.concurrency import TaskScope, get_time_ms
+from roundledger.client.context import ParticipantContext
+from roundledger.client.events import (
+    HeaderSigned,
+    RequestFailed,
+    SlotEnded,
+    SlotOutcome,
+    SlotStarted,
+    WeightsLoaded,
+)
+from roundledger.client.session import MAX_BACKOFF_MS, MIN_BACKOFF_MS
+from roundledger.client.uploads import Upload
+from roundledger.protocol.api.participation import Duties
+from roundledger.protocol.api.stripes import ContributionStatus
+from roundledger.protocol.contributions import Header, Slot, compute_trace_commitment
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.replies import Assignment, RequestError, RoundClosedError, StaleBaseError
+from roundledger.training.dataset import Dataset
+from roundledger.training.execution import Execution
+from roundledger.training.weights import Weights
+
+# News of a seal can overtake the reply to an upload. Waiting for the reply keeps the connection.
+UPLOAD_GRACE_MS = 2_000
+
+
+def build_header(run_id: Digest, slot: Slot, executor_index: int, execution: Execution) -> Header:
+    commitment = compute_trace_commitment(run_id, slot, execution.step_digests)
+    return Header(slot, executor_index, execution.update_digest, commitment)
+
+
+@dataclass
+class _Job:
+    slot: Slot
+    assignment: Assignment
+    epoch: int
+    task: asyncio.Task[None] | None = None
+    is_uploading: bool = False
+
+
+class Host:
+    def __init__(self, context: ParticipantContext, scope: TaskScope) -> None:
+        self._context = context
+        self._scope = scope
+        self._duties: Duties | None = None
+        self._deadline_ms: float | None = None
+        # A finished job stays for as long as the latest duties list its slot.
+        self._jobs: dict[Slot, _Job] = {}
+        self._computing_count = 0
+        # Set while no slot awaits its inputs or its execution.
+        self.idle_event = asyncio.Event()
+        self.idle_event.set()
+
+    def update_duties(self, duties: Duties) -> None:
+        remaining_ms = duties.assignment.remaining_ms if duties.assignment else None
+        self._deadline_ms = None if remaining_ms is None else get_time_ms() + remaining_ms
+        self._duties = duties
+        self._reconcile_jobs(duties)
+
+    def _reconcile_jobs(self, duties: Duties) -> None:
+        context, assignment, epoch = self._context, duties.assignment, duties.position.epoch
+        obsolete_jobs, self._jobs = self._jobs, {}
+        for host_index in duties.open_slots:
+            if assignment and (context.settings.is_host or host_index != context.participant_index):
+                slot = Slot(assignment.round_number, assignment.base_digest, host_index)
+                job = obsolete_jobs.pop(slot, None)
+                # A round can reopen on the same base, after it refused or lost the contribution.
+                if not job or (not job.task and job.assignment.open_index != assignment.open_index):
+                    job = _Job(slot, assignment, epoch)
+                    job.task = self._scope.create_task(self._run_job(job))
+                self._jobs[slot] = job
+        for job in obsolete_jobs.values():
+            if job.task and job.is_uploading and job.epoch == epoch:
+                asyncio.get_running_loop().call_later(UPLOAD_GRACE_MS / 1000, job.task.cancel)
+            elif job.task:
+                job.task.cancel()
+
+    async def _run_job(self, job: _Job) -> None:
+        emit_event = self._context.emit_event
+        emit_event(SlotStarted(job.slot))
+        try:
+            outcome = await self._fill_slot(job)
+        except asyncio.CancelledError:
+            emit_event(SlotEnded(job.slot, SlotOutcome.CANCELLED))
+            raise
+        emit_event(SlotEnded(job.slot, outcome))
+        job.task = None
+        if self._duties and self._duties.position.epoch != job.epoch:
+            self._reconcile_jobs(self._duties)
+
+    async def _fill_slot(self, job: _Job) -> SlotOutcome:
+        context = self._context
+        execution = await self._execute_slot(job)
+        header = build_header(context.run.run_id, job.slot, context.participant_index, execution)
+        signed_header = context.sign_statement(header)
+        context.emit_event(HeaderSigned(header))
+        job.is_uploading = True
+        upload = Upload(
+            context.session, context.run.manifest, signed_header, execution, self._get_remaining_ms
+        )
+        try:
+            status = await upload.deliver_update()
+        except RoundClosedError:
+            return SlotOutcome.LATE
+        except StaleBaseError:
+            return SlotOutcome.STALE_BASE
+        except RequestError as error:
+            context.emit_event(RequestFailed(f"the update was refused: {error}"))
+            return SlotOutcome.INVALID
+        is_superseded = status is ContributionStatus.SUPERSEDED
+        return SlotOutcome.SUPERSEDED if is_superseded else SlotOutcome.ACCEPTED
+
+    async def _execute_slot(self, job: _Job) -> Execution:
+        self._computing_count += 1
+        self.idle_event.clear()
+        try:
+            weights, dataset = await self._load_inputs(job)
+            return await self._context.executor.execute_slot(job.slot, weights, dataset)
+        finally:
+            self._computing_count -= 1
+            if not self._computing_count:
+                self.idle_event.set()
+
+    async def _load_inputs(self, job: _Job) -> tuple[Weights, Dataset]:
+        """Retry until the job is cancelled: an aggregator may be repairing the missing object."""
+        context, backoff_ms = self._context, MIN_BACKOFF_MS
+        while True:
+            try:
+                weights = await context.resources.weights_cache.load_assignment(
+                    context.downloader, job.assignment
+                )
+                context.emit_event(WeightsLoaded(job.slot))
+                return weights, await context.load_dataset(job.slot)
+            except (RequestError, VerificationError) as error:
+                context.emit_event(RequestFailed(str(error)))
+            await asyncio.sleep(backoff_ms * context.session.random.uniform(0.5, 1.5) / 1000)
+            backoff_ms = min(2 * backoff_ms, MAX_BACKOFF_MS)
+
+    def _get_remaining_ms(self) -> float:
+        if self._deadline_ms is None:
+            return self._context.run.manifest.policy.round_ms
+        return self._deadline_ms - get_time_ms()

@@ -1,0 +1,178 @@
+"""One participant: it enrolls, polls for its duties and hands each to the role that performs it.
+
+It stores nothing but its key. Contributions and signatures are deterministic, so a restarted or
+cloned participant signs the same bytes again.
+"""
+
+import asyncio
+from collections.abc import Callable
+from enum import StrEnum
+from random import Random
+
+from roundledger.client.auditor import Auditor, audit_contribution
+from roundledger.client.concurrency import TaskScope
+from roundledger.client.context import ParticipantContext, ParticipantSettings, RunResources
+from roundledger.client.events import (
+    DisputeJoined,
+    Enrolled,
+    ParticipantEvent,
+    ProgressChanged,
+    RequestFailed,
+)
+from roundledger.client.executor import Executor
+from roundledger.client.host import Host
+from roundledger.client.responder import DisputeResponder
+from roundledger.client.session import Session
+from roundledger.client.transfers import Downloader
+from roundledger.protocol.api.common import MAX_WAIT_MS
+from roundledger.protocol.api.participation import (
+    ENROLL,
+    POLL_DUTIES,
+    Duties,
+    EnrollRequest,
+    PollRequest,
+    Presence,
+)
+from roundledger.protocol.contributions import Header
+from roundledger.protocol.enrollment import Enrollment
+from roundledger.protocol.rpc import Transport
+from roundledger.protocol.signatures import SigningKey
+
+# As fractions of the round length. A silent machine costs a host three hedge delays: the end of a
+# poll's wait, the poll's hedge and the delta's hedge. See journal/client-hedging.md.
+HEDGE_ROUND_FRACTION = 1 / 50
+IDLE_POLL_ROUND_FRACTION = 1 / 10
+MIN_HEDGE_MS = 50
+MAX_HEDGE_MS = 3_000
+MIN_IDLE_POLL_MS = 250
+
+
+class Departure(StrEnum):
+    """Why a participant has nothing more to do."""
+
+    RUN_COMPLETE = "run_complete"
+    CONVICTED = "convicted"
+
+
+class Participant:
+    """It reaches the network only through `transport` and computes only through `executor`."""
+
+    def __init__(
+        self,
+        resources: RunResources,
+        enrollment: Enrollment,
+        signing_key: SigningKey,
+        settings: ParticipantSettings,
+        *,
+        transport: Transport,
+        executor: Executor,
+        random: Random,
+        on_event: Callable[[ParticipantEvent], None],
+    ) -> None:
+        manifest, index = resources.run.manifest, enrollment.invite.body.participant_index
+        session = Session(transport, manifest.list_replica_names(), random, affinity=index)
+        hedge_ms = manifest.policy.round_ms * HEDGE_ROUND_FRACTION
+        session.min_hedge_ms = min(MAX_HEDGE_MS, max(MIN_HEDGE_MS, hedge_ms))
+        session.on_retry = self._report_failure
+        downloader = Downloader(session, manifest)
+        self._context = ParticipantContext(
+            resources, settings, index, signing_key, session, downloader, executor, on_event
+        )
+        self._enrollment = enrollment
+        self._is_auditor = settings.is_auditor and enrollment.invite.body.is_auditor
+        self._progress: ProgressChanged | None = None
+        self._dispute_tasks: dict[Header, asyncio.Task[None]] = {}
+
+    async def enroll(self) -> None:
+        """Redeem the invite. Raise `InvalidRequestError` if another key has redeemed it."""
+        await self._context.session.call_replica(ENROLL, EnrollRequest(self._enrollment))
+
+    async def run(self) -> Departure:
+        """Enroll and work until there is nothing more to do. Outages are retried without limit."""
+        await self.enroll()
+        self._context.emit_event(Enrolled())
+        async with TaskScope() as scope:
+            return await self._poll_duties(scope)
+
+    async def audit_contribution(self, round_number: int, host_index: int) -> bool:
+        """Re-execute any contribution, final or not. If it is wrong, challenge it and return False.
+
+        The participant must be an enrolled auditor with no other challenge of its choice open.
+        """
+        return await audit_contribution(self._context, round_number, host_index)
+
+    async def _poll_duties(self, scope: TaskScope) -> Departure:
+        context, settings = self._context, self._context.settings
+        host = Host(context, scope)
+        auditor = Auditor(context, host.idle_event) if self._is_auditor else None
+        if auditor:
+            scope.create_task(auditor.run())
+        capacity = settings.audit_capacity if auditor else 0
+        presence = context.sign_statement(
+            Presence(context.participant_index, capacity, settings.accepts_substitution)
+        )
+        request = PollRequest(presence)
+        while True:
+            duties = await context.session.call_replica(POLL_DUTIES, request)
+            self._report_progress(duties)
+            if duties.is_convicted:
+                return Departure.CONVICTED
+            if duties.is_run_complete and not duties.disputes:
+                return Departure.RUN_COMPLETE
+            host.update_duties(duties)
+            if auditor:
+                auditor.update_duties(duties)
+            self._update_disputes(duties, scope)
+            request = PollRequest(
+                presence, duties.position.log_index, duties.version, self._choose_wait_ms(duties)
+            )
+
+    def _choose_wait_ms(self, duties: Duties) -> int:
+        """End a poll when news is due, because only an overdue reply reveals a silent replica."""
+        assignment = duties.assignment
+        if assignment and assignment.remaining_ms:
+            wait_ms = assignment.remaining_ms + self._context.session.min_hedge_ms
+        else:
+            round_ms = self._context.run.manifest.policy.round_ms
+            wait_ms = max(MIN_IDLE_POLL_MS, round_ms * IDLE_POLL_ROUND_FRACTION)
+        return min(MAX_WAIT_MS, int(wait_ms))
+
+    def _update_disputes(self, duties: Duties, scope: TaskScope) -> None:
+        context = self._context
+        obsolete_tasks, self._dispute_tasks = self._dispute_tasks, {}
+        for dispute in duties.disputes:
+            header = dispute.header.body
+            task = obsolete_tasks.pop(header, None)
+            if task is None:
+                responder = DisputeResponder(
+                    context.run,
+                    context.session.transport,
+                    context.resources.referee_names,
+                    context.participant_index,
+                    context.signing_key,
+                    context.executor.get_dispute_program(header),
+                    context.load_inputs,
+                )
+                task = scope.create_task(responder.respond(dispute))
+                context.emit_event(DisputeJoined(header))
+            self._dispute_tasks[header] = task
+        for task in obsolete_tasks.values():
+            task.cancel()
+
+    def _report_progress(self, duties: Duties) -> None:
+        progress = ProgressChanged(
+            epoch=duties.position.epoch,
+            open_round=duties.assignment.round_number if duties.assignment else None,
+            final_round=duties.final_round,
+            credited_round_count=duties.credited_round_count,
+            is_revoked=duties.is_revoked,
+            waiting_for=duties.waiting_for,
+        )
+        if progress != self._progress:
+            self._progress = progress
+            self._context.emit_event(progress)
+
+    def _report_failure(self, error: Exception) -> None:
+        # The next successful poll is then reported too, which tells listeners of the recovery.
+        self._progress = None
+        self._context.emit_event(RequestFailed(str(error)))

@@ -1,0 +1,89 @@
+"""Delivers one signed update until the ledger has decided on it."""
+
+import asyncio
+from collections.abc import Callable
+from itertools import count
+
+from roundledger.client.concurrency import get_time_ms, run_concurrently
+from roundledger.client.session import Session
+from roundledger.protocol.api.common import MAX_WAIT_MS
+from roundledger.protocol.api.stripes import UPLOAD_STRIPE, ContributionStatus, StripeUpload
+from roundledger.protocol.contributions import SignedHeader
+from roundledger.protocol.manifest import Manifest
+from roundledger.protocol.merkle import MerkleTree
+from roundledger.training.execution import Execution
+
+MAX_PARALLEL_UPLOADS = 4
+# Hedging after a fraction of the remaining time gets a late host past two silent aggregators,
+# while the early majority adds no load to aggregators that are merely busy.
+HEDGE_FRACTION = 1 / 4
+# In hedge delays: how long an aggregator may wait for the header's acceptance.
+ACCEPTANCE_WAIT_FACTOR = 4
+
+
+class Upload:
+    """Every attempt sends the same bytes, so no retry can be an equivocation."""
+
+    def __init__(
+        self,
+        session: Session,
+        manifest: Manifest,
+        header: SignedHeader,
+        execution: Execution,
+        get_remaining_ms: Callable[[], float],
+    ) -> None:
+        self._session = session
+        self._manifest = manifest
+        self._header = header
+        self._payloads = execution.stripe_payloads
+        self._tree = MerkleTree(execution.stripe_digests)
+        self._get_remaining_ms = get_remaining_ms
+
+    async def deliver_update(self) -> ContributionStatus:
+        """Return a status other than `STORED`, or raise an aggregator's final error."""
+        rotations = count()
+        while True:
+            start_ms = get_time_ms()
+            # An aggregator can fail after it stored a stripe, so a repeat prefers other ones.
+            status = await self._send_stripes(next(rotations))
+            if status is not ContributionStatus.STORED:
+                return status
+            await asyncio.sleep((start_ms + self._compute_hedge_ms() - get_time_ms()) / 1000)
+
+    async def _send_stripes(self, rotation: int) -> ContributionStatus:
+        stripe_count, executor_index = len(self._payloads), self._header.body.executor_index
+        # Hosts start at different stripes, so that all groups receive at once.
+        unsent = [(executor_index + offset) % stripe_count for offset in range(stripe_count)]
+        status = ContributionStatus.STORED
+
+        async def send_unsent_stripes() -> None:
+            nonlocal status
+            while unsent and status is ContributionStatus.STORED:
+                stripe_index = unsent.pop()
+                stripe_status = await self._send_stripe(stripe_index, rotation, is_last=not unsent)
+                if stripe_status is not ContributionStatus.STORED:
+                    status = stripe_status
+
+        worker_count = min(MAX_PARALLEL_UPLOADS, stripe_count)
+        await run_concurrently(send_unsent_stripes() for _ in range(worker_count))
+        return status
+
+    async def _send_stripe(
+        self, stripe_index: int, rotation: int, *, is_last: bool
+    ) -> ContributionStatus:
+        hedge_ms = self._compute_hedge_ms()
+        request = StripeUpload(
+            self._header,
+            self._tree.build_proof(stripe_index),
+            memoryview(self._payloads[stripe_index]),
+            wait_ms=min(MAX_WAIT_MS, int(ACCEPTANCE_WAIT_FACTOR * hedge_ms)) if is_last else 0,
+        )
+        group_names = self._manifest.list_group_names(stripe_index)
+        reply = await self._session.call(
+            group_names, UPLOAD_STRIPE, request, hedge_ms=hedge_ms, rotation=rotation
+        )
+        return reply.status
+
+    def _compute_hedge_ms(self) -> float:
+        """Past the deadline, the cluster itself is delayed, so the delay grows again."""
+        return max(self._session.min_hedge_ms, abs(self._get_remaining_ms()) * HEDGE_FRACTION)

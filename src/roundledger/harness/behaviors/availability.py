@@ -1,0 +1,59 @@
+"""Honest participants that leave or are slow."""
+
+import asyncio
+
+from roundledger.harness.behaviors.base import (
+    Behavior,
+    BehaviorContext,
+    ExecutorWrapper,
+    RoundRangeBehavior,
+    TransportWrapper,
+)
+from roundledger.protocol.api.participation import Duties
+from roundledger.protocol.contributions import Slot
+from roundledger.training.dataset import Dataset
+from roundledger.training.execution import Execution
+from roundledger.training.weights import Weights
+
+
+class Leave(Behavior, frozen=True, tag="leave"):
+    """Stops without notice on learning that `round_number`, or a later round, is open."""
+
+    round_number: int
+
+    def install_wrappers(self, context: BehaviorContext) -> None:
+        context.transport = _LeavingTransport(context, self.round_number)
+
+
+class _LeavingTransport(TransportWrapper):
+    def __init__(self, context: BehaviorContext, round_number: int) -> None:
+        super().__init__(context)
+        self._round_number = round_number
+
+    async def intercept_reply(self, node_name: str, request: object, reply: object) -> None:
+        assignment = reply.assignment if isinstance(reply, Duties) else None
+        if assignment and assignment.round_number >= self._round_number:
+            self.context.stop_participant()
+
+
+class Straggle(RoundRangeBehavior, frozen=True, tag="straggle"):
+    """Takes at least `duration_ms` to execute a slot."""
+
+    duration_ms: int
+
+    def install_wrappers(self, context: BehaviorContext) -> None:
+        context.executor = _SlowExecutor(context, self)
+
+
+class _SlowExecutor(ExecutorWrapper):
+    def __init__(self, context: BehaviorContext, behavior: Straggle) -> None:
+        super().__init__(context)
+        self._behavior = behavior
+
+    async def execute_slot(self, slot: Slot, weights: Weights, dataset: Dataset) -> Execution:
+        loop = asyncio.get_running_loop()
+        end_time = loop.time() + self._behavior.duration_ms / 1000
+        execution = await self.inner.execute_slot(slot, weights, dataset)
+        if self._behavior.includes_round(slot.round_number):
+            await asyncio.sleep(end_time - loop.time())
+        return execution

@@ -1,0 +1,117 @@
+"""A real participant with behaviours installed. It runs in a fleet and in the simulator alike."""
+
+import asyncio
+from collections.abc import Callable
+from random import Random
+
+from msgspec import Struct
+
+from roundledger.client.context import ParticipantSettings, RunResources
+from roundledger.client.events import Event, ParticipantEvent
+from roundledger.client.executor import ComputePool, ProgramExecutor
+from roundledger.client.invitation import Invitation
+from roundledger.client.participant import Departure, Participant
+from roundledger.harness.behaviors import AnyBehavior
+from roundledger.harness.behaviors.base import BehaviorContext, FakeCreated, TransportWrapper
+from roundledger.protocol.digests import hash_bytes
+from roundledger.protocol.enrollment import build_enrollment
+from roundledger.protocol.rpc import Transport
+from roundledger.protocol.signatures import SigningKey
+
+
+class ParticipantEnded(Event, frozen=True):
+    # None if the participant was stopped, by a command or by a behaviour.
+    departure: Departure | None
+
+
+HarnessEvent = ParticipantEvent | FakeCreated | ParticipantEnded
+
+
+class ParticipantSpec(Struct, frozen=True):
+    """Starting a spec again restarts the participant; starting it twice at once clones its key."""
+
+    invitation: Invitation
+    # Later behaviours wrap earlier ones.
+    behaviors: tuple[AnyBehavior, ...] = ()
+    settings: ParticipantSettings = ParticipantSettings()
+
+    @property
+    def participant_index(self) -> int:
+        return self.invitation.invite.body.participant_index
+
+    def derive_signing_key(self) -> SigningKey:
+        return SigningKey(hash_bytes("harness-key", self.invitation.invite_key_seed))
+
+
+class _PausableTransport(TransportWrapper):
+    def __init__(self, context: BehaviorContext) -> None:
+        super().__init__(context)
+        self.running_event = asyncio.Event()
+        self.running_event.set()
+
+    async def intercept_request(self, node_name: str, request: object) -> None:
+        await self.running_event.wait()
+
+    async def intercept_reply(self, node_name: str, request: object, reply: object) -> None:
+        await self.running_event.wait()
+
+
+class ScriptedParticipant:
+    def __init__(
+        self,
+        spec: ParticipantSpec,
+        resources: RunResources,
+        pool: ComputePool,
+        transport: Transport,
+        random: Random,
+        on_event: Callable[[HarnessEvent], None],
+    ) -> None:
+        self._on_event = on_event
+        self._task: asyncio.Task[None] | None = None
+        signing_key = spec.derive_signing_key()
+        context = BehaviorContext(
+            resources=resources,
+            pool=pool,
+            participant_index=spec.participant_index,
+            signing_key=signing_key,
+            random=random,
+            transport=transport,
+            executor=ProgramExecutor(resources.program, pool),
+            emit_event=on_event,
+            stop_participant=self.stop,
+        )
+        context.transport = self._pausable_transport = _PausableTransport(context)
+        for behavior in spec.behaviors:
+            behavior.install_wrappers(context)
+        invite_key = SigningKey(spec.invitation.invite_key_seed)
+        self.participant = Participant(
+            resources,
+            build_enrollment(resources.run, spec.invitation.invite, invite_key, signing_key),
+            signing_key,
+            spec.settings,
+            transport=context.transport,
+            executor=context.executor,
+            random=random,
+            on_event=on_event,
+        )
+
+    async def run(self) -> None:
+        """Run as a task of its own, which `stop` cancels."""
+        self._task = asyncio.current_task()
+        try:
+            departure = await self.participant.run()
+        except asyncio.CancelledError:
+            self._on_event(ParticipantEnded(None))
+            raise
+        self._on_event(ParticipantEnded(departure))
+
+    def stop(self) -> None:
+        if self._task:
+            self._task.cancel()
+
+    def pause(self) -> None:
+        """Hold back every request and reply until `resume`."""
+        self._pausable_transport.running_event.clear()
+
+    def resume(self) -> None:
+        self._pausable_transport.running_event.set()
