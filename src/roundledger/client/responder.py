@@ -9,8 +9,8 @@ from roundledger.dispute.party import Party
 from roundledger.protocol.api.disputes import (
     GET_QUESTION,
     SUBMIT_MOVE,
-    Move,
     MoveRequest,
+    PartyCredential,
     Question,
     QuestionRead,
 )
@@ -20,7 +20,7 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import RoundledgerError
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.rpc import Transport
-from roundledger.protocol.signatures import Signed, SigningKey
+from roundledger.protocol.signatures import SigningKey
 from roundledger.training.dataset import Dataset
 from roundledger.training.program import Program
 from roundledger.training.weights import Weights
@@ -31,7 +31,7 @@ RETRY_INTERVAL_MS = 250
 
 # Maps a slot and the per-stripe digests of its base to all that its execution reads.
 InputLoader = Callable[[Slot, tuple[Digest, ...]], Awaitable[tuple[Weights, Dataset]]]
-_MoveBuilder = Callable[[Question], Awaitable[Signed[Move]]]
+_MoveBuilder = Callable[[Question], Awaitable[MoveRequest]]
 
 logger = logging.getLogger(__name__)
 
@@ -50,16 +50,16 @@ class DisputeResponder:
         """Poll every referee until cancelled. The caller cancels when the dispute has closed."""
         run_id, slot = self.run.run_id, task.header.body.slot
         header_digest = hash_header(run_id, task.header.body)
+        credential = PartyCredential(self.participant_index, header_digest)
         party: Party | None = None
         lock = asyncio.Lock()
 
-        async def build_move(question: Question) -> Signed[Move]:
+        async def build_move(question: Question) -> MoveRequest:
             nonlocal party
             async with lock:
                 party = party or await self._create_party(slot, task.stripe_weights)
                 answer = await asyncio.to_thread(party.answer_question, question)
-            move = Move(self.participant_index, header_digest, question, answer)
-            return self.signing_key.sign(run_id, move)
+            return MoveRequest(self.signing_key.sign(run_id, credential), question, answer)
 
         async with asyncio.TaskGroup() as group:
             for referee_name in self.referee_names:
@@ -81,7 +81,7 @@ class DisputeResponder:
                     referee_name, GET_QUESTION, read, timeout_ms=POLL_WAIT_MS + REQUEST_TIMEOUT_MS
                 )
                 if reply.question is not None:
-                    request = MoveRequest(await build_move(reply.question))
+                    request = await build_move(reply.question)
                     await self.transport.call(
                         referee_name, SUBMIT_MOVE, request, timeout_ms=REQUEST_TIMEOUT_MS
                     )

@@ -135,7 +135,7 @@ class Game:
         if len(claims) != len(question.operation_counts):
             raise VerificationError(f"party {party_index} sent {len(claims)} claims for {question}")
         for count, signed in zip(question.operation_counts, claims, strict=True):
-            claim = verify_signature(self._run.run_id, signed, self._public_keys[party_index])
+            claim = signed.body
             digest = self._committed_states[party_index].get(count, claim.state_digest)
             if claim != TraceClaim(party_index, self._slot, question.step_index, count, digest):
                 raise VerificationError(
@@ -167,8 +167,13 @@ class Game:
             raise VerificationError(f"the witness of {name!r} exceeds {MAX_WITNESS_BYTES} bytes")
         agreed_claim = self._claims[self._challenger][index].body
         next_state = compute_next_state(self._program, agreed_claim, witness)
-        return tuple(
+        proofs = tuple(
             FraudProof(name, claims[index], claims[index + 1], witness)
             for claims in self._claims.values()
             if claims[index + 1].body.state_digest != next_state
         )
+        # The other claims only steered the search, and checking them would triple the game's cost.
+        for proof in proofs:
+            for claim in (proof.before, proof.after):
+                verify_signature(self._run.run_id, claim, self._public_keys[proof.party_index])
+        return proofs

@@ -51,15 +51,13 @@ Question = CommitmentQuestion | ClaimsQuestion | WitnessQuestion
 Answer = CommitmentAnswer | ClaimsAnswer | WitnessAnswer
 
 
-class Move(Statement, frozen=True):
-    """An honest answer depends only on the header and the question, so a replay is harmless."""
+class PartyCredential(Statement, frozen=True):
+    """Authenticates moves. It is never published, so one signature serves a whole dispute."""
 
-    DOMAIN = "dispute-move"
+    DOMAIN = "party-credential"
 
     party_index: Unsigned
     header_digest: Digest
-    question: Question
-    answer: Answer
 
 
 class QuestionRead(Message, frozen=True):
@@ -74,7 +72,9 @@ class QuestionReply(Reply, frozen=True):
 
 
 class MoveRequest(Message, frozen=True):
-    move: Signed[Move]
+    credential: Signed[PartyCredential]
+    question: Question
+    answer: Answer
 
 
 GET_QUESTION = Endpoint(

@@ -1,0 +1,87 @@
+"""Carries the questions of running games to their parties, and the answers back."""
+
+import asyncio
+import hmac
+from dataclasses import dataclass, field
+
+from roundledger.dispute.game import Game
+from roundledger.ledger.authentication import get_public_key
+from roundledger.protocol.api.common import MAX_WAIT_MS, Reply
+from roundledger.protocol.api.disputes import (
+    Answer,
+    MoveRequest,
+    Question,
+    QuestionRead,
+    QuestionReply,
+)
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.signatures import Signature, verify_signature
+from roundledger.server.follower import LedgerFollower
+from roundledger.server.waiting import ChangeNotifier
+
+
+@dataclass
+class _Exchange:
+    """The question that one game has open. It is None while the game advances."""
+
+    question: Question | None = None
+    asked_parties: tuple[int, ...] = ()
+    # Both by party index.
+    answers: dict[int, Answer] = field(default_factory=dict)
+    verified_credentials: dict[int, Signature] = field(default_factory=dict)
+
+
+class ExchangeRouter:
+    def __init__(self, follower: LedgerFollower) -> None:
+        self._follower = follower
+        # By header digest.
+        self._exchanges: dict[Digest, _Exchange] = {}
+        self._changes = ChangeNotifier()
+        follower.entry_listeners.append(lambda _: self._changes.notify())
+
+    async def play_game(self, header_digest: Digest, game: Game) -> None:
+        """Run `game` to its end. Each exchange has its own timeout."""
+        self._exchanges[header_digest] = exchange = _Exchange()
+        try:
+            while game.question is not None:
+                exchange.question, exchange.asked_parties = game.question, game.asked_parties
+                exchange.answers = {}
+                self._changes.notify()
+                await self._changes.wait_until(
+                    lambda: self._is_complete(exchange), self._follower.state.policy.move_timeout_ms
+                )
+                exchange.question = None
+                await asyncio.to_thread(game.advance, exchange.answers)
+        finally:
+            del self._exchanges[header_digest]
+
+    async def get_question(self, read: QuestionRead) -> QuestionReply:
+        def find_question() -> Question | None:
+            return self._find_question(read.header_digest, read.party_index)
+
+        await self._changes.wait_until(find_question, min(read.wait_ms, MAX_WAIT_MS))
+        return QuestionReply(self._follower.state.position, find_question())
+
+    async def submit_move(self, move: MoveRequest) -> Reply:
+        state, credential = self._follower.state, move.credential
+        header_digest, party_index = credential.body.header_digest, credential.body.party_index
+        if self._find_question(header_digest, party_index) == move.question:
+            exchange = self._exchanges[header_digest]
+            verified_signature = exchange.verified_credentials.get(party_index, b"")
+            if not hmac.compare_digest(credential.signature, verified_signature):
+                verify_signature(state.run_id, credential, get_public_key(state, party_index))
+                exchange.verified_credentials[party_index] = credential.signature
+            exchange.answers[party_index] = move.answer
+            self._changes.notify()
+        return Reply(state.position)
+
+    def _find_question(self, header_digest: Digest, party_index: int) -> Question | None:
+        exchange = self._exchanges.get(header_digest)
+        if exchange is None or party_index in exchange.answers:
+            return None
+        return exchange.question if party_index in exchange.asked_parties else None
+
+    def _is_complete(self, exchange: _Exchange) -> bool:
+        """A convicted party's client stops, so its answer is not worth a timeout."""
+        awaited = [index for index in exchange.asked_parties if index not in exchange.answers]
+        return not awaited or any(index in self._follower.state.convictions for index in awaited)

@@ -1,0 +1,179 @@
+"""The referee node. It derives its jobs from the ledger, so a restart only repeats work."""
+
+import asyncio
+import logging
+from collections import Counter
+from collections.abc import Awaitable, Callable
+from functools import partial
+
+from roundledger.dispute.game import Game
+from roundledger.ledger.authentication import get_public_key
+from roundledger.ledger.duties import list_referee_audits
+from roundledger.ledger.state import Dispute
+from roundledger.protocol.api.disputes import GET_QUESTION, MAX_MOVE_BYTES, SUBMIT_MOVE
+from roundledger.protocol.api.nodes import REEXECUTE_STRIPE, ReexecuteReply, ReexecuteRequest
+from roundledger.protocol.api.participation import AuditTask
+from roundledger.protocol.audits import SlotResult, get_claimed_result
+from roundledger.protocol.contributions import Slot, compute_trace_commitment, hash_header
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.entries import RecordLoss, RecordVerdict
+from roundledger.protocol.errors import RoundledgerError
+from roundledger.protocol.evidence import Verdict
+from roundledger.protocol.manifest import MILLION
+from roundledger.protocol.replies import InvalidRequestError
+from roundledger.protocol.rpc import Service
+from roundledger.server.follower import LedgerFollower
+from roundledger.server.node import NodeContext
+from roundledger.server.referee.evaluator import Evaluator
+from roundledger.server.referee.exchanges import ExchangeRouter
+from roundledger.server.referee.settings import RefereeSettings
+from roundledger.training.registry import load_program
+
+# Listing jobs reads every pending audit, so a burst of entries shares one pass.
+MIN_SCHEDULING_INTERVAL_MS = 20
+
+Job = Callable[[], Awaitable[None]]
+
+logger = logging.getLogger(__name__)
+
+
+class Referee:
+    def __init__(self, context: NodeContext, settings: RefereeSettings) -> None:
+        self._run = context.run
+        self._settings = settings
+        self._standby_delay_ms = context.node_index * settings.standby_delay_ms
+        self._program = load_program(context.run.manifest.recipe)
+        self._follower = LedgerFollower(context)
+        self._router = ExchangeRouter(self._follower)
+        self._evaluator = Evaluator(context, self._program, settings.max_reexecutions)
+        self._counts = Counter(games=0, aborted_games=0, verdicts=0)
+        self.service = Service(lambda: self._follower.state.position)
+        self.service.bind(GET_QUESTION, self._router.get_question)
+        self.service.bind(SUBMIT_MOVE, self._router.submit_move, max_request_bytes=MAX_MOVE_BYTES)
+        self.service.bind(REEXECUTE_STRIPE, self._reexecute_stripe)
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._follower.run())
+            if self._settings.records_loss and self._program.get_held_out_ranges():
+                group.create_task(self._repeat_job(self._record_losses))
+            await self._schedule_jobs(group)
+
+    def is_ready(self) -> bool:
+        return self._follower.is_current
+
+    def collect_metrics(self) -> dict[str, float]:
+        counts = {**self._counts, "reexecutions": self._evaluator.reexecution_count}
+        return {f"roundledger_referee_{name}_total": count for name, count in counts.items()}
+
+    async def _schedule_jobs(self, group: asyncio.TaskGroup) -> None:
+        """Keep one task per job that the ledger needs. A job runs until it is cancelled here."""
+        tasks: dict[str, asyncio.Task[None]] = {}
+        while True:
+            log_index, jobs = self._follower.state.log_index, self._list_jobs()
+            for name in [name for name in tasks if name not in jobs]:
+                tasks.pop(name).cancel()
+            for name, job in jobs.items():
+                if name not in tasks:
+                    tasks[name] = group.create_task(self._start_job(job), name=name)
+            await asyncio.sleep(MIN_SCHEDULING_INTERVAL_MS / 1000)
+            if self._follower.state.log_index == log_index:
+                await self._follower.wait_for_change()
+
+    def _list_jobs(self) -> dict[str, Job]:
+        state = self._follower.state
+        jobs: dict[str, Job] = {}
+        # One verdict closes all disputes on a header, so only its first challenger plays.
+        first_disputes = {dispute.header: dispute for dispute in reversed(state.disputes)}
+        for dispute in reversed(first_disputes.values()):
+            jobs[f"dispute-{dispute.open_index}"] = partial(self._settle_dispute, dispute)
+        for audit in list_referee_audits(state):
+            attempt = partial(self._complete_audit, audit)
+            jobs[f"audit-{audit.contribution_id}"] = partial(self._repeat_job, attempt)
+        return jobs
+
+    async def _start_job(self, job: Job) -> None:
+        await asyncio.sleep(self._standby_delay_ms / 1000)
+        await job()
+
+    async def _repeat_job(self, attempt: Job) -> None:
+        last_message = None
+        while True:
+            try:
+                await attempt()
+            except RoundledgerError as error:
+                if str(error) != last_message:
+                    logger.warning("a job failed and will be retried: %s", error)
+                last_message = str(error)
+            await asyncio.sleep(self._settings.retry_interval_ms / 1000)
+
+    async def _settle_dispute(self, dispute: Dispute) -> None:
+        challenge, header = dispute.challenge.body, dispute.header
+        public_keys = {
+            index: get_public_key(self._follower.state, index)
+            for index in (header.executor_index, challenge.challenger_index)
+        }
+        game = Game(self._run, self._program, challenge, public_keys)
+        await self._router.play_game(hash_header(self._run.run_id, header), game)
+        self._counts["games"] += 1
+        if game.abort_reason:
+            self._counts["aborted_games"] += 1
+            logger.info("re-executing for open_index=%d: %s", dispute.open_index, game.abort_reason)
+        await self._repeat_job(partial(self._close_dispute, dispute, game))
+
+    async def _close_dispute(self, dispute: Dispute, game: Game) -> None:
+        """A proof against the challenger alone leaves the rest of the executor's trace open."""
+        header, result = dispute.header, None
+        if all(proof.party_index != header.executor_index for proof in game.fraud_proofs) or any(
+            other.needs_reexecution for other in self._follower.state.list_disputes(header)
+        ):
+            result = await self._compute_result(header.slot, dispute.stripe_weights)
+        await self._propose_verdict(
+            Verdict(dispute.challenge.body.header, game.fraud_proofs, result, game.exchange_count)
+        )
+
+    async def _complete_audit(self, audit: AuditTask) -> None:
+        result = await self._compute_result(audit.header.body.slot, audit.stripe_weights)
+        await self._propose_verdict(Verdict(audit.header, (), result))
+
+    async def _reexecute_stripe(self, request: ReexecuteRequest) -> ReexecuteReply:
+        header = request.header.body
+        if request.stripe_index >= self._program.recipe.stripe_count:
+            raise InvalidRequestError(f"the run has no stripe_index={request.stripe_index}")
+        result = await self._compute_result(header.slot, request.stripe_weights)
+        if result != get_claimed_result(header):
+            await self._propose_verdict(Verdict(request.header, (), result))
+            raise InvalidRequestError(f"executor {header.executor_index} signed a false header")
+        execution = await self._evaluator.execute_slot(header.slot, request.stripe_weights)
+        payload = execution.stripe_payloads[request.stripe_index]
+        return ReexecuteReply(self._follower.state.position, payload)
+
+    async def _compute_result(self, slot: Slot, stripe_weights: tuple[Digest, ...]) -> SlotResult:
+        execution = await self._evaluator.execute_slot(slot, stripe_weights)
+        commitment = compute_trace_commitment(self._run.run_id, slot, execution.step_digests)
+        return SlotResult(execution.update_digest, commitment)
+
+    async def _propose_verdict(self, verdict: Verdict) -> None:
+        reply = await self._follower.propose(RecordVerdict(verdict))
+        if reply.rejection is None:
+            self._counts["verdicts"] += 1
+        else:
+            logger.info("the ledger rejected a verdict: %s", reply.rejection)
+
+    async def _record_losses(self) -> None:
+        """Take the newest round first: an older one may be final before its loss is logged."""
+        while True:
+            state = self._follower.state
+            commits = [
+                round_.commit
+                for round_ in state.rounds.values()
+                if round_.commit
+                and round_.loss_micronats is None
+                and round_.commit.committed_ms + self._standby_delay_ms <= state.time_ms
+            ]
+            if commits and (loss := await self._evaluator.compute_loss(commits[-1])) is not None:
+                await self._follower.propose(
+                    RecordLoss(commits[-1].seal_index, round(loss * MILLION))
+                )
+            else:
+                await self._follower.wait_for_change()
