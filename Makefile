@@ -1,14 +1,22 @@
 PYTHON ?= python3
 BIN := .venv/bin
 INSTALLED := .venv/.installed
+COMPILED := .venv/.compiled
+TRAINING := src/roundledger/training
 
 .PHONY: install demo test test-integration lint
 
-install: $(INSTALLED)
+install: $(COMPILED)
 
 $(INSTALLED): pyproject.toml requirements.lock
 	$(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet --constraint requirements.lock --editable '.[dev]'
+	touch $@
+
+# Numba does not invalidate a cached kernel when another file that it depends on changes.
+$(COMPILED): $(INSTALLED) $(shell find $(TRAINING) -name '*.py')
+	find $(TRAINING) -name '*.nb[ci]' -delete
+	$(BIN)/python -m roundledger.training.warmup
 	touch $@
 
 demo: install

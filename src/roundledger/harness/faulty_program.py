@@ -1,12 +1,11 @@
 """Programs with one wrong operation, whose traces are false but self-consistent."""
 
-import copy
 from collections.abc import Callable
 from dataclasses import replace
 
 import numpy as np
 
-from roundledger.training.graph import Graph, OperationContext, Step, Value
+from roundledger.training.graph import OperationContext, Step, Value
 from roundledger.training.program import Program
 
 
@@ -42,6 +41,4 @@ def corrupt_operation(
     operations[operation_index] = replace(honest, compute=compute_corrupted)
     # The step loses its fused path, which would bypass the replaced operation.
     steps[step_index] = Step(operations)
-    faulty_program = copy.copy(program)
-    faulty_program.graph = Graph(program.recipe, steps)
-    return faulty_program
+    return program.replace_steps(steps)

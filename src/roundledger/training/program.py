@@ -1,11 +1,12 @@
 """The interface between roundledger and a model. See docs/programs.md."""
 
+import copy
 import math
 from abc import ABC, abstractmethod
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property, partial
-from typing import ClassVar
+from typing import ClassVar, Self
 
 import numpy as np
 from numpy.typing import NDArray
@@ -96,6 +97,16 @@ class Program(ABC):
     @cached_property
     def graph(self) -> Graph:
         return Graph(self.recipe, self.build_steps())
+
+    def replace_steps(self, steps: Sequence[Step]) -> Self:
+        """Return a copy of this program that executes `steps`."""
+        program = copy.copy(self)
+        program.graph = Graph(self.recipe, steps)
+        return program
+
+    def remove_fused_paths(self) -> Self:
+        """Return a copy of this program that executes every operation separately."""
+        return self.replace_steps([Step(step.operations) for step in self.graph.steps])
 
     @property
     def step_count(self) -> int:

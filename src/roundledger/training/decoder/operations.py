@@ -86,6 +86,16 @@ def embed_tokens(tokens: Matrix, embedding: Matrix, positions: Matrix) -> Matrix
     return (embedding[tokens[:, :-1]] + positions).reshape(-1, embedding.shape[1])
 
 
+def multiply_stacks(
+    left: Value, right: Value, batch_count: int, transpose_left: int, transpose_right: int
+) -> NDArray[np.float64]:
+    """Multiply `batch_count` pairs of matrices, which are stacked along the rows."""
+    lefts = left.astype(np.float64).reshape(batch_count, -1, left.shape[1])
+    rights = right.astype(np.float64).reshape(batch_count, -1, right.shape[1])
+    products = (lefts.mT if transpose_left else lefts) @ (rights.mT if transpose_right else rights)
+    return products.reshape(-1, products.shape[2])
+
+
 def multiply_matrices(
     left: Matrix,
     right: Matrix,
@@ -94,11 +104,8 @@ def multiply_matrices(
     transpose_right: int,
     shift: int,
 ) -> Matrix:
-    """Multiply `batch_count` pairs of matrices, which are stacked along the rows."""
-    lefts = left.astype(np.float64).reshape(batch_count, -1, left.shape[1])
-    rights = right.astype(np.float64).reshape(batch_count, -1, right.shape[1])
-    products = (lefts.mT if transpose_left else lefts) @ (rights.mT if transpose_right else rights)
-    return _shift_rounded(products.astype(np.int64), shift).reshape(-1, products.shape[2])
+    products = multiply_stacks(left, right, batch_count, transpose_left, transpose_right)
+    return _shift_rounded(products.astype(np.int64), shift)
 
 
 def swap_axes(

@@ -1,0 +1,50 @@
+"""Fills Numba's disk cache, so that processes that start together do not each compile.
+
+Run it after installation as `python -m roundledger.training.warmup`.
+"""
+
+from collections.abc import Iterable
+
+from roundledger.protocol.recipe import CodecName, CodecSpec, Recipe
+from roundledger.training.aggregation import StripeState, StripeSum, advance_stripe
+from roundledger.training.codecs import create_codec
+from roundledger.training.codecs.base import MAX_MAGNITUDE
+from roundledger.training.registry import build_recipe, run_self_test
+from roundledger.training.screens import StatisticsCollector
+
+ALL_CODECS = (CodecSpec(), CodecSpec(CodecName.TERNARY), CodecSpec(CodecName.TOP_K, 64, 2))
+# Under the largest norm cap, the first count is summed in int32 and the second in int64.
+_UPDATE_COUNTS = (1, 2**31 // MAX_MAGNITUDE)
+
+
+def compile_kernels(codecs: Iterable[CodecSpec] = ALL_CODECS) -> None:
+    """Compile, or load from the cache, the kernels of the decoder and of runs with `codecs`."""
+    run_self_test("decoder")
+    for spec in codecs:
+        settings = {"parameter_count": 16}
+        _run_round(
+            build_recipe(
+                "synthetic",
+                settings,
+                b"",
+                update_codec=spec,
+                delta_codec=spec,
+                norm_cap=MAX_MAGNITUDE,
+            )
+        )
+
+
+def _run_round(recipe: Recipe) -> None:
+    codec = create_codec(recipe.update_codec)
+    payload = codec.generate(b"warmup", recipe.parameter_count, recipe.norm_cap)
+    codec.validate(payload, recipe.parameter_count, recipe.norm_cap)
+    state = StripeState.from_weights(recipe, codec.decode(payload, recipe.parameter_count))
+    for update_count in _UPDATE_COUNTS:
+        stripe_sum = StripeSum(recipe, 0)
+        stripe_sum.add_payloads([payload] * update_count)
+        advance_stripe(recipe, state, stripe_sum)
+        StatisticsCollector(recipe, 0, stripe_sum, b"warmup").add_payloads([0], [payload])
+
+
+if __name__ == "__main__":
+    compile_kernels()
