@@ -38,13 +38,13 @@ from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.rpc import Transport
 from roundledger.protocol.signatures import SigningKey
 
-# As fractions of the round length. A silent machine costs a host three hedge delays: the end of a
-# poll's wait, the poll's hedge and the delta's hedge. See journal/client-hedging.md.
+# A silent machine costs a host three hedge delays: the end of a poll's wait, the poll's hedge
+# and the delta's hedge. See journal/client-hedging.md.
 HEDGE_ROUND_FRACTION = 1 / 50
-IDLE_POLL_ROUND_FRACTION = 1 / 10
 MIN_HEDGE_MS = 50
 MAX_HEDGE_MS = 3_000
-MIN_IDLE_POLL_MS = 250
+# In hedge delays: the longest poll while no deadline is known.
+MAX_IDLE_POLL_HEDGES = 16
 
 
 class Departure(StrEnum):
@@ -80,6 +80,7 @@ class Participant:
         )
         self._enrollment = enrollment
         self._is_auditor = settings.is_auditor and enrollment.invite.body.is_auditor
+        self._idle_wait_ms: float = 0
         self._progress: ProgressChanged | None = None
         self._dispute_tasks: dict[Header, asyncio.Task[None]] = {}
 
@@ -129,12 +130,14 @@ class Participant:
 
     def _choose_wait_ms(self, duties: Duties) -> int:
         """End a poll when news is due, because only an overdue reply reveals a silent replica."""
-        assignment = duties.assignment
+        assignment, hedge_ms = duties.assignment, self._context.session.min_hedge_ms
         if assignment and assignment.remaining_ms:
-            wait_ms = assignment.remaining_ms + self._context.session.min_hedge_ms
+            self._idle_wait_ms = 0
+            wait_ms = assignment.remaining_ms + hedge_ms
         else:
-            round_ms = self._context.run.manifest.policy.round_ms
-            wait_ms = max(MIN_IDLE_POLL_MS, round_ms * IDLE_POLL_ROUND_FRACTION)
+            # The next round is overdue, and the longer that lasts, the less a poll is worth.
+            doubled_ms = 2 * max(hedge_ms, self._idle_wait_ms)
+            wait_ms = self._idle_wait_ms = min(doubled_ms, MAX_IDLE_POLL_HEDGES * hedge_ms)
         return min(MAX_WAIT_MS, int(wait_ms))
 
     def _update_disputes(self, duties: Duties, scope: TaskScope) -> None:

@@ -138,33 +138,9 @@ class WeightsCache:
             path = self._lineage.find_path(stripe.versions, target)
         if path and len(path[1]) <= max_step_count:
             return path
-        try:
-            download = downloader.plan_weights(stripe.index, target.round_number, digest)
-            await _fetch_snapshot(downloader, stripe, target, download)
-        except NotFoundError:
-            return path or await self._prepare_path_from_final(downloader, stripe, target)
+        download = downloader.plan_weights(stripe.index, target.round_number, digest)
+        await _fetch_snapshot(downloader, stripe, target, download)
         return target, []
-
-    async def _prepare_path_from_final(
-        self, downloader: Downloader, stripe: _Stripe, target: Version
-    ) -> tuple[Version, list[DeltaStep]]:
-        """Aggregators keep every delta, but the weights of recent rounds only."""
-        reader = Reader(downloader.session)
-        final_round = (await reader.fetch_status()).final_round
-        checkpoint = await reader.fetch_checkpoint(downloader.manifest, final_round)
-        source = Version(final_round, checkpoint.compute_weights_digest())
-        if source not in stripe.versions:
-            digest = checkpoint.stripe_weights[stripe.index]
-            download = downloader.plan_weights(stripe.index, final_round, digest)
-            await _fetch_snapshot(downloader, stripe, source, download)
-        await self._fetch_links(downloader, *sorted((final_round, target.round_number)))
-        path = self._lineage.find_path(stripe.versions, target)
-        if path is None:
-            raise NotFoundError(
-                f"no commit of round {target.round_number} has weights "
-                f"{target.weights_digest.hex()}"
-            )
-        return path
 
     async def _fetch_links(self, downloader: Downloader, first_round: int, last_round: int) -> None:
         """Learn the current and abandoned commits that connect versions of the given rounds."""

@@ -1,0 +1,48 @@
+"""Connects to a run over HTTP and verifies its manifest."""
+
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager
+from random import Random
+
+from roundledger.client.reader import Reader
+from roundledger.client.session import Session
+from roundledger.network.http_transport import HttpTransport
+from roundledger.network.tls import ServerTrust
+from roundledger.protocol.manifest import Run
+from roundledger.protocol.signatures import PublicKey
+
+DEFAULT_RETRY_TIMEOUT_MS = 15_000
+
+
+class Connection(Reader):
+    """A `Reader` of a verified run. Its transport knows the URL of every node."""
+
+    def __init__(self, session: Session, transport: HttpTransport, run: Run) -> None:
+        super().__init__(session)
+        self.transport = transport
+        self.run = run
+
+
+@asynccontextmanager
+async def connect_run(
+    replica_urls: str | Sequence[str],
+    owner_key: PublicKey,
+    *,
+    system_roots: bool = False,
+    retry_timeout_ms: int | None = DEFAULT_RETRY_TIMEOUT_MS,
+) -> AsyncIterator[Connection]:
+    """Reach the run through any of `replica_urls`, and trust only `owner_key`.
+
+    Reads also fail over to the replicas that the run lists. `system_roots` accepts TLS
+    certificates of public authorities besides those that the owner signed.
+    """
+    urls = [replica_urls] if isinstance(replica_urls, str) else replica_urls
+    given_urls = {f"url-{index}": url for index, url in enumerate(urls)}
+    async with HttpTransport(given_urls, ServerTrust(owner_key, system_roots)) as transport:
+        session = Session(transport, list(given_urls), Random(), retry_timeout_ms=retry_timeout_ms)
+        run, node_urls = await Reader(session).fetch_run(owner_key)
+        transport.add_node_urls(node_urls)
+        names = [*given_urls, *run.manifest.list_replica_names()]
+        names_by_url = {transport.node_urls.get(name): name for name in names}
+        session.replica_names = list(names_by_url.values())
+        yield Connection(session, transport, run)
