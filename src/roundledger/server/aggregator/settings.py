@@ -8,7 +8,7 @@ MIB = 1024 * 1024
 
 
 class AggregatorSettings(Struct, frozen=True, forbid_unknown_fields=True):
-    # The longest gap between two reports to the leader.
+    # How often the report to the leader is repeated when nothing changes.
     report_interval_ms: Positive = 200
     # How long a call to another node may make no progress.
     peer_timeout_ms: Positive = 2_000

@@ -1,0 +1,81 @@
+"""Endpoints that aggregators call on each other."""
+
+from roundledger.protocol.api.common import Empty
+from roundledger.protocol.api.stripes import ByteRange, ObjectRead
+from roundledger.protocol.contributions import SignedHeader
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import Message, Positive, Record, Unsigned
+from roundledger.protocol.rpc import Endpoint
+from roundledger.training.screens import StripeStatistics
+
+
+class RelayedUpdate(Record, frozen=True):
+    """One stripe of an update that the sender has verified."""
+
+    header: SignedHeader
+    # None asks only whether the receiver has stored the update already.
+    payload: memoryview | None
+
+
+class RelayRequest(Message, frozen=True):
+    stripe_index: Unsigned
+    # A receiver that is behind this index cannot judge the headers yet.
+    log_index: Unsigned
+    updates: tuple[RelayedUpdate, ...]
+
+
+class RelayReply(Message, frozen=True):
+    # For each update, whether it is durable on the receiver's disk.
+    is_stored: tuple[bool, ...]
+
+
+class FetchRequest(Message, frozen=True):
+    stripe_index: Unsigned
+    round_number: Positive
+    update_digests: tuple[Digest, ...]
+
+
+class FetchReply(Message, frozen=True):
+    # None for each update that the receiver lacks.
+    payloads: tuple[memoryview | None, ...]
+
+
+class WitnessRequest(Message, frozen=True):
+    headers: tuple[SignedHeader, ...]
+
+
+class StatisticsRequest(Message, frozen=True):
+    stripe_index: Unsigned
+    round_number: Positive
+    seal_index: Unsigned
+    commit_index: Unsigned
+
+
+class StatisticsReply(Message, frozen=True):
+    statistics: StripeStatistics
+
+
+RELAY_UPDATES = Endpoint(
+    "relay_updates", RelayRequest, RelayReply, "Store uploads that another member received."
+)
+FETCH_UPDATES = Endpoint(
+    "fetch_updates", FetchRequest, FetchReply, "Stored updates of a non-final round."
+)
+FETCH_OBJECT = Endpoint(
+    "fetch_object",
+    ObjectRead,
+    ByteRange,
+    "A stored delta, or weights or optimizer state that are in memory. It rebuilds nothing.",
+)
+WITNESS_HEADERS = Endpoint(
+    "witness_headers",
+    WitnessRequest,
+    Empty,
+    "Durably keep verified headers that fill no slot, to compare them with later ones.",
+)
+GET_STATISTICS = Endpoint(
+    "get_statistics",
+    StatisticsRequest,
+    StatisticsReply,
+    "The screening statistics of one stripe of a committed round.",
+)

@@ -1,0 +1,76 @@
+"""The file in which the witness keeps its headers. It is rewritten whenever it has doubled."""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import suppress
+
+from roundledger.protocol.contributions import SignedHeader
+from roundledger.protocol.encoding import Record, decode, encode
+from roundledger.server.aggregator.tasks import convert_storage_errors
+from roundledger.server.waiting import Batcher
+from roundledger.storage.disk import Disk, MissingFileError
+from roundledger.storage.segment import SegmentFile
+from roundledger.storage.snapshot import replace_segment
+
+FILE_NAME = "headers.segment"
+MIN_REWRITE_RECORD_COUNT = 1024
+
+
+class KeptHeader(Record, frozen=True):
+    header: SignedHeader
+    # Whether it was forwarded and compared with its final round.
+    is_settled: bool
+
+
+class HeaderLog:
+    def __init__(self, disk: Disk, list_kept_headers: Callable[[], list[KeptHeader]]) -> None:
+        self._disk = disk
+        self._list_kept_headers = list_kept_headers
+        self._unwritten: list[KeptHeader] = []
+        # How many more records may be appended. At 0, the next write replaces the file.
+        self._append_allowance = 0
+        self._group_commit: Batcher[None] = Batcher(self._write_headers)
+
+    async def recover(self) -> list[KeptHeader]:
+        def read_file() -> list[KeptHeader]:
+            with suppress(MissingFileError), SegmentFile(self._disk, FILE_NAME) as segment:
+                payloads = [record.payload for record in segment.scan()]
+                return [decode(payload, KeptHeader) for payload in payloads if payload]
+            return []
+
+        return await asyncio.to_thread(read_file)
+
+    async def run(self) -> None:
+        await self._group_commit.run()
+
+    def add_header(self, header: SignedHeader) -> None:
+        self._unwritten.append(KeptHeader(header, is_settled=False))
+
+    async def flush(self) -> None:
+        """Return when every header added so far is durable, or raise `UnavailableError`."""
+        if self._unwritten:
+            await self._group_commit.submit_item(None)
+
+    async def _write_headers(self, _: object) -> None:
+        if not (count := len(self._unwritten)):
+            return
+        allowance, self._append_allowance = self._append_allowance - count, 0
+        if allowance >= 0:
+            await asyncio.to_thread(self._append_records, self._unwritten[:count])
+        else:
+            # One entry keeps `flush` waiting. More would accumulate while the disk fails.
+            del self._unwritten[1:]
+            count, records = 1, self._list_kept_headers()
+            await asyncio.to_thread(self._replace_records, records)
+            allowance = len(records) + MIN_REWRITE_RECORD_COUNT
+        del self._unwritten[:count]
+        self._append_allowance = allowance
+
+    def _append_records(self, records: list[KeptHeader]) -> None:
+        with convert_storage_errors(), SegmentFile(self._disk, FILE_NAME) as segment:
+            segment.append(list(map(encode, records)))
+            segment.sync()
+
+    def _replace_records(self, records: list[KeptHeader]) -> None:
+        with convert_storage_errors(), replace_segment(self._disk, FILE_NAME) as segment:
+            segment.append(list(map(encode, records)))

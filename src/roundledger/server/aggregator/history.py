@@ -1,0 +1,197 @@
+"""Gives every final round its permanent files, from this disk or from the group.
+
+A round that has just become final, one that a wiped disk lacks and one that the scrubber found
+damaged are all members of `Stripe.incomplete_rounds`, and are completed in the same way.
+"""
+
+import asyncio
+import logging
+from contextlib import suppress
+
+from roundledger.protocol.api.stripes import GET_UPDATES, UpdatesRead
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import Buffer
+from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.replies import NotFoundError, RequestError, UnavailableError
+from roundledger.server.aggregator.history_store import (
+    LOCAL_LOCATIONS,
+    RESULT_SUFFIX,
+    ROUNDS_PER_DIRECTORY,
+    FinalIndex,
+    Location,
+    StripeCommit,
+)
+from roundledger.server.aggregator.round_store import Extent
+from roundledger.server.aggregator.stripe import Stripe, split_buffer
+from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS
+from roundledger.storage.disk import MissingFileError, StorageError
+from roundledger.storage.segment import SegmentFile
+from roundledger.training.aggregation import StripeSum
+
+logger = logging.getLogger(__name__)
+
+# A round's segment is rewritten when it exceeds its accepted payloads by more than this.
+MAX_OVERHEAD_PERCENT = 10
+# A read verifies whole records, so this bounds the extra bytes that a range costs.
+COMPACTED_RECORD_BYTES = 256 * 1024
+
+
+class HistoryKeeper:
+    def __init__(self, stripe: Stripe) -> None:
+        self._stripe = stripe
+        self._temporary_name = f"{stripe.directory}/compaction.tmp"
+        # Every later final round has yet to be added to `incomplete_rounds`.
+        self._listed_round = 0
+        # With an archive: the complete rounds whose updates are on this disk.
+        self.unarchived_rounds: set[int] = set()
+
+    async def reconcile(self) -> None:
+        stripe = self._stripe
+        if not self._listed_round:
+            await self._list_stored_rounds(stripe.ledger.state.final_round)
+        failures: dict[int, str] = {}
+        while round_number := max(self._list_incomplete_rounds() - failures.keys(), default=0):
+            try:
+                async with stripe.history.write_lock:
+                    await self._complete_round(round_number)
+            except RECOVERABLE_ERRORS as error:
+                failures[round_number] = str(error)
+                await asyncio.sleep(stripe.settings.retry_interval_ms / 1000)
+                continue
+            stripe.incomplete_rounds.discard(round_number)
+            if stripe.history.archive:
+                self.unarchived_rounds.add(round_number)
+            stripe.changes.notify()
+        if failures:
+            raise UnavailableError(
+                f"{len(failures)} final rounds of stripe {stripe.index} are incomplete, "
+                f"such as round {max(failures)}: {failures[max(failures)]}"
+            )
+
+    async def _list_stored_rounds(self, final_round: int) -> None:
+        history = self._stripe.history
+        names: set[str] = set()
+        for number in range(1, final_round + 1):
+            if number == 1 or number % ROUNDS_PER_DIRECTORY == 0:
+                names = await history.list_names(number)
+            is_local = any(history.format_name(number, kind) in names for kind in LOCAL_LOCATIONS)
+            has_result = history.format_name(number, RESULT_SUFFIX) in names
+            if not (has_result and (is_local or history.archive)):
+                self._stripe.incomplete_rounds.add(number)
+            elif is_local and history.archive:
+                self.unarchived_rounds.add(number)
+        self._listed_round = final_round
+
+    def _list_incomplete_rounds(self) -> set[int]:
+        stripe, final_round = self._stripe, self._stripe.ledger.state.final_round
+        stripe.incomplete_rounds.update(
+            range(self._listed_round + 1, final_round + 1),
+            (number for number in stripe.rounds.list_rounds() if number <= final_round),
+        )
+        self._listed_round = final_round
+        return stripe.incomplete_rounds
+
+    async def _complete_round(self, round_number: int) -> None:
+        """Write the result file, then move the updates into position, then delete their sources."""
+        stripe, history = self._stripe, self._stripe.history
+        content = await stripe.ledger.fetch_round(round_number)
+        commit = stripe.extract_commit(content.commit)
+        deltas = await self._collect_deltas(commit)
+        if extents := self._find_reusable_extents(round_number, content.list_update_digests()):
+            index = FinalIndex(commit, Location.UPLOADS, extents)
+            await history.write_result(index, deltas)
+            await stripe.rounds.retire(
+                round_number, history.format_name(round_number, index.location)
+            )
+        else:
+            try:
+                extents = await self._write_compacted(commit, uses_local_copy=True)
+            except VerificationError:
+                extents = await self._write_compacted(commit, uses_local_copy=False)
+            index = FinalIndex(commit, Location.COMPACTED, extents)
+            name = history.format_name(round_number, index.location)
+            # Every compacted file of a round has the same layout, so an old index stays valid.
+            await asyncio.to_thread(stripe.disk.rename_file, self._temporary_name, name)
+            await history.write_result(index, deltas)
+            await stripe.rounds.retire(round_number)
+        await history.delete_other_copies(index)
+
+    def _find_reusable_extents(
+        self, round_number: int, digests: list[Digest]
+    ) -> tuple[Extent, ...]:
+        """Return the updates' extents, if the upload segment is complete and has little else."""
+        rounds = self._stripe.rounds
+        with suppress(MissingFileError):
+            extents = rounds.get_extents(round_number, digests)
+            max_bytes = len(extents) * self._stripe.payload_bytes * (1 + MAX_OVERHEAD_PERCENT / 100)
+            if extents and rounds.get_file_bytes(round_number) <= max_bytes:
+                return tuple(extents)
+        return ()
+
+    async def _collect_deltas(self, commit: StripeCommit) -> dict[Digest, bytes]:
+        stripe, round_number = self._stripe, commit.round_number
+        deltas = {commit.result.delta: await self._obtain_delta(round_number, commit.result.delta)}
+        for abandoned in stripe.ledger.list_abandoned_commits(round_number):
+            digest = abandoned.results[stripe.index].delta
+            try:
+                deltas[digest] = await self._obtain_delta(round_number, digest)
+            except NotFoundError:
+                logger.error("no member has the abandoned delta %s", digest.hex())
+        return deltas
+
+    async def _obtain_delta(self, round_number: int, digest: Digest) -> bytes:
+        stripe = self._stripe
+        with suppress(StorageError):
+            return bytes(stripe.deltas.get(digest) or await stripe.read_delta(round_number, digest))
+        return await stripe.peers.fetch_object(round_number, digest)
+
+    async def _write_compacted(
+        self, commit: StripeCommit, *, uses_local_copy: bool
+    ) -> tuple[Extent, ...]:
+        """Write the payloads to the temporary file, and verify their sum against the commit."""
+        stripe = self._stripe
+        stripe_sum = StripeSum(stripe.recipe, stripe.index)
+
+        def append_batch(data: Buffer) -> list[Extent]:
+            stripe_sum.add_payloads(split_buffer(data, stripe.payload_bytes))
+            records = split_buffer(data, COMPACTED_RECORD_BYTES)
+            return list(map(Extent, segment.append(records), map(len, records)))
+
+        extents = []
+        await asyncio.to_thread(stripe.disk.delete_file, self._temporary_name)
+        try:
+            with await asyncio.to_thread(
+                SegmentFile, stripe.disk, self._temporary_name, create=True
+            ) as segment:
+                for start, stop in stripe.list_batch_ranges(commit):
+                    data = await self._obtain_updates(commit, start, stop, uses_local_copy)
+                    extents += await asyncio.to_thread(append_batch, data)
+                await asyncio.to_thread(segment.sync)
+        except (RequestError, StorageError):
+            # A partial file would keep a full disk full.
+            await asyncio.to_thread(stripe.disk.delete_file, self._temporary_name)
+            raise
+        if await asyncio.to_thread(stripe_sum.compute_digest) != commit.result.aggregate:
+            raise VerificationError(
+                f"the updates of round {commit.round_number} do not match its aggregate digest"
+            )
+        return tuple(extents)
+
+    async def _obtain_updates(
+        self, commit: StripeCommit, start: int, stop: int, uses_local_copy: bool
+    ) -> Buffer:
+        stripe, peers = self._stripe, self._stripe.peers
+        if uses_local_copy:
+            with suppress(StorageError, UnavailableError):
+                return await stripe.read_updates(commit, start, stop)
+        request = UpdatesRead(
+            stripe.index,
+            commit.round_number,
+            commit.result.aggregate,
+            offset=start,
+            max_bytes=stop - start,
+        )
+        reply = await peers.try_members(
+            peers.peer_names, lambda name: peers.call(name, GET_UPDATES, request)
+        )
+        return reply.data

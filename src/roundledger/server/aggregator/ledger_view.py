@@ -1,0 +1,137 @@
+"""What the aggregator asks of the ledger, including about rounds that are already final."""
+
+from bisect import bisect_left
+from typing import NamedTuple, Protocol
+
+from roundledger.ledger.admission import Admission
+from roundledger.ledger.duties import build_assignment
+from roundledger.ledger.state import Round
+from roundledger.ledger.transition import Outcome
+from roundledger.protocol.api.reads import GET_ROUND, RoundRead
+from roundledger.protocol.contributions import Header, SignedHeader
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.entries import Commit
+from roundledger.protocol.history import CommittedRound
+from roundledger.protocol.replies import Assignment, NotFoundError, UnavailableError
+from roundledger.server.aggregator.cache import LruCache
+from roundledger.server.aggregator.tasks import SingleFlight
+from roundledger.server.follower import LedgerFollower
+from roundledger.server.node import NodeContext
+
+MAX_CACHED_FINAL_ROUNDS = 8
+MAX_CONCURRENT_ROUND_READS = 64
+# How long a request waits for an entry that its sender has already seen.
+CATCH_UP_WAIT_MS = 1_000
+
+
+class SealIdentity(Protocol):
+    @property
+    def round_number(self) -> int: ...
+
+    @property
+    def seal_index(self) -> int: ...
+
+
+class RoundContent(NamedTuple):
+    commit: CommittedRound
+    # In order of host index.
+    headers: tuple[SignedHeader, ...]
+
+    def list_update_digests(self) -> list[Digest]:
+        return [header.body.update_digest for header in self.headers]
+
+    def find_header(self, host_index: int) -> SignedHeader | None:
+        index = bisect_left(self.headers, host_index, key=lambda item: item.body.slot.host_index)
+        if index < len(self.headers) and self.headers[index].body.slot.host_index == host_index:
+            return self.headers[index]
+        return None
+
+    def judge_header(self, header: Header) -> Admission:
+        if header.slot.base_digest != self.commit.base_digest:
+            return Admission.STALE_BASE
+        if (accepted := self.find_header(header.slot.host_index)) is None:
+            return Admission.ROUND_CLOSED
+        if accepted.body.executor_index != header.executor_index:
+            return Admission.SLOT_FILLED
+        return Admission.ACCEPTED if accepted.body == header else Admission.EQUIVOCATION
+
+
+class LedgerView(LedgerFollower):
+    def __init__(self, context: NodeContext) -> None:
+        super().__init__(context)
+        # Both by round number. An entry of the first is stale if its commit was abandoned.
+        self._non_final_rounds: dict[int, RoundContent] = {}
+        self._final_rounds: LruCache[int, RoundContent] = LruCache(MAX_CACHED_FINAL_ROUNDS)
+        self._round_reads: SingleFlight[int, RoundContent] = SingleFlight()
+        self.entry_listeners.append(self._observe_entry)
+        self.reset_listeners.append(self._non_final_rounds.clear)
+
+    async def require_current(self, min_log_index: int) -> None:
+        """Raise `UnavailableError` unless this node follows the ledger and has `min_log_index`."""
+        if not self.is_current:
+            raise UnavailableError("this aggregator has lost contact with the replicas")
+        await self.wait_for_index(min_log_index, CATCH_UP_WAIT_MS)
+
+    def get_assignment(self) -> Assignment | None:
+        return build_assignment(self.state, self.state.time_ms)
+
+    def is_abandoned(self, seal: SealIdentity) -> bool:
+        return any(
+            rollback.log_index > seal.seal_index and rollback.first_round <= seal.round_number
+            for rollback in self.state.rollbacks
+        )
+
+    def list_abandoned_commits(self, round_number: int) -> list[CommittedRound]:
+        return [
+            commit
+            for rollback in self.state.rollbacks
+            for commit in rollback.abandoned
+            if commit.round_number == round_number
+        ]
+
+    def find_commit(self, round_number: int) -> CommittedRound | None:
+        """Return a round's commit if the state holds it: from the latest final round on."""
+        if round_number == self.state.final_round:
+            return self.state.final_commit
+        round_ = self.state.rounds.get(round_number)
+        return round_.commit if round_ else None
+
+    async def fetch_round(self, round_number: int) -> RoundContent:
+        """Return a committed round of the current lineage, or raise `NotFoundError`."""
+        if round_number <= self.state.final_round:
+            return self._final_rounds.get(round_number) or await self._round_reads.compute(
+                round_number, lambda: self._read_final_round(round_number)
+            )
+        round_ = self.state.rounds.get(round_number)
+        if round_ is None or round_.commit is None:
+            raise NotFoundError(f"round {round_number} is not committed")
+        return self._capture_round(round_, round_.commit)
+
+    def _capture_round(self, round_: Round, commit: CommittedRound) -> RoundContent:
+        content = self._non_final_rounds.get(round_.round_number)
+        if content is None or content.commit is not commit:
+            items = round_.contributions
+            content = RoundContent(commit, tuple(items[i].signed_header for i in sorted(items)))
+            self._non_final_rounds[round_.round_number] = content
+        return content
+
+    def _observe_entry(self, outcome: Outcome) -> None:
+        """Keep a round's headers, which the state drops when the round becomes final."""
+        head = self.state.rounds.get(self.state.head_round)
+        if isinstance(outcome.command, Commit) and head and head.commit:
+            self._capture_round(head, head.commit)
+        if outcome.final_round:
+            round_number = outcome.final_round.commit.round_number
+            if content := self._non_final_rounds.pop(round_number, None):
+                self._final_rounds.put(round_number, content)
+
+    async def _read_final_round(self, round_number: int) -> RoundContent:
+        if len(self._round_reads.running) > MAX_CONCURRENT_ROUND_READS:
+            raise UnavailableError(f"{MAX_CONCURRENT_ROUND_READS} final rounds are being read")
+        request = RoundRead(round_number, min_log_index=self.state.log_index)
+        reply = await self.call_replica(GET_ROUND, request)
+        if reply.summary.commit is None:
+            raise UnavailableError(f"a replica has no commit for final round {round_number}")
+        return self._final_rounds.put(
+            round_number, RoundContent(reply.summary.commit, reply.headers)
+        )

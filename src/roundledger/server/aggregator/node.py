@@ -1,0 +1,176 @@
+"""The aggregator node: starts its stripes' components and routes requests to them."""
+
+import asyncio
+import logging
+from collections import Counter
+from collections.abc import Awaitable, Callable
+from functools import partial
+
+from roundledger.client.concurrency import run_concurrently
+from roundledger.protocol.api import stripes
+from roundledger.protocol.api.stripes import ByteRange, DatasetRead
+from roundledger.protocol.encoding import encode
+from roundledger.protocol.replies import InvalidRequestError, NotFoundError, UnavailableError
+from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Service
+from roundledger.server.aggregator import endpoints
+from roundledger.server.aggregator.archive import Archive
+from roundledger.server.aggregator.downloads import select_range
+from roundledger.server.aggregator.endpoints import StatisticsReply, StatisticsRequest
+from roundledger.server.aggregator.ledger_view import LedgerView
+from roundledger.server.aggregator.member import GroupMember, SharedComponents
+from roundledger.server.aggregator.reporter import Reporter
+from roundledger.server.aggregator.screening import Screener
+from roundledger.server.aggregator.settings import AggregatorSettings
+from roundledger.server.aggregator.startup import claim_directory, load_kernels
+from roundledger.server.aggregator.stripe import Stripe
+from roundledger.server.aggregator.tasks import LOGGED_FAILURE_COUNT, ChangeSignal
+from roundledger.server.aggregator.witness import HeaderWitness
+from roundledger.server.node import NodeContext
+from roundledger.storage.disk import StorageError
+from roundledger.training.codecs.base import Int32Array
+from roundledger.training.dataset import count_chunks, verify_text
+from roundledger.training.program import create_initial_stripe
+from roundledger.training.registry import load_program
+
+logger = logging.getLogger(__name__)
+
+# Room for an upload's header, Merkle proof and field names.
+UPLOAD_OVERHEAD_BYTES = 4096
+
+
+class Aggregator:
+    def __init__(
+        self,
+        context: NodeContext,
+        settings: AggregatorSettings,
+        dataset_text: bytes,
+        load_initial_weights: Callable[[int], Int32Array] | None = None,
+        archive: Archive | None = None,
+    ) -> None:
+        """`load_initial_weights` takes a stripe index. None selects the program's own weights."""
+        manifest = context.run.manifest
+        self._context = context
+        self._settings = settings
+        self._dataset = verify_text(manifest.recipe.dataset, dataset_text)
+        self._is_started = False
+        self.ledger = ledger = LedgerView(context)
+        self._shared = shared = SharedComponents(
+            context,
+            HeaderWitness(context, settings, ledger),
+            ChangeSignal(),
+            load_initial_weights or partial(create_initial_stripe, load_program(manifest.recipe)),
+        )
+        # By stripe index.
+        self.members = {
+            index: GroupMember(Stripe(context, settings, ledger, archive, index), shared)
+            for index, group in enumerate(manifest.stripe_groups)
+            if context.node_index in group
+        }
+        self._reporter = Reporter(shared, settings, ledger, list(self.members.values()))
+        self.service = Service(lambda: ledger.state.position)
+        self._bind_endpoints()
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.ledger.run())
+            await asyncio.to_thread(load_kernels, self._context.run.manifest.recipe)
+            await self._recover()
+            witness = self._shared.witness
+            self.ledger.entry_listeners.append(witness.observe_entry)
+            self.ledger.reset_listeners.append(witness.observe_reset)
+            self._is_started = True
+            tasks.create_task(witness.run())
+            tasks.create_task(self._reporter.run())
+            for member in self.members.values():
+                tasks.create_task(member.run())
+            if first := self.members.get(0):
+                screener = Screener(self._context, first.stripe, self._get_statistics)
+                retry_ms = self._settings.retry_interval_ms
+                tasks.create_task(first.stripe.changes.run_reconciler(screener.reconcile, retry_ms))
+            while True:
+                await self.ledger.wait_for_change()
+                for member in self.members.values():
+                    member.stripe.changes.notify()
+
+    def is_ready(self) -> bool:
+        is_following = self._is_started and self.ledger.is_current
+        return is_following and all(member.is_ready() for member in self.members.values())
+
+    def collect_metrics(self) -> dict[str, float]:
+        totals = Counter(
+            log_index=self.ledger.state.log_index,
+            disk_free_bytes=self._reporter.free_bytes,
+            witnessed_headers=self._shared.witness.count_headers(),
+        )
+        for member in self.members.values():
+            totals.update(member.collect_metrics())
+        return {f"roundledger_aggregator_{name}": value for name, value in totals.items()}
+
+    async def _recover(self) -> None:
+        """Catch up with the ledger and index the disk, however long either is unavailable."""
+        context, failure_count = self._context, 0
+        while True:
+            try:
+                await asyncio.to_thread(claim_directory, context.disk, context.run.run_id)
+                await self.ledger.synchronize()
+                await run_concurrently(member.recover() for member in self.members.values())
+                await self._shared.witness.recover()
+                return
+            except (StorageError, UnavailableError) as error:
+                failure_count += 1
+                if failure_count == LOGGED_FAILURE_COUNT:
+                    logger.warning("the aggregator cannot start yet: %s", error)
+            await asyncio.sleep(self._settings.retry_interval_ms / 1000)
+
+    def _bind_endpoints(self) -> None:
+        bind, member = self._bind_handler, self._get_member
+        bind(stripes.UPLOAD_STRIPE, lambda r: member(r.proof.leaf_index).uploads.handle_upload(r))
+        bind(stripes.GET_WEIGHTS, lambda r: member(r.stripe_index).downloads.get_weights(r))
+        bind(stripes.GET_DELTA, lambda r: member(r.stripe_index).downloads.get_delta(r))
+        bind(stripes.GET_UPDATES, lambda r: member(r.stripe_index).downloads.get_updates(r))
+        bind(stripes.GET_DATASET_CHUNK, self._get_dataset_chunk)
+        bind(endpoints.RELAY_UPDATES, lambda r: member(r.stripe_index).pending.store_updates(r))
+        bind(endpoints.FETCH_UPDATES, lambda r: member(r.stripe_index).repairer.handle_fetch(r))
+        bind(endpoints.FETCH_OBJECT, lambda r: member(r.stripe_index).downloads.get_held_object(r))
+        bind(endpoints.WITNESS_HEADERS, self._shared.witness.handle_forwarded)
+        bind(endpoints.GET_STATISTICS, self._get_statistics)
+
+    def _bind_handler(
+        self, endpoint: Endpoint[RequestT, ReplyT], handler: Callable[[RequestT], Awaitable[ReplyT]]
+    ) -> None:
+        retry_ms = self._settings.retry_interval_ms
+
+        async def handle_request(request: RequestT) -> ReplyT:
+            if not self._is_started:
+                raise UnavailableError("this aggregator is catching up", retry_after_ms=retry_ms)
+            try:
+                return await handler(request)
+            except StorageError as error:
+                # The message names local paths, so it stays out of the reply.
+                logger.debug("%s failed: %s", endpoint.name, error)
+                raise UnavailableError(
+                    "this aggregator's copy is missing or damaged, and awaits repair",
+                    retry_after_ms=retry_ms,
+                ) from error
+
+        payload_sizes = [member.stripe.payload_bytes for member in self.members.values()]
+        max_bytes = max(payload_sizes, default=0) + UPLOAD_OVERHEAD_BYTES
+        self.service.bind(endpoint, handle_request, max_request_bytes=max_bytes)
+
+    def _get_member(self, stripe_index: int) -> GroupMember:
+        if (member := self.members.get(stripe_index)) is None:
+            raise InvalidRequestError(
+                f"aggregator {self._context.node_index} does not hold stripe_index={stripe_index}"
+            )
+        return member
+
+    async def _get_statistics(self, request: StatisticsRequest) -> StatisticsReply:
+        return await self._get_member(request.stripe_index).statistics.get_statistics(request)
+
+    async def _get_dataset_chunk(self, request: DatasetRead) -> ByteRange:
+        spec = self._dataset.spec
+        if request.digest != spec.root or request.chunk_index >= count_chunks(spec):
+            raise NotFoundError(
+                f"dataset {request.digest.hex()} has no chunk_index={request.chunk_index}"
+            )
+        return select_range(request, encode(self._dataset.get_chunk(request.chunk_index)))

@@ -1,0 +1,101 @@
+"""Calls to the other members of a stripe's group."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import TypeVar
+
+from roundledger.protocol.api.stripes import ObjectRead
+from roundledger.protocol.digests import Digest, hash_object
+from roundledger.protocol.manifest import compute_majority
+from roundledger.protocol.replies import NotFoundError, RequestError, UnavailableError
+from roundledger.protocol.rpc import Endpoint, NodeRole, ReplyT, RequestT
+from roundledger.server.aggregator.endpoints import FETCH_OBJECT
+from roundledger.server.aggregator.settings import MIB
+from roundledger.server.node import NodeContext
+
+ValueT = TypeVar("ValueT")
+
+MAX_TRANSFER_BYTES = 8 * MIB
+# A member that failed to answer is asked last for this long.
+SUSPICION_MS = 30_000
+
+
+class PeerGroup:
+    def __init__(self, context: NodeContext, stripe_index: int, timeout_ms: int) -> None:
+        self._transport = context.transport
+        self._stripe_index = stripe_index
+        self._timeout_ms = timeout_ms
+        self._suspected_until: dict[str, float] = {}
+        self.own_name = NodeRole.AGGREGATOR.format_name(context.node_index)
+        self.member_names = context.run.manifest.list_group_names(stripe_index)
+        self.peer_names = [name for name in self.member_names if name != self.own_name]
+        self.majority = compute_majority(len(self.member_names))
+
+    def rotate_members(self, offset: int) -> list[str]:
+        """Return the members in an order that all nodes agree on, to spread a duty over them."""
+        offset %= len(self.member_names)
+        return self.member_names[offset:] + self.member_names[:offset]
+
+    def sort_by_health(self, names: list[str]) -> list[str]:
+        now = asyncio.get_running_loop().time()
+        return sorted(names, key=lambda name: max(now, self._suspected_until.get(name, now)))
+
+    async def call(
+        self,
+        name: str,
+        endpoint: Endpoint[RequestT, ReplyT],
+        request: RequestT,
+        *,
+        work_ms: int = 0,
+    ) -> ReplyT:
+        """Call one member, allowing it `work_ms` beyond the usual timeout."""
+        try:
+            reply = await self._transport.call(
+                name, endpoint, request, timeout_ms=self._timeout_ms + work_ms
+            )
+        except UnavailableError:
+            self._suspected_until[name] = asyncio.get_running_loop().time() + SUSPICION_MS / 1000
+            raise
+        self._suspected_until.pop(name, None)
+        return reply
+
+    async def try_members(
+        self, names: list[str], attempt: Callable[[str], Awaitable[ValueT]]
+    ) -> ValueT:
+        """Return the first successful `attempt`. Raise `NotFoundError` only if all did."""
+        failures = []
+        error_type: type[RequestError] = NotFoundError
+        for name in self.sort_by_health(names):
+            try:
+                return await attempt(name)
+            except RequestError as error:
+                failures.append(f"{name}: {error}")
+                if not isinstance(error, NotFoundError):
+                    error_type = UnavailableError
+        raise error_type(f"no member of stripe {self._stripe_index} has the data: {failures}")
+
+    async def fetch_object(self, round_number: int, digest: Digest) -> bytes:
+        """Return a delta, weights or optimizer state from any peer, verified against `digest`."""
+        return await self.try_members(
+            self.peer_names, partial(self._download_object, round_number, digest)
+        )
+
+    async def _download_object(self, round_number: int, digest: Digest, name: str) -> bytes:
+        parts: list[memoryview] = []
+        offset, total_bytes = 0, 1
+        while offset < total_bytes:
+            request = ObjectRead(
+                self._stripe_index,
+                round_number,
+                digest,
+                offset=offset,
+                max_bytes=MAX_TRANSFER_BYTES,
+            )
+            reply = await self.call(name, FETCH_OBJECT, request)
+            parts.append(reply.data)
+            offset, total_bytes = offset + MAX_TRANSFER_BYTES, reply.total_bytes
+        data = await asyncio.to_thread(b"".join, parts)
+        if await asyncio.to_thread(hash_object, data) != digest:
+            raise UnavailableError(f"the bytes received do not match digest={digest.hex()}")
+        return data

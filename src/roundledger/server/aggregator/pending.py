@@ -1,0 +1,147 @@
+"""One stripe's verified updates, from their arrival until the ledger accepts or excludes them."""
+
+import asyncio
+from collections.abc import Iterable
+from contextlib import suppress
+from dataclasses import dataclass, field
+from typing import NoReturn
+
+from roundledger.ledger.admission import Admission, judge_header
+from roundledger.protocol.contributions import SignedHeader, Slot
+from roundledger.server.aggregator.endpoints import RelayedUpdate, RelayReply, RelayRequest
+from roundledger.server.aggregator.relay import Relay
+from roundledger.server.aggregator.round_store import StoredObject
+from roundledger.server.aggregator.stripe import Stripe
+from roundledger.server.aggregator.tasks import ChangeSignal
+from roundledger.server.aggregator.witness import HeaderWitness
+from roundledger.storage.disk import StorageError
+
+# A member adopts an update that is still pending after one to two of these intervals.
+ADOPTION_INTERVAL_MS = 500
+
+
+@dataclass(slots=True)
+class PendingUpdate:
+    header: SignedHeader
+    # A ledger state before this index cannot judge the header.
+    log_index: int
+    is_stored_locally: bool = False
+    # Whether this node knows that a majority stores it.
+    is_durable: bool = False
+    replication: asyncio.Future[bool] | None = None
+    # Identifies the leadership to which the header was last reported.
+    report_key: object = None
+    # Set when the header stops being admissible.
+    resolution: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+class PendingUpdates:
+    def __init__(self, stripe: Stripe, witness: HeaderWitness, reportable: ChangeSignal) -> None:
+        self._stripe = stripe
+        self._witness = witness
+        self._reportable = reportable
+        self.relay = Relay(stripe, self.store_updates)
+        # By slot and executor index.
+        self.updates: dict[tuple[Slot, int], PendingUpdate] = {}
+
+    def restore(self, headers: Iterable[SignedHeader]) -> None:
+        """Register the updates that an earlier process stored."""
+        for header in headers:
+            if pending := self.register(header, log_index=0):
+                pending.is_stored_locally = True
+
+    def register(self, header: SignedHeader, log_index: int) -> PendingUpdate | None:
+        """Return the entry of `header`, or None if its executor signed another for the slot."""
+        key = header.body.slot, header.body.executor_index
+        pending = self.updates.get(key)
+        if pending is None:
+            pending = self.updates[key] = PendingUpdate(header, log_index)
+        elif pending.header.body != header.body:
+            self._witness.add_headers([pending.header, header])
+            return None
+        pending.log_index = max(pending.log_index, log_index)
+        return pending
+
+    def replicate(self, pending: PendingUpdate, payload: memoryview) -> asyncio.Future[bool]:
+        """Return the outcome of the quorum write of `pending`. Concurrent retries share one."""
+        replication = pending.replication
+        if replication is None or (replication.done() and not replication.result()):
+            replication = pending.replication = self._start_write(pending, payload)
+        return replication
+
+    async def store_updates(self, request: RelayRequest) -> RelayReply:
+        """Write verified updates to this disk, whether this node or a peer received them."""
+        rounds, final_round = self._stripe.rounds, self._stripe.ledger.state.final_round
+        entries = [self.register(update.header, request.log_index) for update in request.updates]
+        written, objects = [], []
+        for pending, update in zip(entries, request.updates, strict=True):
+            round_number = update.header.body.slot.round_number
+            if pending is None or update.payload is None or round_number <= final_round:
+                continue
+            if not self._is_stored(pending):
+                written.append(pending)
+                objects.append(StoredObject(round_number, update.header, update.payload))
+        if objects:
+            await rounds.store(objects)
+        for pending in written:
+            pending.is_stored_locally = True
+        return RelayReply(tuple(bool(entry and self._is_stored(entry)) for entry in entries))
+
+    async def reconcile(self) -> None:
+        """Resolve the headers that are no longer admissible. Those not accepted are evidence."""
+        state = self._stripe.ledger.state
+        unaccepted = []
+        for key, pending in list(self.updates.items()):
+            if pending.log_index <= state.log_index:
+                admission = judge_header(state, pending.header.body)
+                if admission is not Admission.ADMISSIBLE:
+                    del self.updates[key]
+                    pending.resolution.set()
+                    if admission is not Admission.ACCEPTED:
+                        unaccepted.append(pending.header)
+        self._witness.add_headers(unaccepted)
+
+    async def run_adoption(self) -> NoReturn:
+        """Complete the writes whose receiver may have died between acknowledging and reporting."""
+        while True:
+            await self._stripe.changes.wait_until(lambda: self.updates, timeout_ms=None)
+            candidates = [entry for entry in self.updates.values() if not entry.is_durable]
+            await asyncio.sleep(ADOPTION_INTERVAL_MS / 1000)
+            for batch in self._stripe.split_batches(candidates):
+                with suppress(StorageError):
+                    await self._adopt_updates(batch)
+
+    async def _adopt_updates(self, candidates: Iterable[PendingUpdate]) -> None:
+        def needs_adoption(pending: PendingUpdate) -> bool:
+            is_settled = pending.is_durable or pending.resolution.is_set()
+            return not is_settled and self._is_stored(pending)
+
+        entries = list(filter(needs_adoption, candidates))
+        outcomes = await asyncio.gather(*(self._start_write(entry, None) for entry in entries))
+        writes = []
+        for pending, is_durable in zip(entries, outcomes, strict=True):
+            if not is_durable and needs_adoption(pending):
+                header = pending.header.body
+                round_number = header.slot.round_number
+                (payload,) = await self._stripe.rounds.read(round_number, [header.update_digest])
+                writes.append(self._start_write(pending, payload))
+        await asyncio.gather(*writes)
+
+    def _is_stored(self, pending: PendingUpdate) -> bool:
+        """Return whether the payload is on this disk, and the header there or in the ledger."""
+        header, stripe = pending.header.body, self._stripe
+        return stripe.rounds.holds(header.slot.round_number, header.update_digest) and (
+            pending.is_stored_locally or stripe.ledger.state.find_contribution(header) is not None
+        )
+
+    def _start_write(
+        self, pending: PendingUpdate, payload: memoryview | None
+    ) -> asyncio.Future[bool]:
+        def record_outcome(outcome: asyncio.Future[bool]) -> None:
+            if not outcome.cancelled() and outcome.result():
+                pending.is_durable = True
+                self._reportable.notify()
+
+        outcome = self.relay.replicate(RelayedUpdate(pending.header, payload))
+        outcome.add_done_callback(record_outcome)
+        return outcome

@@ -1,0 +1,109 @@
+"""Writes an update to every member of its group, and waits for a majority only."""
+
+import asyncio
+from collections import deque
+from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
+from typing import NoReturn
+
+from roundledger.server.aggregator.endpoints import (
+    RELAY_UPDATES,
+    RelayedUpdate,
+    RelayReply,
+    RelayRequest,
+)
+from roundledger.server.aggregator.settings import MIB
+from roundledger.server.aggregator.stripe import Stripe
+from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS
+
+# The limits of the queues to one member, over all stripes. Repair fetches what they drop.
+MAX_QUEUE_BYTES = 512 * MIB
+MAX_QUEUE_COUNT = 16_384
+# One batch travels while the previous one is synced.
+MAX_CONCURRENT_BATCHES = 2
+
+StoreBatch = Callable[[RelayRequest], Awaitable[RelayReply]]
+
+
+class _QuorumWrite:
+    __slots__ = ("_missing_count", "_tolerated_failure_count", "outcome", "update")
+
+    def __init__(self, update: RelayedUpdate, member_count: int, majority: int) -> None:
+        self.update = update
+        self.outcome: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
+        self._missing_count = majority
+        self._tolerated_failure_count = member_count - majority
+
+    def record_vote(self, is_stored: bool) -> None:
+        self._missing_count -= is_stored
+        self._tolerated_failure_count -= not is_stored
+        is_decided = self._missing_count == 0 or self._tolerated_failure_count < 0
+        if is_decided and not self.outcome.done():
+            self.outcome.set_result(is_stored)
+
+
+class _MemberQueue:
+    def __init__(self, stripe: Stripe, store_batch: StoreBatch) -> None:
+        self._stripe = stripe
+        self._store_batch = store_batch
+        max_count = MAX_QUEUE_BYTES // (stripe.held_stripe_count * stripe.payload_bytes)
+        self._max_count = max(stripe.batch_count, min(MAX_QUEUE_COUNT, max_count))
+        self._has_writes = asyncio.Event()
+        self.writes: deque[_QuorumWrite] = deque()
+
+    def enqueue(self, write: _QuorumWrite) -> None:
+        if len(self.writes) >= self._max_count:
+            self.writes.popleft().record_vote(False)
+        self.writes.append(write)
+        self._has_writes.set()
+
+    async def run_sender(self) -> NoReturn:
+        while True:
+            while not self.writes:
+                self._has_writes.clear()
+                await self._has_writes.wait()
+            if not await self._send_batch():
+                await asyncio.sleep(self._stripe.settings.retry_interval_ms / 1000)
+                # A failing member is sent only what still needs its vote, or else one probe.
+                undecided = [write for write in self.writes if not write.outcome.done()]
+                self.writes = deque(undecided or list(self.writes)[-1:])
+
+    async def _send_batch(self) -> bool:
+        stripe = self._stripe
+        batch = [self.writes.popleft() for _ in range(min(len(self.writes), stripe.batch_count))]
+        updates = tuple(write.update for write in batch)
+        try:
+            request = RelayRequest(stripe.index, stripe.ledger.state.log_index, updates)
+            votes: Sequence[bool] = (await self._store_batch(request)).is_stored
+        except RECOVERABLE_ERRORS:
+            votes = ()
+        for write, is_stored in zip(batch, votes or [False] * len(batch), strict=True):
+            write.record_vote(is_stored)
+        return bool(votes)
+
+
+class Relay:
+    """This node's disk is one member among the others, so a slow or full one delays nothing."""
+
+    def __init__(self, stripe: Stripe, store_locally: StoreBatch) -> None:
+        peers = stripe.peers
+        self._majority = peers.majority
+        self._queues = [_MemberQueue(stripe, store_locally)] + [
+            _MemberQueue(stripe, partial(peers.call, name, RELAY_UPDATES))
+            for name in peers.peer_names
+        ]
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            for queue in self._queues * MAX_CONCURRENT_BATCHES:
+                tasks.create_task(queue.run_sender())
+
+    def count_queued(self) -> int:
+        return sum(len(queue.writes) for queue in self._queues)
+
+    def replicate(self, update: RelayedUpdate) -> asyncio.Future[bool]:
+        """Return a future for whether `update` became durable on a majority."""
+        write = _QuorumWrite(update, len(self._queues), self._majority)
+        for queue in self._queues:
+            queue.enqueue(write)
+        return write.outcome

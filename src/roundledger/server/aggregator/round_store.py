@@ -1,0 +1,260 @@
+"""The updates and deltas of one stripe's non-final rounds: one append-only segment per round.
+
+A record is a two-byte label size, a label and the object's bytes. The label of an update is its
+signed header. A segment spans rollbacks, so it can hold updates on several bases.
+"""
+
+import asyncio
+import re
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass, field
+from itertools import chain
+from typing import NamedTuple
+
+from roundledger.protocol.contributions import SignedHeader
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import Buffer, Record, decode, encode
+from roundledger.server.aggregator.tasks import ChangeSignal, convert_storage_errors
+from roundledger.server.waiting import Batcher
+from roundledger.storage.disk import DamagedRecordError, Disk, MissingFileError, StorageError
+from roundledger.storage.segment import SegmentFile
+
+_LABEL_SIZE_BYTES = 2
+_SEGMENT_NAME = re.compile(r"([0-9]{10})\.uploads")
+
+
+class Extent(NamedTuple):
+    """The last `byte_count` bytes of the record at `offset`."""
+
+    offset: int
+    byte_count: int
+
+
+class _Label(Record, frozen=True):
+    # The header of an update, or the digest of a delta.
+    identity: SignedHeader | Digest
+
+
+class StoredObject(NamedTuple):
+    round_number: int
+    identity: SignedHeader | Digest
+    data: Buffer
+
+
+@dataclass
+class _RoundFile:
+    segment: SegmentFile
+    # By update digest or delta digest. It lists durable records only.
+    extents: dict[Digest, Extent] = field(default_factory=dict)
+    # By base digest: the update digests in the order of their records.
+    arrivals: dict[Digest, list[Digest]] = field(default_factory=dict)
+    # A seal whose updates are known to be in `extents`.
+    held_seal_index: int | None = None
+
+    def add_record(self, identity: SignedHeader | Digest, extent: Extent) -> None:
+        if isinstance(identity, bytes):
+            self.extents[identity] = extent
+        else:
+            header = identity.body
+            self.extents[header.update_digest] = extent
+            self.arrivals.setdefault(header.slot.base_digest, []).append(header.update_digest)
+
+
+def read_extent(segment: SegmentFile, extent: Extent) -> memoryview:
+    return memoryview(segment.read_record(extent.offset))[-extent.byte_count :]
+
+
+class RoundStore:
+    def __init__(
+        self,
+        disk: Disk,
+        directory: str,
+        max_recent_count: int,
+        changes: ChangeSignal,
+        on_damage: Callable[[int], None],
+    ) -> None:
+        self._disk = disk
+        self._directory = directory
+        self._max_recent_count = max_recent_count
+        self._changes = changes
+        self._on_damage = on_damage
+        self._files: dict[int, _RoundFile] = {}
+        # Payloads that were just written, so that the running sum need not read them back.
+        self._recent_payloads: dict[Digest, Buffer] = {}
+        self._write_lock = asyncio.Lock()
+        self._group_commit = Batcher(self._write_batch)
+
+    async def recover(self) -> list[SignedHeader]:
+        """Index the segments on the disk, and return the headers of their updates."""
+        headers: list[SignedHeader] = []
+        self._close_files()
+        for name in await asyncio.to_thread(self._disk.list_files, self._directory):
+            if match := _SEGMENT_NAME.fullmatch(name):
+                number = int(match[1])
+                self._files[number] = await asyncio.to_thread(self._open_file, number, headers)
+        return headers
+
+    async def run(self) -> None:
+        try:
+            await self._group_commit.run()
+        finally:
+            self._close_files()
+
+    def list_rounds(self) -> list[int]:
+        return list(self._files)
+
+    def list_digests(self, round_number: int) -> list[Digest]:
+        file = self._files.get(round_number)
+        return list(file.extents) if file else []
+
+    def holds(self, round_number: int, digest: Digest) -> bool:
+        file = self._files.get(round_number)
+        return file is not None and digest in file.extents
+
+    def holds_seal(self, round_number: int, seal_index: int, digests: Iterable[Digest]) -> bool:
+        """Return whether all `digests` of a seal are stored. A positive answer is cached."""
+        file = self._files.get(round_number)
+        if file is None:
+            return False
+        if file.held_seal_index != seal_index and all(map(file.extents.__contains__, digests)):
+            file.held_seal_index = seal_index
+        return file.held_seal_index == seal_index
+
+    def list_arrivals(self, round_number: int, base_digest: Digest) -> Sequence[Digest]:
+        file = self._files.get(round_number)
+        return file.arrivals.get(base_digest, ()) if file else ()
+
+    def get_file_bytes(self, round_number: int) -> int:
+        return self._files[round_number].segment.get_size()
+
+    def get_extents(self, round_number: int, digests: Sequence[Digest]) -> list[Extent]:
+        try:
+            return [self._files[round_number].extents[digest] for digest in digests]
+        except KeyError:
+            raise MissingFileError(f"{self._format_name(round_number)} lacks an object") from None
+
+    async def store(self, objects: list[StoredObject]) -> None:
+        """Return when `objects` are durable, or raise `UnavailableError`."""
+        await self._group_commit.submit_item(objects)
+
+    async def read(self, round_number: int, digests: Sequence[Digest]) -> list[memoryview]:
+        """Read verified objects from the disk. Any that are damaged stop counting as held."""
+        if not (extents := self.get_extents(round_number, digests)):
+            return []
+        file = self._files[round_number]
+        try:
+            objects = await asyncio.to_thread(self._read_extents, file.segment.name, extents)
+        except MissingFileError:
+            async with self._write_lock:
+                if self._files.get(round_number) is file:  # Otherwise `retire` removed it.
+                    self._files.pop(round_number).segment.close()
+                    self._on_damage(round_number)
+            raise
+        intact = [data for data in objects if data is not None]
+        if len(intact) < len(objects):
+            pairs = zip(digests, objects, strict=True)
+            self.discard(round_number, [digest for digest, data in pairs if data is None])
+            raise DamagedRecordError(f"{file.segment.name} has damaged records")
+        return intact
+
+    async def take_payloads(self, round_number: int, digests: Sequence[Digest]) -> list[Buffer]:
+        """Return payloads in any order, preferring and releasing those that are in memory."""
+        payloads: list[Buffer] = []
+        uncached = []
+        for digest in digests:
+            if (payload := self._recent_payloads.pop(digest, None)) is None:
+                uncached.append(digest)
+            else:
+                payloads.append(payload)
+        return [*payloads, *await self.read(round_number, uncached)]
+
+    def discard(self, round_number: int, digests: Iterable[Digest]) -> None:
+        """Treat objects as missing, so that repair appends new copies of them."""
+        if file := self._files.get(round_number):
+            file.held_seal_index = None
+            for digest in digests:
+                file.extents.pop(digest, None)
+        self._on_damage(round_number)
+
+    async def retire(self, round_number: int, new_name: str | None = None) -> None:
+        """Rename a final round's segment to `new_name`, or delete it."""
+        name = self._format_name(round_number)
+        async with self._write_lock:
+            try:
+                if new_name:
+                    await asyncio.to_thread(self._disk.rename_file, name, new_name)
+                elif round_number in self._files:
+                    await asyncio.to_thread(self._disk.delete_file, name)
+            except MissingFileError:
+                self._close_file(round_number)
+                raise
+            self._close_file(round_number)
+
+    def _format_name(self, round_number: int) -> str:
+        return f"{self._directory}/{round_number:010}.uploads"
+
+    def _close_file(self, round_number: int) -> None:
+        if file := self._files.pop(round_number, None):
+            file.segment.close()
+
+    def _close_files(self) -> None:
+        for round_number in self.list_rounds():
+            self._close_file(round_number)
+
+    def _open_file(self, round_number: int, headers: list[SignedHeader]) -> _RoundFile:
+        """Open or create a segment, and add the headers that it holds to `headers`."""
+        file = _RoundFile(SegmentFile(self._disk, self._format_name(round_number), create=True))
+        try:
+            for record in file.segment.recover() if file.segment.get_size() else ():
+                if (data := record.payload) is not None:
+                    end = _LABEL_SIZE_BYTES + int.from_bytes(data[:_LABEL_SIZE_BYTES], "little")
+                    identity = decode(data[_LABEL_SIZE_BYTES:end], _Label).identity
+                    file.add_record(identity, Extent(record.offset, len(data) - end))
+                    if not isinstance(identity, bytes):
+                        headers.append(identity)
+        except StorageError:
+            file.segment.close()
+            raise
+        return file
+
+    def _read_extents(self, name: str, extents: Sequence[Extent]) -> list[memoryview | None]:
+        objects: list[memoryview | None] = []
+        with SegmentFile(self._disk, name) as segment:
+            for extent in extents:
+                try:
+                    objects.append(read_extent(segment, extent))
+                except StorageError:
+                    objects.append(None)
+        return objects
+
+    async def _write_batch(self, batch: list[list[StoredObject]]) -> None:
+        objects_by_round: dict[int, list[StoredObject]] = {}
+        for stored in chain.from_iterable(batch):
+            objects_by_round.setdefault(stored.round_number, []).append(stored)
+        async with self._write_lock:
+            with convert_storage_errors():
+                for round_number, objects in objects_by_round.items():
+                    await self._write_objects(round_number, objects)
+
+    async def _write_objects(self, round_number: int, objects: list[StoredObject]) -> None:
+        if round_number not in self._files:
+            self._files[round_number] = await asyncio.to_thread(self._open_file, round_number, [])
+        file = self._files[round_number]
+        offsets = await asyncio.to_thread(_append_objects, file.segment, objects)
+        for (_, identity, data), offset in zip(objects, offsets, strict=True):
+            file.add_record(identity, Extent(offset, len(data)))
+            if not isinstance(identity, bytes):
+                self._recent_payloads[identity.body.update_digest] = data
+        while len(self._recent_payloads) > self._max_recent_count:
+            del self._recent_payloads[next(iter(self._recent_payloads))]
+        self._changes.notify()
+
+
+def _append_objects(segment: SegmentFile, objects: Sequence[StoredObject]) -> list[int]:
+    records = []
+    for stored in objects:
+        label = encode(_Label(stored.identity))
+        records.append((len(label).to_bytes(_LABEL_SIZE_BYTES, "little") + label, stored.data))
+    offsets = segment.append(records)
+    segment.sync()
+    return offsets

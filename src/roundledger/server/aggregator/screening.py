@@ -1,0 +1,141 @@
+"""Screens each committed round for conspicuous updates, off the round's critical path."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+
+from roundledger.client.concurrency import run_concurrently
+from roundledger.protocol.entries import RecordScreens
+from roundledger.protocol.history import CommittedRound
+from roundledger.protocol.replies import NotFoundError, RequestError
+from roundledger.server.aggregator.cache import LruCache
+from roundledger.server.aggregator.derivation import Deriver
+from roundledger.server.aggregator.endpoints import (
+    GET_STATISTICS,
+    StatisticsReply,
+    StatisticsRequest,
+)
+from roundledger.server.aggregator.peers import PeerGroup
+from roundledger.server.aggregator.stripe import Stripe
+from roundledger.server.aggregator.tasks import SingleFlight
+from roundledger.server.node import NodeContext
+from roundledger.training.screens import StatisticsCollector, StripeStatistics, select_outliers
+
+MAX_CACHED_ROUNDS = 4
+# A low estimate of how fast a member measures payloads, from which the timeouts follow.
+MEASURED_BYTES_PER_MS = 50_000
+# A member of stripe 0's group waits this long, times its rank, for an earlier one to screen.
+# All screeners ask the same members, which measure once, so an early takeover wastes little.
+TAKEOVER_DELAY_MS = 500
+
+
+class StatisticsProvider:
+    """Measures one stripe of a round when a screener asks for it."""
+
+    def __init__(self, stripe: Stripe, deriver: Deriver, permits: asyncio.Semaphore) -> None:
+        self._stripe = stripe
+        self._deriver = deriver
+        self._permits = permits
+        # By seal index.
+        self._replies: LruCache[int, StatisticsReply] = LruCache(MAX_CACHED_ROUNDS)
+        self._measurements: SingleFlight[int, StatisticsReply] = SingleFlight()
+
+    async def get_statistics(self, request: StatisticsRequest) -> StatisticsReply:
+        return self._replies.get(request.seal_index) or await self._measurements.compute(
+            request.seal_index, lambda: self._measure_round(request)
+        )
+
+    async def _measure_round(self, request: StatisticsRequest) -> StatisticsReply:
+        stripe = self._stripe
+        await stripe.ledger.require_current(request.commit_index)
+        content = await stripe.ledger.fetch_round(request.round_number)
+        commit = stripe.extract_commit(content.commit)
+        if commit.seal_index != request.seal_index:
+            raise NotFoundError(f"seal_index={request.seal_index} was abandoned")
+        host_batches = stripe.split_batches([item.body.slot.host_index for item in content.headers])
+        await self._deriver.wait_for_commit(commit)
+        async with self._permits:
+            latest = self._deriver.latest_sum
+            total = latest[1] if latest and latest[0] == commit else await stripe.sum_round(commit)
+            run_id = stripe.ledger.state.run_id
+            collector = StatisticsCollector(stripe.recipe, stripe.index, total, sketch_seed=run_id)
+            async for payloads in stripe.iterate_payloads(commit):
+                await asyncio.to_thread(collector.add_payloads, next(host_batches), payloads)
+        return self._replies.put(commit.seal_index, StatisticsReply(collector.build_statistics()))
+
+
+class Screener:
+    """Runs on the members of stripe 0's group: gathers all stripes' statistics and selects."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        first_stripe: Stripe,
+        get_local_statistics: Callable[[StatisticsRequest], Awaitable[StatisticsReply]],
+    ) -> None:
+        self._ledger = first_stripe.ledger
+        self._get_local_statistics = get_local_statistics
+        self._groups = [
+            PeerGroup(context, index, first_stripe.settings.peer_timeout_ms)
+            for index in range(1, first_stripe.recipe.stripe_count)
+        ]
+        self._groups.insert(0, first_stripe.peers)
+        self._rank = first_stripe.peers.member_names.index(first_stripe.peers.own_name)
+        self._bytes_per_update = first_stripe.payload_bytes * first_stripe.held_stripe_count
+        # Both by seal index.
+        self._due_times: dict[int, float] = {}
+        self._gathered: LruCache[int, list[StripeStatistics]] = LruCache(MAX_CACHED_ROUNDS)
+
+    async def reconcile(self) -> None:
+        loop = asyncio.get_running_loop()
+        while commits := self._list_unscreened():
+            due_time = loop.time() + self._rank * TAKEOVER_DELAY_MS / 1000
+            self._due_times = {
+                commit.seal_index: self._due_times.get(commit.seal_index, due_time)
+                for commit in commits
+            }
+            await asyncio.sleep(self._due_times[commits[0].seal_index] - loop.time())
+            if commits[0] in self._list_unscreened():
+                await self._screen_round(commits[0])
+
+    def _list_unscreened(self) -> list[CommittedRound]:
+        rounds = self._ledger.state.rounds.values()
+        return [round_.commit for round_ in rounds if round_.commit and not round_.is_screened]
+
+    def _estimate_work_ms(self, commit: CommittedRound) -> int:
+        return commit.contribution_count * self._bytes_per_update // MEASURED_BYTES_PER_MS
+
+    async def _screen_round(self, commit: CommittedRound) -> None:
+        ledger = self._ledger
+        screen_count = ledger.state.rounds[commit.round_number].audit_policy.screen_count
+        parent, previous = ledger.find_commit(commit.round_number - 1), None
+        statistics = await self._gather_statistics(commit)
+        if parent and parent.contribution_count:
+            # Without these, only resubmitted updates go unnoticed, which must not block finality.
+            with suppress(RequestError):
+                previous = await self._gather_statistics(parent)
+        host_indexes = await asyncio.to_thread(select_outliers, statistics, previous, screen_count)
+        if commit in self._list_unscreened():
+            await ledger.propose(RecordScreens(commit.seal_index, host_indexes))
+
+    async def _gather_statistics(self, commit: CommittedRound) -> list[StripeStatistics]:
+        if cached := self._gathered.get(commit.seal_index):
+            return cached
+        fetches = [self._fetch_statistics(index, commit) for index in range(len(self._groups))]
+        return self._gathered.put(commit.seal_index, await run_concurrently(fetches))
+
+    async def _fetch_statistics(
+        self, stripe_index: int, commit: CommittedRound
+    ) -> StripeStatistics:
+        group, work_ms = self._groups[stripe_index], self._estimate_work_ms(commit)
+        request = StatisticsRequest(
+            stripe_index, commit.round_number, commit.seal_index, commit.commit_index
+        )
+
+        async def ask_member(name: str) -> StatisticsReply:
+            if name == group.own_name:
+                return await self._get_local_statistics(request)
+            return await group.call(name, GET_STATISTICS, request, work_ms=work_ms)
+
+        members = group.rotate_members(commit.round_number)
+        return (await group.try_members(members, ask_member)).statistics

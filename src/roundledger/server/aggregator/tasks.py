@@ -1,0 +1,86 @@
+"""The concurrency patterns that the aggregator's components share."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable, Coroutine, Hashable, Iterator
+from contextlib import contextmanager
+from typing import Any, Generic, NoReturn, TypeVar
+
+from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.replies import RequestError, UnavailableError
+from roundledger.server.waiting import ChangeNotifier
+from roundledger.storage.disk import StorageError
+
+logger = logging.getLogger(__name__)
+
+KeyT = TypeVar("KeyT", bound=Hashable)
+ValueT = TypeVar("ValueT")
+
+# Failures of a peer or a disk. Any other exception is a bug, and ends the process.
+RECOVERABLE_ERRORS = (RequestError, StorageError, VerificationError)
+# Fewer consecutive failures than this are normal during a failover.
+LOGGED_FAILURE_COUNT = 10
+
+
+@contextmanager
+def convert_storage_errors() -> Iterator[None]:
+    """Raise a failed write as `UnavailableError`, which a `Batcher` passes to its callers."""
+    try:
+        yield
+    except StorageError as error:
+        raise UnavailableError(str(error)) from error
+
+
+class ChangeSignal(ChangeNotifier):
+    """Drives level-triggered tasks, which must not miss a change that happens while they run."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._version = 0
+
+    def notify(self) -> None:
+        self._version += 1
+        super().notify()
+
+    async def run_reconciler(
+        self,
+        reconcile: Callable[[], Awaitable[None]],
+        retry_interval_ms: int,
+        max_idle_ms: int | None = None,
+    ) -> NoReturn:
+        """Call `reconcile` now, after every change, and `retry_interval_ms` after a failure."""
+        failure_count = 0
+
+        def has_changed() -> bool:
+            return self._version != reconciled_version
+
+        while True:
+            reconciled_version = self._version
+            try:
+                await reconcile()
+            except RECOVERABLE_ERRORS as error:
+                failure_count += 1
+                if failure_count == LOGGED_FAILURE_COUNT:
+                    logger.warning("%s keeps failing: %s", reconcile.__qualname__, error)
+                await asyncio.sleep(retry_interval_ms / 1000)
+            else:
+                failure_count = 0
+                await self.wait_until(has_changed, max_idle_ms)
+
+
+class SingleFlight(Generic[KeyT, ValueT]):
+    """Shares one computation among concurrent callers. It continues if they time out."""
+
+    def __init__(self) -> None:
+        self.running: dict[KeyT, asyncio.Task[ValueT]] = {}
+
+    async def compute(self, key: KeyT, start: Callable[[], Coroutine[Any, Any, ValueT]]) -> ValueT:
+        if key not in self.running:
+            self.running[key] = asyncio.create_task(start())
+            self.running[key].add_done_callback(lambda _: self._remove_task(key))
+        return await asyncio.shield(self.running[key])
+
+    def _remove_task(self, key: KeyT) -> None:
+        task = self.running.pop(key)
+        if not task.cancelled():
+            task.exception()  # Marks a failure as retrieved, in case every caller has left.

@@ -1,0 +1,146 @@
+"""Answers the upload of one stripe of an update."""
+
+import asyncio
+from contextlib import suppress
+
+from roundledger.ledger.admission import Admission, judge_header
+from roundledger.protocol.api.common import MAX_WAIT_MS
+from roundledger.protocol.api.stripes import ContributionStatus, StripeUpload, UploadReply
+from roundledger.protocol.contributions import Header, SignedHeader
+from roundledger.protocol.digests import hash_object
+from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.merkle import verify_merkle_proof
+from roundledger.protocol.replies import (
+    InvalidRequestError,
+    RequestError,
+    RoundClosedError,
+    StaleBaseError,
+    UnavailableError,
+)
+from roundledger.protocol.signatures import verify_signature
+from roundledger.server.aggregator.pending import PendingUpdates
+from roundledger.server.aggregator.stripe import Stripe
+from roundledger.server.aggregator.witness import HeaderWitness
+
+# A smaller payload is verified on the event loop, which costs less than the switch to a thread.
+MIN_THREAD_PAYLOAD_BYTES = 256 * 1024
+
+# A node that is behind the ledger can reach these wrongly.
+_PROVISIONAL_ADMISSIONS = (Admission.ROUND_NOT_OPEN, Admission.STALE_BASE, Admission.NOT_ELIGIBLE)
+_REFUSALS: dict[Admission, tuple[type[RequestError], str]] = {
+    Admission.EQUIVOCATION: (InvalidRequestError, "the executor signed another header for it"),
+    Admission.CONVICTED: (InvalidRequestError, "the executor is convicted"),
+    Admission.NOT_ENROLLED: (InvalidRequestError, "the executor is not enrolled"),
+    Admission.NOT_ELIGIBLE: (InvalidRequestError, "the executor may not fill it"),
+    Admission.ROUND_CLOSED: (RoundClosedError, "the round was sealed without it"),
+    Admission.ROUND_NOT_OPEN: (RoundClosedError, "the round has not opened"),
+    Admission.STALE_BASE: (StaleBaseError, "the round is not open on its base_digest"),
+}
+
+
+class UploadHandler:
+    def __init__(self, stripe: Stripe, pending: PendingUpdates, witness: HeaderWitness) -> None:
+        self._stripe = stripe
+        self._ledger = stripe.ledger
+        self._pending = pending
+        self._witness = witness
+
+    async def handle_upload(self, upload: StripeUpload) -> UploadReply:
+        await self._verify_header(upload.header)
+        try:
+            status = await self._process_upload(upload)
+        except asyncio.CancelledError:
+            self._witness.add_headers([upload.header])
+            raise
+        except (RequestError, VerificationError):
+            await self._witness.keep_header(upload.header)
+            raise
+        reply = UploadReply(self._ledger.state.position, status)
+        if status is ContributionStatus.SUPERSEDED:
+            await self._witness.keep_header(upload.header)
+        return reply
+
+    async def _verify_header(self, signed_header: SignedHeader) -> None:
+        header, ledger = signed_header.body, self._ledger
+        if header.executor_index not in ledger.state.participants:
+            await ledger.synchronize()
+        executor = ledger.state.participants.get(header.executor_index)
+        if executor is None:
+            raise self._build_refusal(header, Admission.NOT_ENROLLED)
+        accepted = ledger.state.find_contribution(header)
+        if accepted is None or accepted.signed_header != signed_header:
+            verify_signature(ledger.state.run_id, signed_header, executor.public_key)
+
+    def _verify_payload(self, upload: StripeUpload) -> None:
+        stripe = self._stripe
+        if upload.proof.leaf_count != stripe.recipe.stripe_count:
+            raise VerificationError(
+                f"proof has leaf_count={upload.proof.leaf_count}, "
+                f"expected {stripe.recipe.stripe_count}"
+            )
+        stripe.update_codec.validate(upload.payload, stripe.parameter_count, stripe.recipe.norm_cap)
+        update_digest = upload.header.body.update_digest
+        verify_merkle_proof(update_digest, hash_object(upload.payload), upload.proof)
+
+    async def _process_upload(self, upload: StripeUpload) -> ContributionStatus:
+        header, ledger = upload.header.body, self._ledger
+        await ledger.require_current(upload.min_log_index)
+        if len(upload.payload) < MIN_THREAD_PAYLOAD_BYTES:
+            self._verify_payload(upload)
+        else:
+            await asyncio.to_thread(self._verify_payload, upload)
+        admission = judge_header(ledger.state, header)
+        if admission in _PROVISIONAL_ADMISSIONS:
+            await ledger.synchronize()
+            admission = judge_header(ledger.state, header)
+        if admission is Admission.ADMISSIBLE:
+            admission = await self._store_upload(upload)
+        if admission is Admission.ROUND_FINAL:
+            content = await ledger.fetch_round(header.slot.round_number)
+            admission = content.judge_header(header)
+        return self._get_status(header, admission)
+
+    async def _store_upload(self, upload: StripeUpload) -> Admission:
+        """Make an admissible upload durable, wait for its acceptance, and judge it again."""
+        pending = self._pending.register(upload.header, self._ledger.state.log_index)
+        if pending is None:
+            return Admission.EQUIVOCATION
+        is_durable = pending.is_durable or await asyncio.shield(
+            self._pending.replicate(pending, upload.payload)
+        )
+        if is_durable and upload.wait_ms:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(min(upload.wait_ms, MAX_WAIT_MS) / 1000):
+                    await pending.resolution.wait()
+        admission = judge_header(self._ledger.state, upload.header.body)
+        # A resolved header is admissible again only if a rollback has reopened its round.
+        if admission is Admission.ADMISSIBLE and (not is_durable or pending.resolution.is_set()):
+            raise UnavailableError(
+                f"stripe {self._stripe.index} is not stored on a majority of its group",
+                retry_after_ms=self._stripe.settings.retry_interval_ms,
+            )
+        return admission
+
+    def _get_status(self, header: Header, admission: Admission) -> ContributionStatus:
+        state, round_number = self._ledger.state, header.slot.round_number
+        match admission:
+            case Admission.ADMISSIBLE:
+                return ContributionStatus.STORED
+            case Admission.SLOT_FILLED:
+                return ContributionStatus.SUPERSEDED
+            case Admission.ACCEPTED if round_number <= state.final_round:
+                return ContributionStatus.FINAL
+            case Admission.ACCEPTED if round_number <= state.head_round:
+                return ContributionStatus.COMMITTED
+            case Admission.ACCEPTED:
+                return ContributionStatus.ACCEPTED
+        raise self._build_refusal(header, admission)
+
+    def _build_refusal(self, header: Header, admission: Admission) -> RequestError:
+        error_type, reason = _REFUSALS[admission]
+        return error_type(
+            f"the slot of host_index={header.slot.host_index} in round {header.slot.round_number} "
+            f"does not take the update of executor_index={header.executor_index}: {reason}",
+            position=self._ledger.state.position,
+            assignment=None if error_type is InvalidRequestError else self._ledger.get_assignment(),
+        )

@@ -1,0 +1,215 @@
+"""Finds equivocation: two different headers that one executor signed for one slot.
+
+The ledger holds the accepted headers. The witness keeps all others, durably, and compares each
+with the ledger. It also forwards each to a majority of stripe 0's group. Two majorities overlap,
+so two headers meet even if they went to different nodes and neither was ever accepted.
+"""
+
+import asyncio
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+from itertools import islice
+
+from roundledger.ledger.admission import Admission, is_eligible, judge_header
+from roundledger.ledger.transition import Outcome
+from roundledger.protocol.api.common import Empty
+from roundledger.protocol.api.reads import Phase
+from roundledger.protocol.contributions import Header, SignedHeader, Slot
+from roundledger.protocol.entries import Accept, RecordEquivocation
+from roundledger.protocol.evidence import EquivocationProof
+from roundledger.protocol.replies import UnavailableError
+from roundledger.server.aggregator.endpoints import WITNESS_HEADERS, WitnessRequest
+from roundledger.server.aggregator.header_log import HeaderLog, KeptHeader
+from roundledger.server.aggregator.ledger_view import LedgerView
+from roundledger.server.aggregator.peers import PeerGroup
+from roundledger.server.aggregator.settings import AggregatorSettings
+from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS, ChangeSignal
+from roundledger.server.node import NodeContext
+
+# Slots that an executor may fill in a non-final round do not count: the ledger bounds those.
+MAX_HEADERS_PER_EXECUTOR = 16
+MAX_FORWARDED_HEADERS = 1024
+
+
+class HeaderWitness:
+    def __init__(
+        self, context: NodeContext, settings: AggregatorSettings, ledger: LedgerView
+    ) -> None:
+        self._ledger = ledger
+        self._retry_interval_ms = settings.retry_interval_ms
+        self._group = PeerGroup(context, 0, settings.peer_timeout_ms)
+        self._log = HeaderLog(context.disk, self._list_kept_headers)
+        self._changes = ChangeSignal()
+        # By executor index, oldest first.
+        self._headers: dict[int, dict[Slot, SignedHeader]] = {}
+        # Those that have yet to be compared with the up-to-date ledger and forwarded.
+        self._unsettled: dict[Header, SignedHeader] = {}
+        # By executor index. One proof convicts, so later headers of that executor are ignored.
+        self._proofs: dict[int, EquivocationProof] = {}
+        self._epoch = self._final_round = 0
+
+    async def recover(self) -> None:
+        """Load the stored headers. The ledger must be current."""
+        for kept in await self._log.recover():
+            self.add_headers([kept.header], is_settled=kept.is_settled)
+        self._keep_abandoned_headers()
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._log.run())
+            for reconcile in (self._log.flush, self._settle_headers, self._propose_proofs):
+                tasks.create_task(self._changes.run_reconciler(reconcile, self._retry_interval_ms))
+
+    def count_headers(self) -> int:
+        return sum(map(len, self._headers.values()))
+
+    def add_headers(self, headers: Iterable[SignedHeader], *, is_settled: bool = False) -> None:
+        """Keep verified headers. They become durable in the background."""
+        state = self._ledger.state
+        for signed in headers:
+            header, executor_index = signed.body, signed.body.executor_index
+            if executor_index in state.convictions or executor_index in self._proofs:
+                continue
+            if self._compare_header(signed) or judge_header(state, header) is Admission.ACCEPTED:
+                continue
+            kept = self._headers.setdefault(executor_index, {})
+            if self._is_fillable(header) or self._make_room(kept):
+                kept[header.slot] = signed
+                if not is_settled:
+                    self._unsettled[header] = signed
+                self._log.add_header(signed)
+                self._compare_with_state(header)
+                self._changes.notify()
+
+    async def keep_header(self, header: SignedHeader) -> None:
+        """Keep a refused header, and wait until it is durable unless the disk fails."""
+        self.add_headers([header])
+        with suppress(UnavailableError):
+            await self._log.flush()
+
+    async def handle_forwarded(self, request: WitnessRequest) -> Empty:
+        self.add_headers(request.headers, is_settled=True)
+        await self._log.flush()
+        return Empty()
+
+    def observe_entry(self, outcome: Outcome) -> None:
+        if isinstance(outcome.command, Accept) and self._headers:
+            for header in outcome.command.headers:
+                self._compare_header(header)
+        self._keep_abandoned_headers()
+
+    def observe_reset(self) -> None:
+        """Compare again the headers whose slots the skipped entries could have filled."""
+        for kept in self._headers.values():
+            for slot, signed in kept.items():
+                if slot.round_number > self._final_round:
+                    self._unsettled[signed.body] = signed
+        self._keep_abandoned_headers()
+        self._changes.notify()
+
+    def _keep_abandoned_headers(self) -> None:
+        """The ledger state drops these when their rounds reopen. All witnesses see them here."""
+        state = self._ledger.state
+        self._final_round = state.final_round
+        if self._epoch != state.epoch:
+            self._epoch = state.epoch
+            for round_ in state.rounds.values():
+                if round_.phase is Phase.ABANDONED:
+                    headers = [item.signed_header for item in round_.contributions.values()]
+                    self.add_headers(headers, is_settled=True)
+
+    def _is_fillable(self, header: Header) -> bool:
+        state, slot = self._ledger.state, header.slot
+        round_ = state.rounds.get(slot.round_number)
+        if round_ is None or slot.base_digest not in round_.stripe_weights:
+            return False
+        return slot.host_index == header.executor_index or is_eligible(
+            state, round_, slot.host_index, header.executor_index
+        )
+
+    def _make_room(self, kept: dict[Slot, SignedHeader]) -> bool:
+        """Evict an executor's oldest settled header if necessary. Return False if none is."""
+        if len(kept) < MAX_HEADERS_PER_EXECUTOR:
+            return True
+        counted = [signed.body for signed in kept.values() if not self._is_fillable(signed.body)]
+        excess_count = max(0, len(counted) + 1 - MAX_HEADERS_PER_EXECUTOR)
+        evicted = [header for header in counted if header not in self._unsettled][:excess_count]
+        for header in evicted:
+            del kept[header.slot]
+        return len(evicted) == excess_count
+
+    def _compare_header(self, signed: SignedHeader) -> bool:
+        """Record a proof if a kept header conflicts. Return whether the slot has a kept header."""
+        header = signed.body
+        kept = self._headers.get(header.executor_index)
+        if not kept or (other := kept.get(header.slot)) is None:
+            return False
+        if other.body != header and header.executor_index not in self._proofs:
+            self._proofs[header.executor_index] = EquivocationProof(other, signed)
+            self._log.add_header(signed)
+            self._changes.notify()
+        return True
+
+    def _compare_with_state(self, header: Header) -> None:
+        round_ = self._ledger.state.rounds.get(header.slot.round_number)
+        if round_ and (filled := round_.contributions.get(header.slot.host_index)):
+            self._compare_header(filled.signed_header)
+
+    def _list_kept_headers(self) -> list[KeptHeader]:
+        # A header of a non-final round has to be compared again after a restart.
+        final_round = self._ledger.state.final_round
+        proofs = self._proofs.values()
+        return [
+            KeptHeader(signed, False) for proof in proofs for signed in (proof.first, proof.second)
+        ] + [
+            KeptHeader(
+                signed, slot.round_number <= final_round and signed.body not in self._unsettled
+            )
+            for kept in self._headers.values()
+            for slot, signed in kept.items()
+        ]
+
+    async def _propose_proofs(self) -> None:
+        for executor_index, proof in list(self._proofs.items()):
+            if executor_index not in self._ledger.state.convictions:
+                await self._ledger.propose(RecordEquivocation(proof))
+            del self._proofs[executor_index]
+            self._headers.pop(executor_index, None)
+
+    async def _settle_headers(self) -> None:
+        while batch := list(islice(self._unsettled.values(), MAX_FORWARDED_HEADERS)):
+            await self._ledger.synchronize()
+            batch.sort(key=lambda signed: signed.body.slot.round_number)
+            if forwarded := [signed for signed in batch if await self._compare_with_ledger(signed)]:
+                await self._forward_headers(forwarded)
+            for signed in batch:
+                del self._unsettled[signed.body]
+
+    async def _compare_with_ledger(self, signed: SignedHeader) -> bool:
+        """Return whether the header remains evidence, which it does unless it is final."""
+        header, slot = signed.body, signed.body.slot
+        self._compare_with_state(header)
+        if slot.round_number <= self._ledger.state.final_round:
+            content = await self._ledger.fetch_round(slot.round_number)
+            if accepted := content.find_header(slot.host_index):
+                self._compare_header(accepted)
+                if accepted.body == header:
+                    self._headers.get(header.executor_index, {}).pop(slot, None)
+                    return False
+        return True
+
+    async def _forward_headers(self, headers: Sequence[SignedHeader]) -> None:
+        group, request = self._group, WitnessRequest(tuple(headers))
+
+        async def send_headers(name: str) -> bool:
+            with suppress(*RECOVERABLE_ERRORS):
+                if name == group.own_name:
+                    await self._log.flush()
+                else:
+                    await group.call(name, WITNESS_HEADERS, request)
+                return True
+            return False
+
+        stored_count = sum(await asyncio.gather(*map(send_headers, group.member_names)))
+        if stored_count < group.majority:
+            raise UnavailableError(f"only {stored_count} witnesses stored {len(headers)} headers")
