@@ -62,7 +62,7 @@ class FinalIndex(Record, frozen=True):
 
 class _Deltas(Record, frozen=True):
     # The round's delta, and those of its abandoned commits.
-    by_digest: dict[Digest, bytes]
+    items: tuple[tuple[Digest, bytes], ...]
 
 
 class HistoryStore:
@@ -103,7 +103,7 @@ class HistoryStore:
     async def read_deltas(self, round_number: int) -> dict[Digest, bytes]:
         with self._report_damage(round_number):
             record = await asyncio.to_thread(self._read_result, round_number, 1)
-        return decode(record, _Deltas).by_digest
+        return dict(decode(record, _Deltas).items)
 
     async def read_updates(self, index: FinalIndex, start: int, stop: int) -> bytes:
         """Return the verified bytes `start` to `stop` of a round's concatenated payloads."""
@@ -116,7 +116,7 @@ class HistoryStore:
         def write_file() -> None:
             name = self.format_name(index.commit.round_number, RESULT_SUFFIX)
             with replace_segment(self._disk, name) as segment:
-                segment.append([encode(index), encode(_Deltas(deltas))])
+                segment.append([encode(index), encode(_Deltas(tuple(deltas.items())))])
 
         await asyncio.to_thread(write_file)
 
