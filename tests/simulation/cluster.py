@@ -1,0 +1,162 @@
+"""Real replicas, aggregators, referees and participants on the simulated loop, network and disks.
+
+loop = SimulatedLoop(seed)
+cluster = SimulatedCluster(loop, build_test_run(Policy(round_ms=3_000, last_round=5)))
+
+async def run_scenario():
+    cluster.start_nodes()
+    cluster.start_participant(0)
+    cluster.start_participant(1, behaviors=[CorruptOperation(first_round=2)])
+    cluster.start_participant(2, is_host=False, is_auditor=True)
+    await cluster.wait_for_state(lambda state: state.is_run_complete)
+
+loop.run(run_scenario())
+"""
+
+import asyncio
+from collections import namedtuple
+from random import Random
+
+from roundledger.client.context import ParticipantSettings, RunResources
+from roundledger.client.executor import ComputePool
+from roundledger.client.invitation import Invitation
+from roundledger.client.reader import Reader
+from roundledger.client.session import Session
+from roundledger.harness.observer import LedgerObserver
+from roundledger.harness.scripted import ParticipantSpec, ScriptedParticipant
+from roundledger.protocol.rpc import NodeRole
+from roundledger.server.aggregator.node import Aggregator
+from roundledger.server.aggregator.settings import AggregatorSettings
+from roundledger.server.node import NodeContext
+from roundledger.server.referee.node import Referee
+from roundledger.server.referee.settings import RefereeSettings
+from roundledger.server.replica.node import Replica
+from roundledger.server.replica.settings import ReplicaSettings
+from tests.simulation.disk import MemoryDisk
+from tests.simulation.network import SimulatedNetwork
+from tests.support.runs import derive_seed
+
+RecordedEvent = namedtuple("RecordedEvent", "time_seconds participant_index event")
+
+
+def format_participant_name(participant_index):
+    return f"participant-{participant_index}"
+
+
+class SimulatedCluster:
+    """Call its methods inside the running loop. Processes and network endpoints share names."""
+
+    def __init__(self, loop, keyed_run, referee_count=1):
+        self.loop = loop
+        self.keyed_run = keyed_run
+        self.run = keyed_run.run
+        self.network = SimulatedNetwork(loop)
+        # Each start of a node reads these.
+        self.replica_settings = ReplicaSettings()
+        self.aggregator_settings = AggregatorSettings()
+        self.referee_settings = RefereeSettings()
+        manifest = self.run.manifest
+        node_counts = {
+            NodeRole.REPLICA: len(manifest.replica_keys),
+            NodeRole.AGGREGATOR: manifest.aggregator_count,
+            NodeRole.REFEREE: referee_count,
+        }
+        self.node_names = [
+            role.format_name(index) for role, count in node_counts.items() for index in range(count)
+        ]
+        self.disks = {name: MemoryDisk(loop.random.getrandbits(64)) for name in self.node_names}
+        # The live nodes by name, and the live processes of nodes and participants by name.
+        self.nodes = {}
+        self.processes = {}
+        self.participants = {}
+        self.events = []
+        self.observer = LedgerObserver(self.run, Reader(self.create_session("observer")))
+
+    def create_random(self):
+        return Random(self.loop.random.getrandbits(64))
+
+    def create_session(self, client_name):
+        transport = self.network.create_transport(client_name)
+        return Session(transport, self.run.manifest.list_replica_names(), self.create_random())
+
+    def start_nodes(self):
+        for name in self.node_names:
+            self.start_node(name)
+        self.loop.create_process("observer").start(self.observer.run())
+
+    def start_node(self, name):
+        process = self.processes[name] = self.loop.create_process(name)
+        node = self.nodes[name] = process.call(self._create_node, name)
+        self.network.attach(name, node.service, process)
+        process.start(node.run())
+
+    def _create_node(self, name):
+        role, _, index_text = name.rpartition("-")
+        index, keyed_run = int(index_text), self.keyed_run
+        context = NodeContext(
+            self.run,
+            index,
+            {node_name: f"http://{node_name}.invalid" for node_name in self.node_names},
+            self.network.create_transport(name),
+            self.disks[name],
+            self.create_random(),
+        )
+        if role == NodeRole.REPLICA:
+            keys = [keyed_run.replica_keys[index]]
+            return Replica(context, self.replica_settings, keys, [keyed_run.beacon])
+        if role == NodeRole.AGGREGATOR:
+            return Aggregator(context, self.aggregator_settings, keyed_run.text, None)
+        return Referee(context, self.referee_settings)
+
+    def kill_process(self, name):
+        """Kill a node or a participant. A node also loses its unsynced writes."""
+        process = self.processes.pop(name)
+        if self.nodes.pop(name, None):
+            self.disks[name].crash()
+        process.kill()
+
+    def isolate_nodes(self, names):
+        """Drop all messages between `names` and every other process, until `network.heal()`."""
+        others = [
+            name for name in (*self.node_names, *self.processes, "observer") if name not in names
+        ]
+        self.network.partition(names, others)
+
+    def start_participant(
+        self, index, *, is_host=True, is_auditor=False, behaviors=(), settings=None, name=None
+    ):
+        """Start or restart a participant with empty caches. Another `name` starts a clone."""
+        name = name or format_participant_name(index)
+        invite = self.keyed_run.sign_invite(index, is_host=is_host, is_auditor=is_auditor)
+        invitation = Invitation(
+            (), self.run.run_id, self.run.manifest.owner_key, invite, derive_seed("invite", index)
+        )
+        participant = self.participants[index] = ScriptedParticipant(
+            ParticipantSpec(invitation, tuple(behaviors), settings or ParticipantSettings()),
+            RunResources(self.run, self.node_names),
+            ComputePool(),
+            self.network.create_transport(name),
+            self.create_random(),
+            lambda event: self.events.append(RecordedEvent(self.loop.time(), index, event)),
+        )
+        self.processes[name] = self.loop.create_process(name)
+        self.processes[name].start(participant.run())
+        return participant
+
+    def list_events(self, event_type, participant_index=None):
+        return [
+            recorded.event
+            for recorded in self.events
+            if isinstance(recorded.event, event_type)
+            and participant_index in (None, recorded.participant_index)
+        ]
+
+    async def wait_for_state(self, condition, timeout_ms=300_000):
+        """Wait until the ledger state that a reader has seen satisfies `condition`."""
+        try:
+            async with asyncio.timeout(timeout_ms / 1000):
+                return await self.observer.wait_for_state(condition)
+        except TimeoutError as error:
+            async with asyncio.timeout(timeout_ms / 1000):
+                error.add_note(str(await self.observer.reader.fetch_status()))
+            raise
