@@ -10,6 +10,7 @@ certificate start with 0x30, and those of a statement with `roundledger/`.
 
 import ipaddress
 from datetime import UTC, datetime
+from typing import NamedTuple
 
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
@@ -26,6 +27,11 @@ _OWNER_NAME = "roundledger owner"
 
 _PrivateKey = ec.EllipticCurvePrivateKey | ed25519.Ed25519PrivateKey
 _PublicKey = ec.EllipticCurvePublicKey | ed25519.Ed25519PublicKey
+
+
+class PeerCertificate(NamedTuple):
+    public_key: PublicKey
+    pem: bytes
 
 
 class RunAuthority:
@@ -68,6 +74,27 @@ def build_peer_certificate(node_name: str, seed: KeySeed) -> bytes:
 
 def encode_peer_key(seed: KeySeed) -> bytes:
     return _encode_private_key(ed25519.Ed25519PrivateKey.from_private_bytes(seed))
+
+
+def decode_peer_key(identity: bytes) -> KeySeed:
+    """Return the seed of the private key in `identity`. Raise `ValueError` if it has none."""
+    key = serialization.load_pem_private_key(identity, password=None)
+    if not isinstance(key, ed25519.Ed25519PrivateKey):
+        raise ValueError("the private key is not an Ed25519 key")
+    return key.private_bytes_raw()
+
+
+def decode_peer_certificates(allowlist: bytes) -> dict[str, PeerCertificate]:
+    """Return the certificates of `allowlist` by node name. Raise `ValueError` if it is damaged."""
+    return {
+        certificate.subject.rfc4514_string().removeprefix("CN="): PeerCertificate(
+            certificate.public_key().public_bytes(
+                serialization.Encoding.Raw, serialization.PublicFormat.Raw
+            ),
+            certificate.public_bytes(serialization.Encoding.PEM),
+        )
+        for certificate in x509.load_pem_x509_certificates(allowlist)
+    }
 
 
 def _build_name(common_name: str) -> x509.Name:

@@ -10,6 +10,7 @@ from typing import Any, Self, cast
 import aiohttp
 from yarl import URL
 
+from roundledger.network.bandwidth import PACED_CHUNK_BYTES, BandwidthLimit
 from roundledger.network.http_mapping import MESSAGEPACK_TYPE, RANGE_FIELDS, format_target
 from roundledger.network.settings import MEBIBYTE
 from roundledger.network.tls import ServerTrust, get_client_context, normalize_url
@@ -29,31 +30,13 @@ MAX_ERROR_BYTES = MEBIBYTE
 # Shorter than the servers' default `idle_timeout_ms`, so that the client closes first.
 KEEPALIVE_SECONDS = 840
 _UPLOAD_CHUNK_BYTES = 256 * 1024
-_PACED_CHUNK_BYTES = 16 * 1024
 _READ_BUFFER_BYTES = 256 * 1024
-# Unused bandwidth stays available this long, which absorbs the event loop's timer granularity.
-_BURST_SECONDS = 0.02
 _RANGE_STATUSES = (
     HTTPStatus.OK,
     HTTPStatus.PARTIAL_CONTENT,
     HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE,
 )
 _CONTENT_RANGE = re.compile(r"bytes (?:([0-9]{1,18})-[0-9]{1,18}|\*)/([0-9]{1,18})")
-
-
-class BandwidthLimit:
-    """Paces the transfers that share it to `bytes_per_second` in total."""
-
-    def __init__(self, bytes_per_second: float) -> None:
-        self._bytes_per_second = bytes_per_second
-        self._free_time = 0.0
-
-    def reserve_delay(self, byte_count: int) -> float:
-        """Account for `byte_count` bytes, and return the seconds until they have passed."""
-        now = asyncio.get_running_loop().time()
-        self._free_time = max(self._free_time, now - _BURST_SECONDS)
-        self._free_time += byte_count / self._bytes_per_second
-        return max(0.0, self._free_time - now)
 
 
 @dataclass(slots=True)
@@ -160,7 +143,7 @@ class HttpTransport:
                 timeout=aiohttp.ClientTimeout(),
                 skip_auto_headers=("Accept-Encoding", "User-Agent"),
                 auto_decompress=False,
-                read_bufsize=_PACED_CHUNK_BYTES if self._download_limit else _READ_BUFFER_BYTES,
+                read_bufsize=PACED_CHUNK_BYTES if self._download_limit else _READ_BUFFER_BYTES,
             )
         return self._session
 
@@ -193,7 +176,7 @@ class HttpTransport:
         )
 
     async def _stream_body(self, body: bytes, progress: _Progress) -> AsyncIterator[memoryview]:
-        chunk_bytes = _PACED_CHUNK_BYTES if self._upload_limit else _UPLOAD_CHUNK_BYTES
+        chunk_bytes = PACED_CHUNK_BYTES if self._upload_limit else _UPLOAD_CHUNK_BYTES
         for offset in range(0, len(body), chunk_bytes):
             chunk = memoryview(body)[offset : offset + chunk_bytes]
             await progress.record_bytes(len(chunk), self._upload_limit)

@@ -81,7 +81,7 @@ def _create_context(protocol: int) -> ssl.SSLContext:
 @cache
 def get_client_context(trust: ServerTrust) -> ssl.SSLContext:
     """Return the context that all clients of this process with the same `trust` share."""
-    # Imported here so that processes on plaintext loopback do not load `cryptography`.
+    # Imported here so that clients on plaintext loopback do not load `cryptography`.
     from roundledger.network.certificates import build_trust_anchor
 
     context = _create_context(ssl.PROTOCOL_TLS_CLIENT)

@@ -36,7 +36,8 @@ class Route:
     POST request is a MessagePack body.
     """
 
-    role: NodeRole
+    # None: every node.
+    role: NodeRole | None
     method: Literal["GET", "POST"]
     path: str
     # The reply is raw bytes that the path's `{digest}` identifies, so any cache may keep it.

@@ -1,0 +1,31 @@
+"""Process-wide settings for a process that holds thousands of connections."""
+
+import gc
+import os
+import resource
+
+MAX_OPEN_FILES = 1_048_576
+# Work is spread over processes, so a thread pool in each BLAS would only oversubscribe the cores.
+SINGLE_THREAD_ENVIRONMENT = dict.fromkeys(
+    ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS", "VECLIB_MAXIMUM_THREADS"), "1"
+)
+
+
+def limit_blas_threads() -> None:
+    """Call before NumPy is imported."""
+    os.environ.update(SINGLE_THREAD_ENVIRONMENT)
+
+
+def raise_file_limit() -> int:
+    """Raise the soft limit on open files towards the hard limit, and return it."""
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    is_unlimited = hard_limit == resource.RLIM_INFINITY
+    soft_limit = MAX_OPEN_FILES if is_unlimited else min(hard_limit, MAX_OPEN_FILES)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (soft_limit, hard_limit))
+    return soft_limit
+
+
+def tune_garbage_collector() -> None:
+    """Call after start-up. With the default thresholds, every burst rescans all connections."""
+    gc.freeze()
+    gc.set_threshold(50_000, 20, 20)

@@ -1,0 +1,201 @@
+"""Creates a run: its keys, its signed manifest and one self-contained directory per node."""
+
+import codecs
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from roundledger.network.certificates import RunAuthority
+from roundledger.owner.credentials import issue_peer_identities, issue_server_identities
+from roundledger.owner.directory import ClusterUrls, RunDirectory
+from roundledger.owner.placement import Placement, plan_placement
+from roundledger.owner.settings import RunSettings, TrainingSettings
+from roundledger.owner.signing import Owner, create_owner_directory, generate_seed
+from roundledger.protocol.beacon import SEGMENT_LENGTH, BeaconChain, build_beacon_chain
+from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.manifest import Manifest, ParentLink, Run, sign_manifest
+from roundledger.protocol.recipe import Recipe
+from roundledger.protocol.rpc import NodeRole
+from roundledger.protocol.signatures import KeySeed, SigningKey
+from roundledger.server.config import MANIFEST_FILE, NodeConfig, TlsSettings, write_manifest
+from roundledger.storage.local_files import read_file, write_file
+from roundledger.storage.settings_files import convert_settings, format_settings
+from roundledger.training.aggregation import compute_initial_checkpoint, serialize_weights
+from roundledger.training.dataset import load_default_text
+from roundledger.training.program import create_initial_stripe
+from roundledger.training.registry import build_recipe, find_program_class, load_program
+
+# Every aggregator keeps the text in memory.
+MAX_TEXT_BYTES = 1024**3
+
+_StripeSource = Callable[[int], NDArray[np.int32]]
+
+
+@dataclass(frozen=True)
+class ParentCheckpoint:
+    """A verified final checkpoint. The new run takes its weights and starts a new optimizer."""
+
+    link: ParentLink
+    recipe: Recipe
+    weights: NDArray[np.int32]
+
+
+def read_text(path: Path) -> bytes:
+    """Return a training text without its byte-order mark and with LF line ends."""
+    text = read_file(path, MAX_TEXT_BYTES)
+    if text.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
+        raise ConfigurationError(f"{path} is UTF-16 text; save it as UTF-8")
+    return text.removeprefix(codecs.BOM_UTF8).replace(b"\r\n", b"\n")
+
+
+def format_run_file(settings: RunSettings) -> str:
+    """Return the run file of `settings`, with every setting of its program."""
+    known = find_program_class(settings.training.program).SETTINGS
+    values = {name: known[name].default for name in known} | settings.training.program_settings
+    return format_settings(
+        replace(settings, training=replace(settings.training, program_settings=values)),
+        sparse_tables=("nodes.",),
+        key_comments={name: known[name].description for name in known},
+    )
+
+
+def create_run(
+    path: Path,
+    settings: RunSettings,
+    *,
+    text: bytes | None = None,
+    parent: ParentCheckpoint | None = None,
+) -> Owner:
+    """Create a run in the directory `path`. `text` takes the place of `training.text_file`.
+
+    Nothing is written unless all settings are valid, and no file of an existing run is replaced.
+    """
+    directory = RunDirectory(path)
+    _check_unused(directory)
+    settings = convert_settings(msgspec.to_builtins(settings), RunSettings, "run settings")
+    if text is None:
+        text_file = settings.training.text_file
+        text = load_default_text() if text_file is None else read_text(path / text_file)
+    recipe = _build_recipe(settings.training, text)
+    placement = plan_placement(settings.cluster, recipe.stripe_count)
+    get_stripe = _select_initial_weights(recipe, parent)
+    owner_seed = generate_seed()
+    owner_key = SigningKey(owner_seed)
+    replica_seeds = [generate_seed() for _ in range(settings.cluster.replica_count)]
+    segment_count = -(-settings.cluster.beacon_length // SEGMENT_LENGTH)
+    beacon = build_beacon_chain(generate_seed(), segment_count)
+    manifest = Manifest(
+        format_version=1,
+        name=settings.name,
+        owner_key=owner_key.public_key,
+        recipe=recipe,
+        initial_checkpoint=compute_initial_checkpoint(recipe, get_stripe),
+        stripe_groups=placement.stripe_groups,
+        replica_keys=tuple(SigningKey(seed).public_key for seed in replica_seeds),
+        beacon_commitment=beacon.commitment,
+        policy=settings.build_policy(),
+        parent=parent.link if parent else None,
+    )
+    run = sign_manifest(manifest, owner_key)
+
+    if not directory.run_file_path.exists():
+        write_file(directory.run_file_path, format_run_file(settings).encode())
+    urls = ClusterUrls(1, settings.cluster.own_certificates, placement.build_urls())
+    urls.write(directory.urls_path)
+    create_owner_directory(directory.owner_path, owner_seed)
+    _write_nodes(directory, run, settings, placement, text, replica_seeds, beacon)
+    hosts = {node.name: node.host for node in placement.nodes}
+    issue_peer_identities(directory, hosts, {})
+    issue_server_identities(directory, RunAuthority(run.run_id, owner_seed), hosts)
+    if parent:
+        _write_initial_weights(directory, manifest, get_stripe)
+    write_manifest(path, run)  # Last, because it marks the directory as complete.
+    return Owner(path)
+
+
+def _check_unused(directory: RunDirectory) -> None:
+    for path in (
+        directory.path / MANIFEST_FILE,
+        directory.owner_path,
+        directory.nodes_path,
+        directory.urls_path,
+        directory.authority_path,
+        directory.peers_path,
+    ):
+        if path.exists():
+            raise ConfigurationError(f"{path} already exists; choose a new directory for the run")
+
+
+def _build_recipe(training: TrainingSettings, text: bytes) -> Recipe:
+    return build_recipe(
+        training.program,
+        training.program_settings,
+        text,
+        seed=training.seed,
+        stripe_count=training.stripe_count,
+        update_codec=training.update_codec.build_spec(),
+        delta_codec=training.delta_codec.build_spec(),
+        optimizer=training.build_optimizer_spec(),
+        norm_cap=training.norm_cap,
+    )
+
+
+def _select_initial_weights(recipe: Recipe, parent: ParentCheckpoint | None) -> _StripeSource:
+    if parent is None:
+        return partial(create_initial_stripe, load_program(recipe))
+    shapes, parent_shapes = (
+        list(find_program_class(spec.name).get_tensor_shapes(spec.settings).items())
+        for spec in (recipe.program, parent.recipe.program)
+    )
+    if shapes != parent_shapes:
+        raise ConfigurationError(
+            "the run's tensor shapes differ from those of the parent checkpoint, which has program "
+            f"{parent.recipe.program.name!r} with settings {parent.recipe.program.settings}"
+        )
+    bounds = recipe.stripe_bounds
+    return lambda stripe_index: parent.weights[bounds[stripe_index] : bounds[stripe_index + 1]]
+
+
+def _write_nodes(
+    directory: RunDirectory,
+    run: Run,
+    settings: RunSettings,
+    placement: Placement,
+    text: bytes,
+    replica_seeds: Sequence[KeySeed],
+    beacon: BeaconChain,
+) -> None:
+    for node in placement.nodes:
+        node_directory = directory.get_node_directory(node.name)
+        config = NodeConfig(
+            format_version=1,
+            role=node.role,
+            index=node.index,
+            addresses=placement.build_addresses(node),
+            tls=TlsSettings(enabled=placement.uses_tls),
+            settings=settings.nodes,
+        )
+        node_directory.write_config(config)
+        write_manifest(node_directory.path, run)
+        if node.role == NodeRole.REPLICA:
+            node_directory.add_replica_key(replica_seeds[node.index])
+            node_directory.add_beacon(beacon)
+        elif node.role == NodeRole.AGGREGATOR:
+            write_file(node_directory.dataset_path, text)
+
+
+def _write_initial_weights(
+    directory: RunDirectory, manifest: Manifest, get_stripe: _StripeSource
+) -> None:
+    for stripe_index in range(manifest.recipe.stripe_count):
+        data = serialize_weights(get_stripe(stripe_index))
+        for name in manifest.list_group_names(stripe_index):
+            write_file(
+                directory.get_node_directory(name).get_initial_weights_path(stripe_index), data
+            )

@@ -1,0 +1,61 @@
+"""The layout of a run directory, and its public part."""
+
+from pathlib import Path
+from typing import Literal
+
+from msgspec import Struct
+
+from roundledger.network.tls import ServerTrust
+from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.manifest import Run
+from roundledger.server.config import MANIFEST_FILE, NodeDirectory, read_manifest
+from roundledger.storage.local_files import write_file
+from roundledger.storage.settings_files import format_settings, read_settings
+
+
+class ClusterUrls(Struct, frozen=True, forbid_unknown_fields=True):
+    """Where the owner's commands and new invites reach the cluster."""
+
+    format_version: Literal[1]
+    # Also accept publicly trusted certificates.
+    own_certificates: bool
+    urls: dict[str, str]
+
+    def write(self, path: Path) -> None:
+        write_file(path, format_settings(self).encode())
+
+
+class RunDirectory:
+    """Only `owner/` and `nodes/` hold secrets. The rest suffices to read and to submit orders."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.run_file_path = path / "run.toml"
+        self.urls_path = path / "urls.toml"
+        # Takes precedence while a local cluster runs on ephemeral ports.
+        self.ephemeral_urls_path = path / "ephemeral-urls.toml"
+        self.authority_path = path / "ca.pem"
+        self.peers_path = path / "peers.pem"
+        self.owner_path = path / "owner"
+        self.nodes_path = path / "nodes"
+        self.logs_path = path / "logs"
+
+    def read_run(self) -> Run:
+        if not (self.path / MANIFEST_FILE).exists():
+            raise ConfigurationError(
+                f"{self.path} is not a run directory: it has no {MANIFEST_FILE}; "
+                "create one with `roundledger init`"
+            )
+        return read_manifest(self.path)
+
+    def read_urls(self) -> ClusterUrls:
+        is_ephemeral = self.ephemeral_urls_path.exists()
+        return read_settings(
+            self.ephemeral_urls_path if is_ephemeral else self.urls_path, ClusterUrls
+        )
+
+    def read_trust(self) -> ServerTrust:
+        return ServerTrust(self.read_run().manifest.owner_key, self.read_urls().own_certificates)
+
+    def get_node_directory(self, node_name: str) -> NodeDirectory:
+        return NodeDirectory(self.nodes_path / node_name)

@@ -1,0 +1,101 @@
+"""Assigns nodes to machines and ports, and stripes to aggregators."""
+
+import ipaddress
+import re
+from collections import Counter
+from dataclasses import dataclass
+
+from roundledger.network.tls import format_address, is_loopback
+from roundledger.owner.settings import ClusterSettings
+from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.manifest import compute_majority
+from roundledger.protocol.rpc import NodeRole
+from roundledger.server.config import Addresses
+from roundledger.training.layout import compute_stripe_groups
+
+LOOPBACK_HOST = "127.0.0.1"
+_HOST_NAME = re.compile(r"(?=.{1,253}$)([a-z0-9_-]{1,63}\.)*(?![0-9]+$)[a-z0-9_-]{1,63}")
+
+
+@dataclass(frozen=True)
+class NodeLocation:
+    role: NodeRole
+    index: int
+    host: str
+    # Clients connect to this port, and nodes to the next one.
+    port: int
+
+    @property
+    def name(self) -> str:
+        return self.role.format_name(self.index)
+
+
+@dataclass(frozen=True)
+class Placement:
+    nodes: tuple[NodeLocation, ...]
+    stripe_groups: tuple[tuple[int, ...], ...]
+    uses_tls: bool
+
+    def build_urls(self) -> dict[str, str]:
+        scheme = "https" if self.uses_tls else "http"
+        return {
+            node.name: f"{scheme}://{format_address(node.host, node.port)}" for node in self.nodes
+        }
+
+    def build_addresses(self, node: NodeLocation) -> Addresses:
+        # A public name often resolves to an address that no local interface has.
+        wildcard = "::" if ":" in node.host else "0.0.0.0"
+        listen_host = node.host if is_loopback(node.host) else wildcard
+        return Addresses(
+            listen=format_address(listen_host, node.port),
+            peer_listen=format_address(listen_host, node.port + 1),
+            peers={peer.name: format_address(peer.host, peer.port + 1) for peer in self.nodes},
+            urls=self.build_urls(),
+        )
+
+
+def normalize_host(host: str) -> str:
+    name = host.strip().lower()
+    try:
+        return str(ipaddress.ip_address(name.removeprefix("[").removesuffix("]")))
+    except ValueError:
+        if _HOST_NAME.fullmatch(name):
+            return name
+    raise ConfigurationError(
+        f"machine {host!r} must be an ASCII host name or an IP address, without scheme or port"
+    )
+
+
+def plan_placement(cluster: ClusterSettings, stripe_count: int) -> Placement:
+    hosts = [normalize_host(host) for host in cluster.machines] or [LOOPBACK_HOST]
+    if len(set(hosts)) != len(hosts):
+        raise ConfigurationError(f"machines={hosts} names a machine twice")
+    if len(set(map(is_loopback, hosts))) != 1:
+        raise ConfigurationError(f"machines={hosts} mixes loopback with other addresses")
+    aggregator_count = cluster.aggregator_count or max(cluster.replica_count, len(hosts))
+    copy_count = cluster.copy_count or min(cluster.replica_count, aggregator_count)
+    if aggregator_count > stripe_count * copy_count and cluster.aggregator_count:
+        raise ConfigurationError(
+            f"{aggregator_count=} exceeds {stripe_count=} times {copy_count=}, "
+            "so an aggregator would hold nothing"
+        )
+    aggregator_count = min(aggregator_count, stripe_count * copy_count)
+    default_referee_count = min(len(hosts), compute_majority(cluster.replica_count))
+    node_counts = {
+        NodeRole.REPLICA: cluster.replica_count,
+        NodeRole.AGGREGATOR: aggregator_count,
+        NodeRole.REFEREE: cluster.referee_count or default_referee_count,
+    }
+    nodes = []
+    used_port_counts: Counter[str] = Counter()
+    for role, node_count in node_counts.items():
+        for index in range(node_count):
+            host = hosts[index % len(hosts)]
+            port = cluster.first_port + used_port_counts[host]
+            nodes.append(NodeLocation(role, index, host, port))
+            used_port_counts[host] += 2
+    return Placement(
+        tuple(nodes),
+        compute_stripe_groups(stripe_count, aggregator_count, copy_count),
+        uses_tls=cluster.tls_on_loopback or not is_loopback(hosts[0]),
+    )

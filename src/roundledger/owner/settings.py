@@ -1,0 +1,180 @@
+"""The run file: what an owner chooses, in seconds and rates, and its translation to a policy."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct, field
+
+from roundledger.protocol.beacon import DEFAULT_SEGMENT_COUNT, SEGMENT_LENGTH
+from roundledger.protocol.encoding import Label, Positive, Unsigned
+from roundledger.protocol.manifest import MAX_REPLICA_COUNT, MILLION, AuditPolicy, Coverage, Policy
+from roundledger.protocol.recipe import CodecName, CodecSpec, OptimizerSpec
+from roundledger.server.config import NodeSettings
+
+MAX_SECONDS = 30 * 24 * 3600
+MAX_NODE_COUNT = 256
+DEFAULT_WINDOW_ROUNDS = 4
+
+Seconds = Annotated[float, Meta(ge=0.001, le=MAX_SECONDS)]
+Rate = Annotated[float, Meta(ge=0, le=1)]
+NodeCount = Annotated[int, Meta(ge=1, le=MAX_NODE_COUNT)]
+
+_POLICY = Policy()
+_OPTIMIZER = OptimizerSpec()
+
+
+class CodecSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    # "int8", "ternary" or "top_k".
+    name: CodecName = CodecName.INT8
+    # For top_k only: the entries kept of each 4,096 parameters, and the bits of each value.
+    entries_per_chunk: Unsigned = 0
+    value_bits: Unsigned = 0
+
+    def __post_init__(self) -> None:
+        self.build_spec()
+
+    def build_spec(self) -> CodecSpec:
+        return CodecSpec(self.name, self.entries_per_chunk, self.value_bits)
+
+
+class TrainingSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    # "decoder", "synthetic" or the name of an installed plug-in.
+    program: Label = "decoder"
+    # The UTF-8 training text, relative to this file. Default: the Python language reference.
+    text_file: str | None = None
+    # Determines the initial weights and the order of the data.
+    seed: Unsigned = 0
+    # The number of parameter ranges that are stored and summed separately.
+    stripe_count: Positive = 1
+    # The largest root mean square of a chunk of an update, in Q16. Default: the program's.
+    norm_cap: Positive | None = None
+    # The outer optimizer's learning rate is 2 ** -rate_shift.
+    rate_shift: Unsigned = _OPTIMIZER.rate_shift
+    # Carry what the delta codec drops into the next delta. Use it with a sparse delta codec.
+    error_feedback: bool = _OPTIMIZER.error_feedback
+    # The program's own settings.
+    program_settings: dict[Label, Unsigned] = field(default_factory=dict)
+    # How hosts encode their updates.
+    update_codec: CodecSettings = CodecSettings()
+    # How aggregators encode the change of the weights that hosts download.
+    delta_codec: CodecSettings = CodecSettings()
+
+    def __post_init__(self) -> None:
+        self.build_optimizer_spec()
+
+    def build_optimizer_spec(self) -> OptimizerSpec:
+        return OptimizerSpec(self.rate_shift, self.error_feedback)
+
+
+class RoundSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    # The time that hosts have to download, compute and upload.
+    round_seconds: Seconds = _POLICY.round_ms / 1000
+    # The least time from a round's commit to its finality. Default: 4 rounds.
+    window_seconds: Annotated[float, Meta(ge=0, le=MAX_SECONDS)] | None = None
+    # The run ends after this round. Default: it runs until `roundledger end`.
+    last_round: Positive | None = None
+    # Round 1 opens when this many hosts have enrolled.
+    start_host_count: Positive = _POLICY.start_host_count
+    # A round stays open until it has this many contributions.
+    min_contributions: Positive = _POLICY.min_contributions
+    # Seal a round before its deadline once every enrolled host is in. For demos and benchmarks.
+    seal_when_complete: bool = False
+    # New rounds wait while this many rounds are not final.
+    history_bound: Positive = _POLICY.history_bound
+    # New rounds wait while this many rounds have unfinished sample or screen audits.
+    backlog_bound: Positive = _POLICY.backlog_bound
+    # After a rollback, others may recompute a host's slot after this long. Default: 1 round.
+    substitute_timeout_seconds: Seconds | None = None
+    # An unanswered audit is reassigned after this long. Default: 2 rounds.
+    audit_timeout_seconds: Seconds | None = None
+    # The referee re-executes if a party to a dispute is silent for this long. Default: 2 rounds.
+    move_timeout_seconds: Seconds | None = None
+    # The number of parts into which each exchange of a dispute splits the trace.
+    dispute_arity: Annotated[int, Meta(ge=2, le=256)] = _POLICY.dispute_arity
+
+
+class AuditSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    """`roundledger amend audit-policy` changes this table while the run is in progress."""
+
+    # The share of each round that is re-executed, at least one contribution.
+    audit_rate: Rate = _POLICY.audit.sample_ppm / MILLION
+    # The number of statistical outliers of each round that are re-executed as well.
+    screen_count: Unsigned = _POLICY.audit.screen_count
+    # How every executor is audited before its work is final: "block", "latest" or "none".
+    coverage: Coverage = _POLICY.audit.coverage
+    # The number of rounds that accumulate before coverage audits start on them.
+    coverage_rounds: Positive = _POLICY.audit.coverage_rounds
+    # The share of passed audits that a second auditor repeats.
+    repeat_rate: Rate = _POLICY.audit.repeat_ppm / MILLION
+    # Idle auditors re-execute further contributions, without delaying finality.
+    best_effort: bool = _POLICY.audit.best_effort
+
+    def build_policy(self) -> AuditPolicy:
+        return AuditPolicy(
+            sample_ppm=round(self.audit_rate * MILLION),
+            screen_count=self.screen_count,
+            coverage=self.coverage,
+            coverage_rounds=self.coverage_rounds,
+            repeat_ppm=round(self.repeat_rate * MILLION),
+            best_effort=self.best_effort,
+        )
+
+
+class ClusterSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    # Host names or IP addresses. Node i of each role runs on machine i, wrapping around.
+    # Empty: all nodes run on this machine and are reachable only from it.
+    machines: Annotated[tuple[str, ...], Meta(max_length=MAX_NODE_COUNT)] = ()
+    # A majority of the replicas must be up. Use 5 in production.
+    replica_count: Annotated[int, Meta(ge=1, le=MAX_REPLICA_COUNT)] = 3
+    # Default: one for each replica or machine, as far as there are copies of stripes to hold.
+    aggregator_count: NodeCount | None = None
+    # The number of aggregators that hold each stripe. Default: replica_count.
+    copy_count: NodeCount | None = None
+    # One referee must be up. Default: 1 on one machine, otherwise a majority of replica_count.
+    referee_count: NodeCount | None = None
+    # On each machine, every node takes two ports from here on: for clients, then for nodes.
+    first_port: Annotated[int, Meta(ge=1, le=64_000)] = 7400
+    # Use TLS on loopback too. Everywhere else it is always on.
+    tls_on_loopback: bool = False
+    # Let clients accept publicly trusted certificates, for your own certificates or for caches.
+    own_certificates: bool = False
+    # The number of random values for audits. `roundledger amend beacon` starts a new chain.
+    beacon_length: Annotated[int, Meta(ge=SEGMENT_LENGTH, le=2**26)] = (
+        DEFAULT_SEGMENT_COUNT * SEGMENT_LENGTH
+    )
+
+
+class RunSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    """A roundledger run. `roundledger init` signs it; later edits do not change the run."""
+
+    format_version: Literal[1] = 1
+    # Shown to volunteers and in certificates.
+    name: Label = "roundledger run"
+    training: TrainingSettings = field(default_factory=TrainingSettings)
+    rounds: RoundSettings = RoundSettings()
+    audits: AuditSettings = AuditSettings()
+    cluster: ClusterSettings = ClusterSettings()
+    # Copied to the node.toml of every node, where it can be changed later.
+    nodes: NodeSettings = NodeSettings()
+
+    def build_policy(self) -> Policy:
+        rounds = self.rounds
+
+        def convert_to_ms(seconds: float | None, default_round_count: int) -> int:
+            default_seconds = default_round_count * rounds.round_seconds
+            return round(1000 * (default_seconds if seconds is None else seconds))
+
+        return Policy(
+            round_ms=convert_to_ms(None, 1),
+            window_ms=convert_to_ms(rounds.window_seconds, DEFAULT_WINDOW_ROUNDS),
+            history_bound=rounds.history_bound,
+            backlog_bound=rounds.backlog_bound,
+            min_contributions=rounds.min_contributions,
+            start_host_count=rounds.start_host_count,
+            last_round=rounds.last_round,
+            seal_when_complete=rounds.seal_when_complete,
+            substitute_timeout_ms=convert_to_ms(rounds.substitute_timeout_seconds, 1),
+            audit_timeout_ms=convert_to_ms(rounds.audit_timeout_seconds, 2),
+            move_timeout_ms=convert_to_ms(rounds.move_timeout_seconds, 2),
+            dispute_arity=rounds.dispute_arity,
+            audit=self.audits.build_policy(),
+        )

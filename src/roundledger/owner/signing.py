@@ -1,0 +1,139 @@
+"""What the owner's key signs, offline, after the manifest: invites and orders."""
+
+import secrets
+from collections.abc import Sequence
+from pathlib import Path
+
+from roundledger.client.invitation import Invitation
+from roundledger.network.certificates import RunAuthority
+from roundledger.network.tls import normalize_url
+from roundledger.owner.directory import RunDirectory
+from roundledger.protocol.encoding import Record, Unsigned
+from roundledger.protocol.enrollment import Invite
+from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.manifest import Run
+from roundledger.protocol.orders import Action, Order, Reinstate, Revoke
+from roundledger.protocol.signatures import (
+    KEY_SEED_BYTES,
+    KeySeed,
+    Signed,
+    SigningKey,
+    verify_signature,
+)
+from roundledger.server.config import read_key_file, write_key_file
+from roundledger.storage.disk import lock_directory
+from roundledger.storage.local_files import read_record_file, write_record_file
+
+MAX_INVITES_PER_CALL = 100_000
+# Keeps an order below the size limit of a request.
+MAX_PARTICIPANTS_PER_ORDER = 10_000
+_KEY_FILE = "owner.key"
+_COUNTERS_FILE = "counters.bin"
+
+
+class _Counters(Record, frozen=True):
+    invite_count: Unsigned
+    order_count: Unsigned
+
+
+class _OrderFile(Record, frozen=True):
+    orders: tuple[Signed[Order], ...]
+
+
+def generate_seed() -> KeySeed:
+    return secrets.token_bytes(KEY_SEED_BYTES)
+
+
+def create_owner_directory(path: Path, seed: KeySeed) -> None:
+    path.mkdir(mode=0o700)
+    write_key_file(path / _KEY_FILE, seed)
+    write_record_file(path / _COUNTERS_FILE, "counters", _Counters(0, 0))
+
+
+class Owner:
+    """The holder of the owner's key of the run directory `path`."""
+
+    def __init__(self, path: Path) -> None:
+        self.directory = RunDirectory(path)
+        self.run = self.directory.read_run()
+        self._counters_path = self.directory.owner_path / _COUNTERS_FILE
+        key_path = self.directory.owner_path / _KEY_FILE
+        self._seed = read_key_file(key_path)
+        self.key = SigningKey(self._seed)
+        if self.key.public_key != self.run.manifest.owner_key:
+            raise ConfigurationError(f"{key_path} is not the key that signed this run's manifest")
+
+    def create_invitations(
+        self, count: int, *, is_host: bool = True, is_auditor: bool = False
+    ) -> list[Invitation]:
+        """Return invitations for the next `count` participant indexes, which start at 0."""
+        if not 0 <= count <= MAX_INVITES_PER_CALL:
+            raise ConfigurationError(f"{count=} is not in 0..{MAX_INVITES_PER_CALL}")
+        if not is_host and not is_auditor:
+            raise ConfigurationError("an invite needs the host role, the auditor role or both")
+        cluster, replica_names = self.directory.read_urls(), self.run.manifest.list_replica_names()
+        if missing_names := [name for name in replica_names if name not in cluster.urls]:
+            raise ConfigurationError(f"{self.directory.urls_path} has no URL of {missing_names[0]}")
+        replica_urls = tuple(normalize_url(cluster.urls[name]) for name in replica_names)
+        first_index = self._advance_counters(invite_count=count).invite_count
+        invitations = []
+        for participant_index in range(first_index, first_index + count):
+            seed = generate_seed()
+            invite = Invite(participant_index, is_host, is_auditor, SigningKey(seed).public_key)
+            invitations.append(
+                Invitation(
+                    replica_urls,
+                    self.run.run_id,
+                    self.key.public_key,
+                    self.key.sign(self.run.run_id, invite),
+                    seed,
+                    cluster.own_certificates,
+                )
+            )
+        return invitations
+
+    def sign_order(self, action: Action) -> Signed[Order]:
+        """Sign the next order. The ledger refuses an order once a later one is applied."""
+        if isinstance(action, Revoke | Reinstate):
+            self._check_participants(action.participant_indexes)
+        sequence_number = self._advance_counters(order_count=1).order_count + 1
+        return self.key.sign(self.run.run_id, Order(sequence_number, action))
+
+    def create_authority(self) -> RunAuthority:
+        return RunAuthority(self.run.run_id, self._seed)
+
+    def _check_participants(self, participant_indexes: Sequence[int]) -> None:
+        if len(participant_indexes) > MAX_PARTICIPANTS_PER_ORDER:
+            raise ConfigurationError(
+                f"the order names {len(participant_indexes)} participants; "
+                f"the limit is {MAX_PARTICIPANTS_PER_ORDER}"
+            )
+        invite_count = self._read_counters().invite_count
+        for index in participant_indexes:
+            if not 0 <= index < invite_count:
+                raise ConfigurationError(
+                    f"participant {index} was never invited; {invite_count} invites exist, "
+                    "numbered from 0"
+                )
+
+    def _read_counters(self) -> _Counters:
+        return read_record_file(self._counters_path, "counters", _Counters)
+
+    def _advance_counters(self, *, invite_count: int = 0, order_count: int = 0) -> _Counters:
+        """Return the previous counters. The new ones are durable first, so no number repeats."""
+        with lock_directory(self.directory.owner_path):
+            old = self._read_counters()
+            new = _Counters(old.invite_count + invite_count, old.order_count + order_count)
+            write_record_file(self._counters_path, "counters", new)
+        return old
+
+
+def write_order_file(path: Path, orders: Sequence[Signed[Order]]) -> None:
+    write_record_file(path, "orders", _OrderFile(tuple(orders)))
+
+
+def read_order_file(path: Path, run: Run) -> tuple[Signed[Order], ...]:
+    orders = read_record_file(path, "orders", _OrderFile).orders
+    for order in orders:
+        verify_signature(run.run_id, order, run.manifest.owner_key)
+    return orders

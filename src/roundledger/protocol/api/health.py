@@ -1,0 +1,23 @@
+"""Endpoints through which supervisors and load balancers probe any node."""
+
+from roundledger.protocol.api.common import Empty, Reply
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.rpc import Endpoint, Route
+
+
+class Health(Reply, frozen=True):
+    run_id: Digest
+    node_name: str
+    is_ready: bool
+
+
+GET_HEALTH = Endpoint(
+    "get_health", Empty, Health, "Succeeds while the process runs.", Route(None, "GET", "/healthz")
+)
+GET_READINESS = Endpoint(
+    "get_readiness",
+    Empty,
+    Health,
+    "Succeeds once the node has caught up and answers clients.",
+    Route(None, "GET", "/readyz"),
+)

@@ -1,0 +1,156 @@
+"""A node directory: everything that one node needs. Only its data directory ever changes."""
+
+from pathlib import Path
+from typing import Literal
+
+from msgspec import Struct
+
+from roundledger.network.certificates import decode_peer_certificates, decode_peer_key
+from roundledger.network.peer_handshake import PeerIdentity
+from roundledger.network.settings import HttpSettings, PeerSettings
+from roundledger.protocol.beacon import BeaconChain
+from roundledger.protocol.encoding import Record, Unsigned
+from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.manifest import Manifest, Run, verify_manifest
+from roundledger.protocol.rpc import NodeRole
+from roundledger.protocol.signatures import KeySeed, Signed, SigningKey
+from roundledger.server.aggregator.settings import AggregatorSettings
+from roundledger.server.referee.settings import RefereeSettings
+from roundledger.server.replica.settings import ReplicaSettings
+from roundledger.storage.local_files import (
+    MAX_RECORD_FILE_BYTES,
+    read_file,
+    read_record_file,
+    write_file,
+    write_record_file,
+)
+from roundledger.storage.settings_files import format_settings, read_settings
+
+MANIFEST_FILE = "manifest.bin"
+SERVER_IDENTITY_FILE = "keys/server.pem"
+
+
+class NodeSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    """Tuning. A node uses http, peer and the table of its own role."""
+
+    http: HttpSettings = HttpSettings()
+    peer: PeerSettings = PeerSettings()
+    replica: ReplicaSettings = ReplicaSettings()
+    aggregator: AggregatorSettings = AggregatorSettings()
+    referee: RefereeSettings = RefereeSettings()
+
+
+class Addresses(Struct, frozen=True, forbid_unknown_fields=True):
+    # HOST:PORT on which this node serves clients.
+    listen: str
+    # HOST:PORT on which this node serves other nodes.
+    peer_listen: str
+    # Where this node reaches each node.
+    peers: dict[str, str]
+    # Where clients reach each node. Replicas publish this table. A URL may name a cache.
+    urls: dict[str, str]
+
+
+class TlsSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    # Without TLS, every address must be loopback.
+    enabled: bool = True
+    # The PEM files presented to clients. Replace them to use a certificate of your own.
+    certificate_file: str = SERVER_IDENTITY_FILE
+    key_file: str = SERVER_IDENTITY_FILE
+
+
+class NodeConfig(Struct, frozen=True, forbid_unknown_fields=True):
+    """One roundledger node. Paths are relative to this file. Changes apply at the next start."""
+
+    format_version: Literal[1]
+    role: NodeRole
+    index: Unsigned
+    addresses: Addresses
+    # The node writes nowhere else. With an empty one, it recovers its state from its peers.
+    data_directory: str = "data"
+    tls: TlsSettings = TlsSettings()
+    settings: NodeSettings = NodeSettings()
+
+    @property
+    def node_name(self) -> str:
+        return self.role.format_name(self.index)
+
+
+class _KeyFile(Record, frozen=True):
+    seed: KeySeed
+
+
+def write_key_file(path: Path, seed: KeySeed) -> None:
+    write_record_file(path, "key", _KeyFile(seed), is_secret=True)
+
+
+def read_key_file(path: Path) -> KeySeed:
+    return read_record_file(path, "key", _KeyFile, is_secret=True).seed
+
+
+def write_manifest(directory: Path, run: Run) -> None:
+    write_record_file(directory / MANIFEST_FILE, "manifest", run.signed_manifest)
+
+
+def read_manifest(directory: Path) -> Run:
+    signed = read_record_file(directory / MANIFEST_FILE, "manifest", Signed[Manifest])
+    return verify_manifest(signed, signed.body.owner_key)
+
+
+class NodeDirectory:
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.config_path = path / "node.toml"
+        # The certificate of every node, and this node's own with its private key.
+        self.peers_path = path / "peers.pem"
+        self.peer_identity_path = path / "keys" / "peer.pem"
+        self.dataset_path = path / "dataset.txt"
+
+    def read_config(self) -> NodeConfig:
+        return read_settings(self.config_path, NodeConfig)
+
+    def write_config(self, config: NodeConfig) -> None:
+        write_file(self.config_path, format_settings(config, sparse_tables=("settings.",)).encode())
+
+    def get_initial_weights_path(self, stripe_index: int) -> Path:
+        """Return the file that holds a stripe of the parent checkpoint, if the run has one."""
+        return self.path / "initial-weights" / f"{stripe_index}.int32"
+
+    def read_peer_identity(self, run: Run, node_name: str) -> PeerIdentity:
+        identity = read_file(self.peer_identity_path, MAX_RECORD_FILE_BYTES, is_secret=True)
+        try:
+            key = SigningKey(decode_peer_key(identity))
+            peers = decode_peer_certificates(read_file(self.peers_path, MAX_RECORD_FILE_BYTES))
+        except ValueError as error:
+            raise ConfigurationError(
+                f"{self.peer_identity_path} or {self.peers_path} is damaged: {error}"
+            ) from error
+        peer_keys = {name: certificate.public_key for name, certificate in peers.items()}
+        if peer_keys.get(node_name) != key.public_key:
+            raise ConfigurationError(
+                f"{self.peers_path} does not list {self.peer_identity_path} for {node_name}"
+            )
+        return PeerIdentity(run.run_id, node_name, key, peer_keys)
+
+    # A rotation adds files and replaces none, because the ledger decides when a key takes effect.
+
+    def add_replica_key(self, seed: KeySeed) -> None:
+        name = f"signing-{SigningKey(seed).public_key.hex()[:16]}.key"
+        write_key_file(self.path / "keys" / name, seed)
+
+    def add_beacon(self, beacon: BeaconChain) -> None:
+        path = self.path / "keys" / f"beacon-{beacon.commitment.hex()[:16]}.key"
+        write_record_file(path, "beacon", beacon, is_secret=True)
+
+    def read_replica_keys(self) -> list[SigningKey]:
+        return [SigningKey(read_key_file(path)) for path in self._find_key_files("signing")]
+
+    def read_beacons(self) -> list[BeaconChain]:
+        paths = self._find_key_files("beacon")
+        return [read_record_file(path, "beacon", BeaconChain, is_secret=True) for path in paths]
+
+    def _find_key_files(self, kind: str) -> list[Path]:
+        pattern = f"keys/{kind}-*.key"
+        if paths := sorted(self.path.glob(pattern)):
+            return paths
+        raise ConfigurationError(f"{self.path} has no file {pattern}, which a replica needs")

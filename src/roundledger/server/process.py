@@ -1,0 +1,167 @@
+"""The process of one node: `python -m roundledger.server.process NODE_DIRECTORY`."""
+
+import argparse
+import asyncio
+import logging
+import signal
+import socket
+import sys
+from collections.abc import Coroutine
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from random import SystemRandom
+from typing import Any
+
+import msgspec
+import uvloop
+from msgspec.structs import replace
+
+from roundledger.network import runtime, tls
+from roundledger.network.http_server import HttpServer
+from roundledger.network.peer_server import PeerServer
+from roundledger.network.peer_transport import PeerTransport
+from roundledger.protocol.errors import ConfigurationError, RoundledgerError
+from roundledger.protocol.manifest import Run
+from roundledger.server.config import Addresses, NodeConfig, NodeDirectory, read_manifest
+from roundledger.server.node import Node, NodeContext
+from roundledger.server.roles import build_node
+from roundledger.server.telemetry import MetricsPage, bind_health_endpoints, configure_logging
+from roundledger.storage.disk import FileDisk, lock_directory
+
+# More than the cores need, so that an fsync never queues behind computations.
+THREAD_COUNT = 32
+# Clients cannot take the rest of the file descriptors, which storage and peers need.
+CLIENT_DESCRIPTOR_FRACTION = 0.75
+
+logger = logging.getLogger("roundledger.server.process")
+
+
+def run_node(
+    path: Path, *, data_directory: Path | None = None, addresses: Addresses | None = None
+) -> int:
+    """Serve until SIGTERM or SIGINT, and return the exit status. The options override node.toml."""
+    runtime.limit_blas_threads()
+    directory = NodeDirectory(path)
+    config = directory.read_config()
+    config = replace(config, addresses=addresses or config.addresses)
+    data_directory = data_directory or path / config.data_directory
+    run = read_manifest(path)
+    configure_logging(config.node_name)
+    with lock_directory(data_directory):
+        _claim_data_directory(data_directory, run, config.node_name)
+        try:
+            uvloop.run(_serve_node(directory, config, run, FileDisk(data_directory)))
+        except ConfigurationError:
+            raise
+        except Exception:
+            logger.exception("the node failed")
+            return 1
+    logger.info("stopped")
+    return 0
+
+
+def _claim_data_directory(data_directory: Path, run: Run, node_name: str) -> None:
+    """Refuse another node's data. The marker is a file name, so a damaged block cannot alter it."""
+    marker = data_directory / f"identity.{node_name}.{run.run_id.hex()[:16]}"
+    for path in data_directory.glob("identity.*"):
+        if path != marker:
+            raise ConfigurationError(
+                f"data directory {data_directory} belongs to another node or run: "
+                f"it has {path.name}, expected {marker.name}"
+            )
+    marker.touch()
+
+
+def _bind_listener(address: str) -> socket.socket:
+    host, port = tls.parse_address(address)
+    is_ipv6 = ":" in host
+    try:
+        family = socket.AF_INET6 if is_ipv6 else socket.AF_INET
+        return socket.create_server((host, port), family=family, dualstack_ipv6=is_ipv6)
+    except (OSError, ValueError) as error:
+        raise ConfigurationError(f"cannot listen on {address}: {error}") from error
+
+
+def _build_http_server(node: Node, config: NodeConfig) -> HttpServer:
+    settings = config.settings.http
+    descriptor_count = int(runtime.raise_file_limit() * CLIENT_DESCRIPTOR_FRACTION)
+    if descriptor_count < settings.max_connections:
+        logger.warning("the limit on open files lowers max_connections to %d", descriptor_count)
+        settings = replace(settings, max_connections=descriptor_count)
+    server = HttpServer(node.service, settings)
+    metrics = MetricsPage(
+        lambda: {"node_ready": node.is_ready()}, node.collect_metrics, server.collect_metrics
+    )
+    server.add_route("/metrics", metrics.handle_request)
+    return server
+
+
+async def _serve_node(
+    directory: NodeDirectory, config: NodeConfig, run: Run, disk: FileDisk
+) -> None:
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(THREAD_COUNT))
+    addresses, peer_settings = config.addresses, config.settings.peer
+    identity = directory.read_peer_identity(run, config.node_name)
+    http_context = caller_context = peer_context = None
+    if config.tls.enabled:
+        http_context = tls.create_server_context(
+            directory.path / config.tls.certificate_file, directory.path / config.tls.key_file
+        )
+        contexts = tls.create_peer_contexts(directory.peer_identity_path, directory.peers_path)
+        caller_context, peer_context = contexts.client, contexts.server
+    transport = PeerTransport(addresses.peers, identity, peer_settings, caller_context)
+    urls = {name: tls.normalize_url(url) for name, url in addresses.urls.items()}
+    context = NodeContext(run, config.index, urls, transport, disk, SystemRandom())
+    node = build_node(directory, config, context)
+    bind_health_endpoints(node, run.run_id, config.node_name)
+    http_server = _build_http_server(node, config)
+    peer_server = PeerServer(node.service, identity, peer_settings)
+    http_listener, peer_listener = map(_bind_listener, (addresses.listen, addresses.peer_listen))
+    runtime.tune_garbage_collector()
+    logger.info(
+        "serving run %s to clients on %s and to nodes on %s",
+        run.run_id.hex(),
+        addresses.listen,
+        addresses.peer_listen,
+    )
+    try:
+        await _run_until_signal(
+            node.run(),
+            peer_server.serve(peer_listener, peer_context),
+            http_server.serve(http_listener, http_context),
+        )
+    finally:
+        transport.close()
+
+
+async def _run_until_signal(*coroutines: Coroutine[Any, Any, object]) -> None:
+    """Cancel all of `coroutines` at SIGTERM or SIGINT, or when one ends. Raise its exception."""
+    stop_requested = asyncio.Event()
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(signal_number, stop_requested.set)
+    tasks = [asyncio.create_task(item) for item in (*coroutines, stop_requested.wait())]
+    finished_tasks, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    for task in tasks:
+        task.cancel()
+    await asyncio.wait(tasks)
+    for task in finished_tasks:
+        task.result()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("path", type=Path)
+    parser.add_argument(
+        "--addresses",
+        type=msgspec.json.Decoder(Addresses).decode,
+        help="JSON that replaces the [addresses] table",
+    )
+    arguments = parser.parse_args()
+    try:
+        sys.exit(run_node(arguments.path, addresses=arguments.addresses))
+    except RoundledgerError as error:
+        sys.exit(f"error: {error}")
+
+
+if __name__ == "__main__":
+    main()

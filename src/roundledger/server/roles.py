@@ -1,0 +1,53 @@
+"""Builds the node of each role from its directory.
+
+Each role imports its own modules, so that a replica never loads NumPy or Numba.
+"""
+
+from typing import TYPE_CHECKING
+
+from roundledger.protocol.digests import hash_object
+from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.rpc import NodeRole
+from roundledger.server.config import NodeConfig, NodeDirectory
+from roundledger.server.node import Node, NodeContext
+from roundledger.storage.local_files import read_file
+
+if TYPE_CHECKING:
+    import numpy as np
+    from numpy.typing import NDArray
+
+_BYTES_PER_WEIGHT = 4
+
+
+def build_node(directory: NodeDirectory, config: NodeConfig, context: NodeContext) -> Node:
+    match config.role:
+        case NodeRole.REPLICA:
+            from roundledger.server.replica.node import Replica
+
+            keys, beacons = directory.read_replica_keys(), directory.read_beacons()
+            return Replica(context, config.settings.replica, keys, beacons)
+        case NodeRole.AGGREGATOR:
+            return _build_aggregator(directory, config, context)
+        case NodeRole.REFEREE:
+            from roundledger.server.referee.node import Referee
+
+            return Referee(context, config.settings.referee)
+
+
+def _build_aggregator(directory: NodeDirectory, config: NodeConfig, context: NodeContext) -> Node:
+    from roundledger.server.aggregator.node import Aggregator
+    from roundledger.training.aggregation import deserialize_weights
+
+    manifest = context.run.manifest
+
+    def load_initial_weights(stripe_index: int) -> "NDArray[np.int32]":
+        path = directory.get_initial_weights_path(stripe_index)
+        weight_count = len(manifest.recipe.get_stripe_range(stripe_index))
+        data = read_file(path, weight_count * _BYTES_PER_WEIGHT)
+        if hash_object(data) != manifest.initial_checkpoint.stripe_weights[stripe_index]:
+            raise ConfigurationError(f"{path} does not match the manifest's initial checkpoint")
+        return deserialize_weights(data)
+
+    text = read_file(directory.dataset_path, manifest.recipe.dataset.byte_count)
+    loader = load_initial_weights if manifest.parent else None
+    return Aggregator(context, config.settings.aggregator, text, loader)

@@ -1,0 +1,76 @@
+"""Files that users hold: settings, keys, manifests and orders. Errors name the path."""
+
+import os
+from pathlib import Path
+from typing import TypeVar
+
+from roundledger.protocol.digests import DIGEST_BYTES, hash_bytes
+from roundledger.protocol.encoding import Buffer, decode, encode
+from roundledger.protocol.errors import ConfigurationError, DecodingError
+from roundledger.storage.disk import FileDisk
+
+FORMAT_VERSION = 1
+MAX_RECORD_FILE_BYTES = 16 * 1024 * 1024
+
+T = TypeVar("T")
+
+
+def read_file(path: Path, max_bytes: int, *, is_secret: bool = False) -> bytes:
+    """Return the content of `path`. A secret must not be accessible to other users."""
+    try:
+        with path.open("rb") as file:
+            status = os.fstat(file.fileno())
+            if is_secret and status.st_mode & 0o077:
+                raise ConfigurationError(
+                    f"{path} holds a secret but has mode {status.st_mode & 0o777:04o}; "
+                    "run chmod 600 on it"
+                )
+            # A pipe reports size 0.
+            data = b"" if status.st_size > max_bytes else file.read(status.st_size or max_bytes + 1)
+    except OSError as error:
+        raise ConfigurationError(f"cannot read {path}: {error.strerror}") from error
+    if max(status.st_size, len(data)) > max_bytes:
+        raise ConfigurationError(f"{path} exceeds the limit of {max_bytes} bytes")
+    return data
+
+
+def write_file(path: Path, data: Buffer, *, is_secret: bool = False) -> None:
+    """Replace `path` atomically and durably. A secret has mode 0600 from its first byte."""
+    disk = FileDisk(path.parent)
+    temporary_path = path.parent / f".{path.name}.{os.getpid()}.tmp"
+    try:
+        temporary_path.touch(0o600 if is_secret else 0o644, exist_ok=False)
+        with temporary_path.open("wb") as file:
+            file.write(data)
+            file.flush()
+            os.fsync(file.fileno())
+        disk.rename_file(temporary_path.name, path.name)
+    except OSError as error:
+        raise ConfigurationError(f"cannot write {path}: {error.strerror}") from error
+    finally:
+        temporary_path.unlink(missing_ok=True)
+
+
+def write_record_file(path: Path, kind: str, value: object, *, is_secret: bool = False) -> None:
+    """Write the line `roundledger KIND VERSION`, the encoded `value` and its checksum."""
+    header, payload = f"roundledger {kind} {FORMAT_VERSION}\n".encode(), encode(value)
+    write_file(path, header + payload + hash_bytes("file", payload), is_secret=is_secret)
+
+
+def read_record_file(path: Path, kind: str, value_type: type[T], *, is_secret: bool = False) -> T:
+    header, _, body = read_file(path, MAX_RECORD_FILE_BYTES, is_secret=is_secret).partition(b"\n")
+    prefix, _, version = header.rpartition(b" ")
+    if prefix != f"roundledger {kind}".encode():
+        raise ConfigurationError(f"{path} is not a roundledger {kind} file")
+    if version != str(FORMAT_VERSION).encode():
+        raise ConfigurationError(
+            f"{path} has format version {version.decode(errors='replace')!r:.20}; "
+            f"this release reads version {FORMAT_VERSION}"
+        )
+    payload = body[:-DIGEST_BYTES]
+    if hash_bytes("file", payload) != body[-DIGEST_BYTES:]:
+        raise ConfigurationError(f"{path} is damaged: its checksum does not match")
+    try:
+        return decode(payload, value_type)
+    except DecodingError as error:
+        raise ConfigurationError(f"{path} is damaged: {error}") from error

@@ -1,0 +1,129 @@
+"""TOML files that mirror frozen msgspec structs.
+
+The comment above a field in the source is also its comment in a generated file, so each setting
+is documented once.
+"""
+
+import difflib
+import inspect
+import json
+import re
+import tomllib
+from collections.abc import Iterator, Mapping
+from functools import cache
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+import msgspec.inspect
+
+from roundledger.protocol.errors import ConfigurationError
+from roundledger.storage.local_files import read_file
+
+MAX_SETTINGS_BYTES = 1024 * 1024
+# tomllib needs quadratic time for a dotted key, and a key cannot span lines.
+MAX_KEY_DEPTH = 16
+_KEY_PART = r"""[ \t]*+(?:[\w-]++|"(?:[^"\\\n]|\\.)*+"|'[^'\n]*+')[ \t]*+"""
+_DEEP_KEY = re.compile(rf"(?:^|[\[{{,])(?:{_KEY_PART}\.){{{MAX_KEY_DEPTH}}}", re.MULTILINE)
+_COMMENTED_FIELD = re.compile(r"^((?:    #.*\n)+)    (\w+):", re.MULTILINE)
+
+StructT = TypeVar("StructT", bound=msgspec.Struct)
+
+
+def read_settings(path: Path, settings_type: type[StructT]) -> StructT:
+    """Parse and validate a TOML file, which may have CRLF line ends and a byte-order mark."""
+    try:
+        text = read_file(path, MAX_SETTINGS_BYTES).decode("utf-8-sig")
+        if _DEEP_KEY.search(text):
+            raise ValueError(f"a key has more than {MAX_KEY_DEPTH} parts")
+        document = tomllib.loads(text)
+    except UnicodeDecodeError as error:
+        raise ConfigurationError(f"{path} is not UTF-8 text: {error}") from error
+    except RecursionError as error:
+        raise ConfigurationError(f"{path} nests its arrays or tables too deeply") from error
+    except ValueError as error:
+        raise ConfigurationError(f"{path} is not valid TOML: {error}") from error
+    return convert_settings(document, settings_type, str(path))
+
+
+def convert_settings(document: Any, settings_type: type[StructT], source: str) -> StructT:
+    """Validate nested dictionaries. Errors start with `source` and name the setting."""
+    try:
+        _check_names(document, msgspec.inspect.type_info(settings_type), "")
+        return msgspec.convert(document, settings_type)
+    except msgspec.ValidationError as error:
+        raise ConfigurationError(f"{source}: {str(error).replace('`$.', '`'):.500}") from error
+
+
+def _check_names(table: object, table_type: msgspec.inspect.Type, prefix: str) -> None:
+    """Reject an unknown key, and suggest the nearest known one."""
+    if not isinstance(table, dict) or not isinstance(table_type, msgspec.inspect.StructType):
+        return
+    field_types = {field.encode_name: field.type for field in table_type.fields}
+    for name, value in table.items():
+        if name not in field_types:
+            matches = difflib.get_close_matches(name[:100].lower(), field_types, n=1)
+            hint = f"did you mean {matches[0]}?" if matches else f"known: {', '.join(field_types)}"
+            raise msgspec.ValidationError(f"unknown setting {prefix + name!r:.100}; {hint}")
+        _check_names(value, field_types[name], f"{prefix}{name}.")
+
+
+def format_settings(
+    settings: msgspec.Struct,
+    *,
+    sparse_tables: tuple[str, ...] = (),
+    key_comments: Mapping[str, str] | None = None,
+) -> str:
+    """Return the TOML text that `read_settings` turns back into `settings`.
+
+    In tables whose name starts with one of `sparse_tables`, defaults are commented out, so that a
+    later release can change them. `key_comments` documents the keys of dictionary fields.
+    """
+    return "\n".join(_format_table(settings, "", sparse_tables, key_comments or {})) + "\n"
+
+
+def _format_table(
+    table: msgspec.Struct,
+    prefix: str,
+    sparse_tables: tuple[str, ...],
+    key_comments: Mapping[str, str],
+) -> Iterator[str]:
+    table_type: type = type(table)
+    comments = _extract_comments(table_type)
+    yield from (f"# {line}".rstrip() for line in inspect.cleandoc(table.__doc__ or "").splitlines())
+    subtables = []
+    for field in msgspec.structs.fields(table):
+        value = getattr(table, field.name)
+        if isinstance(value, msgspec.Struct | dict):
+            subtables.append((field.name, value))
+            continue
+        if field.name in comments:
+            yield comments[field.name]
+        if value is None:
+            yield f"#{field.name} ="
+        else:
+            is_omitted = prefix.startswith(sparse_tables) and value == field.default
+            yield f"{'#' if is_omitted else ''}{field.name} = {_format_value(value)}"
+    for name, value in subtables:
+        yield f"\n[{prefix}{name}]"
+        if name in comments:
+            yield comments[name]
+        if isinstance(value, msgspec.Struct):
+            yield from _format_table(value, f"{prefix}{name}.", sparse_tables, key_comments)
+            continue
+        for key, item in value.items():
+            if key in key_comments:
+                yield f"# {key_comments[key]}"
+            is_bare = re.fullmatch(r"[\w-]+", key, re.ASCII)
+            yield f"{key if is_bare else _format_value(key)} = {_format_value(item)}"
+
+
+def _format_value(value: object) -> str:
+    # JSON's scalars and arrays are valid TOML, except that TOML also escapes DEL.
+    return json.dumps(value, ensure_ascii=False).replace("\x7f", "\\u007f")
+
+
+@cache
+def _extract_comments(table_type: type) -> dict[str, str]:
+    matches = _COMMENTED_FIELD.findall(inspect.getsource(table_type))
+    return {name: inspect.cleandoc(comment) for comment, name in matches}
