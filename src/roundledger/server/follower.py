@@ -9,9 +9,9 @@ from roundledger.protocol.api import nodes
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.entries import Command
 from roundledger.protocol.replies import UnavailableError
-from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT
+from roundledger.protocol.rpc import Endpoint, NodeRole, ReplyT, RequestT
 from roundledger.server.node import NodeContext
-from roundledger.server.waiting import Batcher, ChangeNotifier, get_monotonic_ms
+from roundledger.server.waiting import AbortableCalls, Batcher, ChangeNotifier, get_monotonic_ms
 
 # Polls are short, so that they also detect a replica that has stopped answering.
 POLL_WAIT_MS = 100
@@ -32,7 +32,7 @@ MAX_LAG_ENTRIES = 2_000
 class LedgerFollower:
     """Listeners run synchronously. A reset replaces `state`, so do not keep it across an await."""
 
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, role: NodeRole = NodeRole.AGGREGATOR) -> None:
         self.state = create_state(context.run)
         # Called after each applied entry.
         self.entry_listeners: list[Callable[[Outcome], None]] = []
@@ -40,6 +40,7 @@ class LedgerFollower:
         self.reset_listeners: list[Callable[[], None]] = []
         self.leader_name: str | None = None
         self.leadership_id = 0
+        self._node_name = role.format_name(context.node_index)
         self._transport = context.transport
         names = context.run.manifest.list_replica_names()
         first_index = context.node_index % len(names)
@@ -49,7 +50,7 @@ class LedgerFollower:
         self._poll_margin_ms = MIN_POLL_MARGIN_MS
         self._has_snapshot = False
         self._caught_up_ms: int | None = None
-        self._pending_calls: dict[asyncio.Timeout, str] = {}
+        self._calls = AbortableCalls(context.transport)
         self._changes = ChangeNotifier()
         self._barriers: Batcher[None] = Batcher(self._run_barrier)
 
@@ -100,18 +101,9 @@ class LedgerFollower:
         while untried_names := [name for name in self._rank_replicas() if name not in failures]:
             name = untried_names[0]
             try:
-                # The poll loop expires this scope when the replica stops answering.
-                async with asyncio.timeout(None) as scope:
-                    self._pending_calls[scope] = name
-                    return await self._transport.call(
-                        name, endpoint, request, timeout_ms=timeout_ms
-                    )
-            except TimeoutError:
-                failures[name] = f"{name} stopped answering"
+                return await self._calls.call(name, endpoint, request, timeout_ms=timeout_ms)
             except UnavailableError as error:
                 failures[name] = str(error)
-            finally:
-                del self._pending_calls[scope]
         raise UnavailableError(f"no replica served {endpoint.name}: {'; '.join(failures.values())}")
 
     def _rank_replicas(self) -> list[str]:
@@ -128,7 +120,7 @@ class LedgerFollower:
         timeout_ms = POLL_WAIT_MS + self._poll_margin_ms
         first_index = self.state.log_index + 1 if self._has_snapshot else None
         wait_ms = POLL_WAIT_MS if self.is_current else 0
-        request = nodes.FollowRequest(first_index, self.leadership_id, wait_ms)
+        request = nodes.FollowRequest(self._node_name, first_index, self.leadership_id, wait_ms)
         start_ms = get_monotonic_ms()
         try:
             reply = await self._transport.call(
@@ -152,9 +144,7 @@ class LedgerFollower:
     def _record_timeout(self, name: str) -> None:
         self._penalty_end_ms[name] = get_monotonic_ms() + TIMEOUT_PENALTY_MS
         self._poll_margin_ms = min(MAX_POLL_MARGIN_MS, 2 * self._poll_margin_ms)
-        for scope, called_name in self._pending_calls.items():
-            if called_name == name and scope.when() is None:
-                scope.reschedule(0)
+        self._calls.abort_calls(name)
 
     async def _load_snapshot(self, name: str) -> None:
         reply = await self._transport.call(

@@ -1,4 +1,4 @@
-"""Waiting for a condition, and sharing one operation between concurrent callers."""
+"""Waiting for a condition, for a shared operation, or for a call that may be aborted."""
 
 import asyncio
 from collections.abc import Awaitable, Callable
@@ -6,6 +6,7 @@ from contextlib import suppress
 from typing import Generic, TypeVar
 
 from roundledger.protocol.replies import RequestError, UnavailableError
+from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport
 
 ItemT = TypeVar("ItemT")
 
@@ -76,3 +77,35 @@ class Batcher(Generic[ItemT]):
             for _, completion in batch:
                 if not completion.done():
                     completion.set_result(failure)
+
+
+class AbortableCalls:
+    """A `Transport` whose calls to a node can be ended early, once that node is known to fail."""
+
+    def __init__(self, transport: Transport) -> None:
+        self._transport = transport
+        self._called_names: dict[asyncio.Timeout, str] = {}
+
+    async def call(
+        self,
+        node_name: str,
+        endpoint: Endpoint[RequestT, ReplyT],
+        request: RequestT,
+        *,
+        timeout_ms: int,
+    ) -> ReplyT:
+        try:
+            async with asyncio.timeout(None) as scope:
+                self._called_names[scope] = node_name
+                return await self._transport.call(
+                    node_name, endpoint, request, timeout_ms=timeout_ms
+                )
+        except TimeoutError:
+            raise UnavailableError(f"{node_name} stopped answering") from None
+        finally:
+            del self._called_names[scope]
+
+    def abort_calls(self, node_name: str) -> None:
+        for scope, called_name in self._called_names.items():
+            if called_name == node_name and scope.when() is None:
+                scope.reschedule(0)

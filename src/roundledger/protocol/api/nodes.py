@@ -52,6 +52,7 @@ class ProposeReply(Reply, frozen=True):
 
 
 class FollowRequest(Message, frozen=True):
+    node_name: str
     # None asks for no entries.
     first_index: Positive | None
     # The replica waits up to `wait_ms` for an entry or for a later leadership than this one.

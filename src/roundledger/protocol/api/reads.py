@@ -35,6 +35,14 @@ class Blocker(Message, frozen=True):
     message: str
 
 
+class NodeHealth(Message, frozen=True):
+    node_name: str
+    # active, rejoining, disk_failing, disk_full, unreachable or suspended.
+    state: str
+    # The last log index that a replica has made durable, if it is known.
+    durable_index: Unsigned | None = None
+
+
 class Status(Reply, frozen=True):
     run_id: Digest
     node_name: str
@@ -58,6 +66,10 @@ class Status(Reply, frozen=True):
     is_run_complete: bool
     waiting_for: Blocker | None
     finality_waiting_for: Blocker | None
+    # The owner's next order needs a higher sequence number than this.
+    last_order_number: Unsigned = 0
+    # Without a leader, only the replicas are listed.
+    nodes: tuple[NodeHealth, ...] = ()
 
 
 class RoundSummary(Message, frozen=True):
@@ -76,7 +88,10 @@ class RoundSummary(Message, frozen=True):
 
 class RoundsRead(Read, frozen=True):
     first_round: Positive = 1
+    # A node may return fewer, but at least one if `first_round` has opened.
     max_count: Positive = 100
+    # The difference between the numbers of two listed rounds.
+    stride: Positive = 1
 
 
 class RoundsReply(Reply, frozen=True):
@@ -158,7 +173,7 @@ LIST_ROUNDS = Endpoint(
     "list_rounds",
     RoundsRead,
     RoundsReply,
-    "Consecutive rounds of the current lineage.",
+    "Rounds of the current lineage, in order.",
     _build_route("/v1/rounds"),
 )
 GET_ROUND = Endpoint(

@@ -1,0 +1,137 @@
+"""The long poll through which participants learn what to do."""
+
+import asyncio
+
+from roundledger.ledger import duties
+from roundledger.ledger.authentication import get_public_key
+from roundledger.ledger.conditions import find_open_blocker
+from roundledger.ledger.transition import Outcome
+from roundledger.protocol.api.common import MAX_WAIT_MS
+from roundledger.protocol.api.participation import AuditTask, Duties, PollRequest, Presence
+from roundledger.protocol.replies import UnavailableError
+from roundledger.protocol.signatures import Signed, verify_signature
+from roundledger.server.replica.applier import Applier
+from roundledger.server.replica.cluster import BRIEF_WAIT_MS, Cluster
+from roundledger.server.replica.duty_versions import DutyVersions
+from roundledger.server.replica.liveness import LivenessReporter
+from roundledger.server.replica.pacer import Pacer
+
+# Allows for clones of a key, and for polls whose connection broke unnoticed.
+MAX_POLLS_PER_PARTICIPANT = 32
+POLLS_PER_ITERATION = 128
+
+
+class DutyService:
+    def __init__(self, cluster: Cluster, applier: Applier, liveness: LivenessReporter) -> None:
+        self._cluster = cluster
+        self._applier = applier
+        self._state = applier.state
+        self._liveness = liveness
+        self._versions = DutyVersions(applier.state)
+        self._pacer = Pacer(POLLS_PER_ITERATION)
+        # Both by participant index.
+        self._verified_presences: dict[int, Signed[Presence]] = {}
+        self._parked_polls: dict[int, list[asyncio.Future[None]]] = {}
+        self._leader_blocker_code: str | None = None
+        applier.entry_listeners.append(self._observe_entry)
+        liveness.view_listeners.append(self._observe_leader_view)
+
+    def count_parked_polls(self) -> int:
+        return sum(map(len, self._parked_polls.values()))
+
+    async def run(self) -> None:
+        """End the parked polls whenever this replica stops serving for longer than an election."""
+        log, role_changes = self._cluster.log, self._cluster.role_changes
+        while True:
+            await role_changes.wait_until(lambda: not log.is_available(), None)
+            if not await role_changes.wait_until(log.is_available, BRIEF_WAIT_MS):
+                self._wake_polls(None)
+                await role_changes.wait_until(log.is_available, None)
+
+    async def poll_duties(self, request: PollRequest) -> Duties:
+        presence = request.presence.body
+        index = presence.participant_index
+        if self._verified_presences.get(index) != request.presence:
+            await self._verify_presence(request.presence)
+        await self._applier.wait_for_index(request.min_log_index)
+        self._liveness.start_poll(presence)
+        try:
+            if request.wait_ms and request.known_version == self._versions.get_version(index):
+                await self._park_poll(index, min(request.wait_ms, MAX_WAIT_MS))
+                await self._applier.wait_for_index(request.min_log_index, timeout_ms=0)
+        finally:
+            self._liveness.finish_poll(presence)
+        return self._build_duties(index)
+
+    async def _verify_presence(self, presence: Signed[Presence]) -> None:
+        state, index = self._state, presence.body.participant_index
+        if index not in state.participants:
+            await self._applier.synchronize()
+        await self._pacer.wait_for_turn()
+        verify_signature(state.run_id, presence, get_public_key(state, index))
+        self._verified_presences[index] = presence
+
+    async def _park_poll(self, participant_index: int, wait_ms: int) -> None:
+        waiters = self._parked_polls.setdefault(participant_index, [])
+        if len(waiters) >= MAX_POLLS_PER_PARTICIPANT:
+            raise UnavailableError(
+                f"participant {participant_index} has {len(waiters)} polls in progress",
+                retry_after_ms=wait_ms,
+            )
+        loop = asyncio.get_running_loop()
+        waiter = loop.create_future()
+        waiters.append(waiter)
+        timer = loop.call_later(wait_ms / 1000, self._pacer.enqueue, waiter)
+        try:
+            await waiter
+        finally:
+            timer.cancel()
+            waiters.remove(waiter)
+
+    def _wake_polls(self, participant_indexes: list[int] | None) -> None:
+        """None wakes everybody."""
+        if participant_indexes is None:
+            participant_indexes = list(self._parked_polls)
+        for index in participant_indexes:
+            for waiter in self._parked_polls.pop(index, ()):
+                self._pacer.enqueue(waiter)
+
+    def _observe_entry(self, outcome: Outcome) -> None:
+        self._wake_polls(self._versions.observe_entry(outcome))
+
+    def _observe_leader_view(self) -> None:
+        blocker = self._liveness.view.round_blocker
+        code = blocker.code if blocker and not self._state.current_round else None
+        if code not in (None, self._leader_blocker_code):
+            self._wake_polls(None)
+        self._leader_blocker_code = code
+
+    def _list_audit_tasks(self, participant_index: int) -> tuple[AuditTask, ...]:
+        state = self._state
+        if participant_index not in state.active_auditors:
+            return ()
+        tasks = self._applier.memoize("audit_tasks", lambda: duties.group_audit_tasks(state))
+        return tasks.get(participant_index, ())
+
+    def _describe_delay(self) -> str | None:
+        blocker = self._applier.memoize("open_blocker", lambda: find_open_blocker(self._state))
+        blocker = blocker or self._liveness.view.round_blocker
+        return blocker.message if blocker else None
+
+    def _build_duties(self, index: int) -> Duties:
+        state = self._state
+        assignment = duties.build_assignment(state, self._applier.estimate_time_ms())
+        return Duties(
+            position=state.position,
+            version=self._versions.get_version(index),
+            assignment=assignment,
+            open_slots=duties.list_open_slots(state, index),
+            audits=self._list_audit_tasks(index),
+            disputes=duties.list_dispute_tasks(state, index) if state.disputes else (),
+            credited_round_count=state.participants[index].credited_round_count,
+            final_round=state.final_round,
+            is_revoked=index in state.revocations,
+            is_convicted=index in state.convictions,
+            is_run_complete=state.is_run_complete,
+            waiting_for=None if assignment else self._describe_delay(),
+        )

@@ -1,0 +1,63 @@
+"""Committed entries and state snapshots, for readers and for nodes that follow the ledger."""
+
+from roundledger.ledger.state import encode_state
+from roundledger.protocol.api import nodes
+from roundledger.protocol.api.common import MAX_WAIT_MS, Empty, Reply
+from roundledger.protocol.api.reads import EntriesRead, EntriesReply
+from roundledger.server.replica.applier import Applier
+from roundledger.server.replica.cluster import Cluster
+from roundledger.server.replica.liveness import LivenessReporter
+
+# A reply ends with the entry that reaches this size.
+MAX_REPLY_BYTES = 1024 * 1024
+
+
+class FeedService:
+    def __init__(self, cluster: Cluster, applier: Applier, liveness: LivenessReporter) -> None:
+        self._cluster = cluster
+        self._log = cluster.log
+        self._applier = applier
+        self._state = applier.state
+        self._liveness = liveness
+
+    async def read_entries(self, request: EntriesRead) -> EntriesReply:
+        state, first_index = self._state, request.first_index
+        await self._applier.prepare_read(request)
+        if request.wait_ms and state.log_index < first_index:
+            await self._applier.changes.wait_until(
+                lambda: state.log_index >= first_index or not self._log.is_available(),
+                min(request.wait_ms, MAX_WAIT_MS),
+            )
+            await self._applier.prepare_read(request)
+        position = state.position
+        last_index = min(position.log_index, first_index + request.max_count - 1)
+        return EntriesReply(position, await self._read_range(first_index, last_index))
+
+    async def follow_ledger(self, request: nodes.FollowRequest) -> nodes.FollowReply:
+        state, log, first_index = self._state, self._log, request.first_index
+        self._liveness.observe_node(request.node_name)
+
+        def has_news() -> bool:
+            has_entries = first_index is None or state.log_index >= first_index
+            return (has_entries or log.term > request.leadership_id) and log.is_available()
+
+        await self._applier.changes.wait_until(has_news, request.wait_ms)
+        position, leader_name, term = state.position, self._cluster.leader_name, log.term
+        if leader_name is None or not log.is_available():
+            raise self._cluster.build_stall_error()
+        entries = await self._read_range(first_index, position.log_index) if first_index else ()
+        return nodes.FollowReply(position, entries, leader_name, term)
+
+    async def get_snapshot(self, _: Empty) -> nodes.SnapshotReply:
+        await self._cluster.wait_until_serving()
+        return nodes.SnapshotReply(self._state.position, encode_state(self._state))
+
+    async def get_commit_position(self, _: Empty) -> Reply:
+        await self._applier.synchronize()
+        return Reply(self._state.position)
+
+    async def _read_range(self, first_index: int, last_index: int) -> tuple[bytes, ...]:
+        if last_index < first_index:
+            return ()
+        entries = await self._log.read_entries(first_index, MAX_REPLY_BYTES)
+        return tuple(entries[: last_index + 1 - first_index])

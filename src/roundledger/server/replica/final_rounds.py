@@ -1,0 +1,83 @@
+"""Final rounds with their signed headers, which stay in the log's `Accept` entries."""
+
+import asyncio
+from bisect import bisect_left
+from dataclasses import dataclass
+from typing import cast
+
+from roundledger.protocol.contributions import SignedHeader, Slot, build_contribution_tree
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import decode
+from roundledger.protocol.entries import Accept, Entry
+from roundledger.protocol.history import FinalRound
+from roundledger.protocol.merkle import MerkleTree
+from roundledger.protocol.replies import UnavailableError
+from roundledger.server.replica.history import HistoryStore
+from roundledger.server.replica.replicated_log import ReplicatedLog
+from roundledger.server.replica.shared_cache import SharedCache
+
+CACHED_ROUND_COUNT = 16
+LOG_READ_BYTES = 128 * 1024
+
+
+@dataclass(frozen=True)
+class LoadedRound:
+    final_round: FinalRound
+    unaudited_counts: dict[int, int]
+    # Both in the order of `final_round.contributions`.
+    headers: tuple[SignedHeader, ...]
+    tree: MerkleTree
+
+    def find_leaf_index(self, host_index: int) -> int | None:
+        contributions = self.final_round.contributions
+        index = bisect_left(contributions, host_index, key=lambda item: item.host_index)
+        is_present = index < len(contributions) and contributions[index].host_index == host_index
+        return index if is_present else None
+
+
+class FinalRounds:
+    def __init__(self, run_id: Digest, log: ReplicatedLog, history: HistoryStore) -> None:
+        self._run_id = run_id
+        self._log = log
+        self._history = history
+        self._cache: SharedCache[LoadedRound] = SharedCache(CACHED_ROUND_COUNT)
+        # One at a time, so that readers of old rounds cannot occupy the event loop.
+        self._load_lock = asyncio.Lock()
+
+    async def get_round(self, round_number: int) -> LoadedRound:
+        """`round_number` must be final on this replica."""
+        return await self._cache.get_value(round_number, lambda: self._load_round(round_number))
+
+    async def _load_round(self, round_number: int) -> LoadedRound:
+        details = await self._history.load_details(round_number)
+        async with self._load_lock:
+            headers = await self._read_headers(details.final_round)
+            tree = build_contribution_tree(self._run_id, (header.body for header in headers))
+        return LoadedRound(details.final_round, details.unaudited_counts, headers, tree)
+
+    async def _read_headers(self, final_round: FinalRound) -> tuple[SignedHeader, ...]:
+        contributions, commit = final_round.contributions, final_round.commit
+        unread_indexes = {contribution.accept_index for contribution in contributions}
+        headers: dict[tuple[int, Slot, int], SignedHeader] = {}
+        while unread_indexes:
+            first_index = min(unread_indexes)
+            encoded_entries = await self._log.read_entries(first_index, LOG_READ_BYTES)
+            if not encoded_entries:
+                raise UnavailableError(f"the log does not reach log_index={first_index} yet")
+            for log_index, encoded_entry in enumerate(encoded_entries, first_index):
+                if log_index in unread_indexes:
+                    unread_indexes.remove(log_index)
+                    accept = cast(Accept, decode(encoded_entry, Entry).command)
+                    for header in accept.headers:
+                        # Of two headers for one slot, the ledger accepted the first.
+                        key = (log_index, header.body.slot, header.body.executor_index)
+                        headers.setdefault(key, header)
+            await asyncio.sleep(0)
+        return tuple(
+            headers[
+                item.accept_index,
+                Slot(commit.round_number, commit.base_digest, item.host_index),
+                item.executor_index,
+            ]
+            for item in contributions
+        )

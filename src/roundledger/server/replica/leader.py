@@ -1,0 +1,163 @@
+"""Runs the planner while this replica leads, and serves the calls that only a leader can."""
+
+import asyncio
+import logging
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+
+from roundledger.ledger.transition import Outcome
+from roundledger.protocol.api import nodes
+from roundledger.protocol.api.reads import NodeHealth
+from roundledger.protocol.beacon import BeaconChain
+from roundledger.protocol.encoding import encode
+from roundledger.protocol.entries import Command, Entry
+from roundledger.protocol.replies import UnavailableError
+from roundledger.server.replica.applier import Applier
+from roundledger.server.replica.clock import CLOCK_INTERVAL_MS
+from roundledger.server.replica.cluster import BRIEF_WAIT_MS, Cluster
+from roundledger.server.replica.peer_api import PEER_TIMEOUT_MS, LeaderView, LivenessReport
+from roundledger.server.replica.planner import LIVENESS_TIMEOUT_MS, Planner
+from roundledger.server.replica.settings import ReplicaSettings
+from roundledger.server.waiting import get_monotonic_ms
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass
+class _Proposal:
+    encoded_command: bytes
+    reply: nodes.ProposeReply | None = None
+
+
+class Leader:
+    def __init__(
+        self,
+        cluster: Cluster,
+        applier: Applier,
+        settings: ReplicaSettings,
+        beacons: Sequence[BeaconChain],
+        node_names: Iterable[str],
+    ) -> None:
+        self._cluster = cluster
+        self._log = cluster.log
+        self._applier = applier
+        self._settings = settings
+        self._beacons = beacons
+        self._planner: Planner | None = None
+        self._node_expiry_ms = {name: 0 for name in node_names if name not in cluster.replica_names}
+        # Requested commands in flight. Equal requests share one entry.
+        self._proposals_by_command: dict[bytes, _Proposal] = {}
+        self._proposals_by_index: dict[int, _Proposal] = {}
+        self._has_input = asyncio.Event()
+        applier.entry_listeners.append(self._observe_entry)
+
+    async def run(self) -> None:
+        while True:
+            await self._applier.changes.wait_until(self._log.is_ready_leader, None)
+            planner = self._get_planner()
+            while self._is_leading(planner):
+                await self._run_plan(planner)
+            planner.record_outage()
+
+    async def propose(self, request: nodes.ProposeRequest) -> nodes.ProposeReply:
+        planner = await self._wait_for_planner()
+        encoded_command = encode(request.command)
+        if encoded_command not in self._proposals_by_command:
+            log_index = self._append_commands(planner, [request.command])
+            self._proposals_by_index[log_index] = _Proposal(encoded_command)
+            self._proposals_by_command[encoded_command] = self._proposals_by_index[log_index]
+        proposal = self._proposals_by_command[encoded_command]
+        await self._applier.changes.wait_until(
+            lambda: proposal.reply or not self._is_leading(planner), PEER_TIMEOUT_MS
+        )
+        if proposal.reply is None:
+            raise UnavailableError(f"{self._cluster.node_name} could not commit the entry")
+        return proposal.reply
+
+    async def report_stripes(self, report: nodes.AggregatorReport) -> nodes.ReportReply:
+        planner = await self._wait_for_planner()
+        planner.add_report(report, get_monotonic_ms())
+        self._has_input.set()
+        position = self._applier.state.position
+        return nodes.ReportReply(position, self._cluster.node_name, planner.leadership_id)
+
+    async def report_liveness(self, report: LivenessReport) -> LeaderView:
+        planner = await self._wait_for_planner()
+        now_ms, full_disks = get_monotonic_ms(), planner.reports.list_full_disks()
+        if report.presences:
+            planner.add_presences(report.presences, now_ms)
+            self._has_input.set()
+        self._node_expiry_ms |= dict.fromkeys(report.node_names, now_ms + LIVENESS_TIMEOUT_MS)
+
+        def get_node_state(name: str) -> str:
+            if self._node_expiry_ms[name] <= now_ms:
+                return "unreachable"
+            return "disk_full" if name in full_disks else "active"
+
+        return LeaderView(
+            planner.round_blocker,
+            planner.finality_blocker,
+            tuple(NodeHealth(name, get_node_state(name)) for name in self._node_expiry_ms),
+        )
+
+    def _is_leading(self, planner: Planner) -> bool:
+        return self._log.term == planner.leadership_id and self._log.is_ready_leader()
+
+    def _get_planner(self) -> Planner:
+        """The caller has just seen `is_ready_leader`, so the state includes all earlier terms."""
+        if self._planner is None or self._planner.leadership_id != self._log.term:
+            state, term = self._applier.state, self._log.term
+            logger.info("leading term %d from log_index=%d", term, state.log_index)
+            self._planner = Planner(state, term, self._settings, self._beacons)
+            self._proposals_by_command.clear()
+            self._proposals_by_index.clear()
+        return self._planner
+
+    async def _wait_for_planner(self) -> Planner:
+        timeout_ms = BRIEF_WAIT_MS if self._log.is_leader else 0
+        if not await self._applier.changes.wait_until(self._log.is_ready_leader, timeout_ms):
+            raise UnavailableError(f"{self._cluster.node_name} is not a leader with a quorum")
+        return self._get_planner()
+
+    def _append_commands(self, planner: Planner, commands: Sequence[Command]) -> int:
+        payloads = [encode(Entry(planner.clock.time_ms, command)) for command in commands]
+        return self._log.propose(payloads, planner.leadership_id)
+
+    async def _run_plan(self, planner: Planner) -> None:
+        self._has_input.clear()
+        now_ms = get_monotonic_ms()
+        if commands := planner.plan_commands(now_ms):
+            await self._commit_plan(planner, commands)
+            return
+        delay_seconds = planner.compute_delay_ms(now_ms) / 1000
+        timer = asyncio.get_running_loop().call_later(delay_seconds, self._has_input.set)
+        await self._has_input.wait()
+        timer.cancel()
+
+    async def _commit_plan(self, planner: Planner, commands: Sequence[Command]) -> None:
+        """Return once `commands` are applied or the term has ended. The planner repeats none."""
+        state, last_index = self._applier.state, None
+        while self._log.term == planner.leadership_id and self._log.is_leader:
+            if last_index is None:
+                with suppress(UnavailableError):  # Too many entries await the disk.
+                    last_index = self._append_commands(planner, commands)
+            elif state.log_index >= last_index:
+                return
+            with suppress(TimeoutError):
+                async with asyncio.timeout(CLOCK_INTERVAL_MS / 1000):
+                    await self._applier.changes.wait_for_change()
+            if not self._log.is_available():
+                planner.record_outage()
+
+    def _observe_entry(self, outcome: Outcome) -> None:
+        # After the term has ended, the entry at a proposal's index may be another leader's.
+        if self._planner is None or self._planner.leadership_id != self._log.term:
+            self._planner = None
+            return
+        self._planner.observe_entry(outcome)
+        self._has_input.set()
+        state = self._applier.state
+        if proposal := self._proposals_by_index.pop(state.log_index, None):
+            del self._proposals_by_command[proposal.encoded_command]
+            proposal.reply = nodes.ProposeReply(state.position, outcome.rejection)

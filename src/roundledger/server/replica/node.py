@@ -1,0 +1,143 @@
+"""Assembles a replica from its parts."""
+
+import asyncio
+from collections.abc import Sequence
+from functools import partial
+
+from roundledger.protocol.api import nodes, participation, reads
+from roundledger.protocol.beacon import BeaconChain
+from roundledger.protocol.rpc import Service
+from roundledger.protocol.signatures import SigningKey
+from roundledger.server.node import NodeContext
+from roundledger.server.replica import peer_api
+from roundledger.server.replica.applier import Applier
+from roundledger.server.replica.certificates import CertificateService
+from roundledger.server.replica.cluster import Cluster
+from roundledger.server.replica.duties import DutyService
+from roundledger.server.replica.feed import FeedService
+from roundledger.server.replica.final_rounds import FinalRounds
+from roundledger.server.replica.history import HistoryStore
+from roundledger.server.replica.leader import Leader
+from roundledger.server.replica.liveness import LivenessReporter
+from roundledger.server.replica.reads import ReadService
+from roundledger.server.replica.replicated_log import ReplicatedLog
+from roundledger.server.replica.settings import ReplicaSettings
+from roundledger.server.replica.snapshots import load_snapshot
+from roundledger.server.replica.status import StatusService
+from roundledger.server.replica.writes import WriteService
+
+# Room for `MAX_PASSES_PER_REQUEST` passes of 450 steps each.
+MAX_PASSES_REQUEST_BYTES = 4 * 1024 * 1024
+
+
+class Replica:
+    """Of `keys` and `beacons`, it uses those that the ledger currently names."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        settings: ReplicaSettings,
+        keys: Sequence[SigningKey],
+        beacons: Sequence[BeaconChain],
+    ) -> None:
+        run, snapshot = context.run, load_snapshot(context.run, context.disk)
+        self.state = snapshot.state
+        self.service = Service(lambda: self.state.position)
+        self.log = ReplicatedLog(
+            context.node_index,
+            len(run.manifest.replica_keys),
+            context.disk,
+            context.transport,
+            self.service,
+            context.random,
+            settings.log,
+            applied_index=self.state.log_index,
+        )
+        cluster = self._cluster = Cluster(context, self.log, self.service)
+        history = self._history = HistoryStore(context, cluster)
+        applier = self.applier = Applier(snapshot, context.disk, cluster, history, settings)
+        final_rounds = FinalRounds(run.run_id, self.log, history)
+        self._liveness = LivenessReporter(cluster)
+        self._leader = Leader(cluster, applier, settings, beacons, context.node_urls)
+        self._duties = DutyService(cluster, applier, self._liveness)
+        self._writes = WriteService(run, cluster, applier, history, final_rounds)
+        self._reads = ReadService(context, applier, history, final_rounds)
+        self._status = StatusService(cluster, applier, self._liveness)
+        self._certificates = CertificateService(run, keys, cluster, applier, final_rounds)
+        self._feed = FeedService(cluster, applier, self._liveness)
+        self._bind_public_endpoints()
+        self._bind_node_endpoints()
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            for run_part in (
+                self._cluster.run,
+                self._history.run,
+                self.applier.run,
+                self._liveness.run,
+                self._leader.run,
+                self._duties.run,
+                self._writes.run,
+                self.log.run,
+            ):
+                tasks.create_task(run_part())
+
+    def is_ready(self) -> bool:
+        return self.log.is_available()
+
+    def collect_metrics(self) -> dict[str, float]:
+        status = self._status.build_status()
+        return {
+            "roundledger_replica_is_serving": status.is_serving,
+            "roundledger_replica_is_leader": self.log.is_leader,
+            "roundledger_replica_term": self.log.term,
+            "roundledger_replica_parked_polls": self._duties.count_parked_polls(),
+            "roundledger_replica_history_repairs_total": self._history.repair_count,
+            "roundledger_log_index": status.position.log_index,
+            "roundledger_epoch": status.position.epoch,
+            "roundledger_head_round": status.head_round,
+            "roundledger_final_round": status.final_round,
+            "roundledger_non_final_rounds": status.non_final_round_count,
+            "roundledger_backlog_rounds": status.backlog_round_count,
+            "roundledger_pending_audits": status.pending_audit_count,
+            "roundledger_open_disputes": status.open_dispute_count,
+            "roundledger_hosts": status.host_count,
+            "roundledger_auditors": status.auditor_count,
+            "roundledger_convictions_total": status.conviction_count,
+            "roundledger_advisories_total": status.advisory_count,
+            "roundledger_accepted_contributions_total": self.state.next_contribution_id,
+        }
+
+    def _bind_public_endpoints(self) -> None:
+        bind = self.service.bind
+        bind(participation.ENROLL, self._writes.enroll)
+        bind(participation.POLL_DUTIES, self._duties.poll_duties)
+        bind(
+            participation.SUBMIT_PASSES,
+            self._writes.submit_passes,
+            max_request_bytes=MAX_PASSES_REQUEST_BYTES,
+        )
+        bind(participation.SUBMIT_CHALLENGE, self._writes.submit_challenge)
+        bind(participation.SUBMIT_ORDER, self._writes.submit_order)
+        bind(reads.GET_RUN, self._reads.get_run)
+        bind(reads.GET_STATUS, self._status.get_status)
+        bind(reads.LIST_ROUNDS, self._reads.list_rounds)
+        bind(reads.GET_ROUND, self._reads.get_round)
+        bind(reads.GET_PARTICIPANT, self._reads.get_participant)
+        bind(reads.GET_INCIDENTS, self._reads.get_incidents)
+        bind(reads.READ_ENTRIES, self._feed.read_entries)
+        bind(reads.GET_CERTIFICATE, self._certificates.get_certificate)
+        bind(reads.GET_INCLUSION_PROOF, self._certificates.get_inclusion_proof)
+
+    def _bind_node_endpoints(self) -> None:
+        bind, call_leader = self.service.bind, self._cluster.call_leader
+        bind(nodes.PROPOSE, partial(call_leader, peer_api.LEADER_PROPOSE))
+        bind(nodes.REPORT_STRIPES, partial(call_leader, peer_api.LEADER_REPORT_STRIPES))
+        bind(nodes.FOLLOW_LEDGER, self._feed.follow_ledger)
+        bind(nodes.GET_SNAPSHOT, self._feed.get_snapshot)
+        bind(nodes.GET_COMMIT_POSITION, self._feed.get_commit_position)
+        bind(peer_api.LEADER_PROPOSE, self._leader.propose)
+        bind(peer_api.LEADER_REPORT_STRIPES, self._leader.report_stripes)
+        bind(peer_api.LEADER_REPORT_LIVENESS, self._leader.report_liveness)
+        bind(peer_api.COSIGN_ROUND, self._certificates.cosign_round)
+        bind(peer_api.GET_STORED_ROUND, self._history.get_stored_round)

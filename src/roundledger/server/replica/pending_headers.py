@@ -1,0 +1,84 @@
+"""The headers that aggregators have reported durable and the ledger has not accepted."""
+
+from msgspec import Struct
+
+from roundledger.ledger.admission import Admission, judge_header
+from roundledger.ledger.state import LedgerState
+from roundledger.protocol.contributions import SignedHeader, Slot
+from roundledger.protocol.evidence import EquivocationProof
+
+
+class _PendingHeader(Struct, gc=False):
+    signed_header: SignedHeader
+    # Bit i is set until stripe i is durable.
+    missing_stripes: int
+
+
+class PendingHeaders:
+    """A header that is not admissible is kept until its round is final.
+
+    A rollback can make it admissible again, and a second header can make it evidence.
+    """
+
+    def __init__(self, state: LedgerState) -> None:
+        self._state = state
+        self._all_stripes = (1 << state.manifest.recipe.stripe_count) - 1
+        # By (slot, executor index).
+        self._headers: dict[tuple[Slot, int], _PendingHeader] = {}
+        # Those with every stripe durable that have not been judged since the state last changed.
+        self._unjudged: dict[tuple[Slot, int], _PendingHeader] = {}
+        # By executor index.
+        self._equivocations: dict[int, EquivocationProof] = {}
+
+    def add_durable_stripe(self, signed_header: SignedHeader, stripe_index: int) -> None:
+        header = signed_header.body
+        key = (header.slot, header.executor_index)
+        pending = self._headers.get(key)
+        if pending is None:
+            if self._judge_header(signed_header) is Admission.ACCEPTED:
+                return
+            pending = self._headers[key] = _PendingHeader(signed_header, self._all_stripes)
+        if pending.signed_header.body != header:
+            self._add_equivocation(pending.signed_header, signed_header)
+            return
+        pending.missing_stripes &= ~(1 << stripe_index)
+        if not pending.missing_stripes:
+            self._unjudged[key] = pending
+
+    def take_admissible(self) -> tuple[SignedHeader, ...]:
+        unjudged, self._unjudged = self._unjudged, {}
+        return tuple(
+            pending.signed_header
+            for pending in unjudged.values()
+            if self._judge_header(pending.signed_header) is Admission.ADMISSIBLE
+        )
+
+    def take_equivocations(self) -> list[EquivocationProof]:
+        proofs, self._equivocations = self._equivocations, {}
+        return [proof for index, proof in proofs.items() if index not in self._state.convictions]
+
+    def reconsider_headers(self) -> None:
+        """Forget the settled headers, and judge the others again at the next `take_admissible`."""
+        settled = (Admission.ACCEPTED, Admission.ROUND_FINAL, Admission.CONVICTED)
+        for key, pending in list(self._headers.items()):
+            if self._judge_header(pending.signed_header) in settled:
+                del self._headers[key]
+            elif not pending.missing_stripes:
+                self._unjudged[key] = pending
+
+    def forget_accepted(self, signed_headers: tuple[SignedHeader, ...]) -> None:
+        for signed_header in signed_headers:
+            header = signed_header.body
+            if self._state.find_contribution(header):
+                self._headers.pop((header.slot, header.executor_index), None)
+
+    def _judge_header(self, signed_header: SignedHeader) -> Admission:
+        admission = judge_header(self._state, signed_header.body)
+        if admission is Admission.EQUIVOCATION:
+            slot = signed_header.body.slot
+            accepted = self._state.rounds[slot.round_number].contributions[slot.host_index]
+            self._add_equivocation(accepted.signed_header, signed_header)
+        return admission
+
+    def _add_equivocation(self, first: SignedHeader, second: SignedHeader) -> None:
+        self._equivocations[first.body.executor_index] = EquivocationProof(first, second)

@@ -1,0 +1,209 @@
+"""The leader's decisions during one term. It has no clock, socket or disk of its own.
+
+The driver asks for the next plan only after the previous one is applied. Each plan is therefore
+made from a state that includes all earlier plans, and whatever arrives meanwhile forms one batch.
+"""
+
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import takewhile
+
+import msgspec
+
+from roundledger.ledger import conditions, planning
+from roundledger.ledger.state import LedgerState
+from roundledger.ledger.transition import Outcome
+from roundledger.protocol import entries
+from roundledger.protocol.api.nodes import AggregatorReport
+from roundledger.protocol.api.participation import Presence
+from roundledger.protocol.api.reads import Blocker
+from roundledger.protocol.beacon import BeaconChain
+from roundledger.protocol.entries import Command
+from roundledger.protocol.errors import ConfigurationError
+from roundledger.server.replica.clock import CLOCK_INTERVAL_MS, LedgerClock
+from roundledger.server.replica.pending_headers import PendingHeaders
+from roundledger.server.replica.reports import GroupReports
+from roundledger.server.replica.settings import ReplicaSettings
+
+# A participant or node counts as live for this long after a replica reported it.
+LIVENESS_TIMEOUT_MS = 2_500
+# Scheduling audits scans every non-final contribution, so its interval grows with the fleet.
+PARTICIPANTS_PER_SCHEDULING_MS = 100
+
+
+class Planner:
+    """Arguments named `now_ms` are monotonic time; `clock.time_ms` is ledger time."""
+
+    def __init__(
+        self,
+        state: LedgerState,
+        leadership_id: int,
+        settings: ReplicaSettings,
+        beacons: Sequence[BeaconChain],
+    ) -> None:
+        self.leadership_id = leadership_id
+        self.clock = LedgerClock(state.time_ms)
+        self.reports = GroupReports(state.manifest, settings.report_timeout_ms)
+        # Why the leader withholds an entry that the ledger's own conditions allow.
+        self.round_blocker: Blocker | None = None
+        self.finality_blocker: Blocker | None = None
+        self._state = state
+        self._settings = settings
+        self._beacons = {beacon.commitment: beacon for beacon in beacons}
+        self._headers = PendingHeaders(state)
+        # In order of expiry.
+        self._presence_expiry_ms: dict[Presence, int] = {}
+        # None until a majority of each group has reported, and again after any outage.
+        self._grace_end_ms: int | None = None
+        self._last_scheduling_ms = 0
+        self._needs_scheduling = True
+
+    def add_report(self, report: AggregatorReport, now_ms: int) -> None:
+        for stripe in report.stripes:
+            for signed_header in stripe.durable_headers:
+                self._headers.add_durable_stripe(signed_header, stripe.stripe_index)
+        # Until then, the aggregator may hold durable headers that only an earlier leader saw.
+        if report.leadership_id == self.leadership_id:
+            self._check_group_quorums(now_ms)
+            self._needs_scheduling |= self.reports.add_report(report, now_ms)
+
+    def add_presences(self, presences: Iterable[Presence], now_ms: int) -> None:
+        for presence in presences:
+            self._needs_scheduling |= self._presence_expiry_ms.pop(presence, None) is None
+            self._presence_expiry_ms[presence] = now_ms + LIVENESS_TIMEOUT_MS
+
+    def observe_entry(self, outcome: Outcome) -> None:
+        match outcome.command:
+            case entries.Accept(signed_headers):
+                self._headers.forget_accepted(signed_headers)
+            case entries.OpenRound() | entries.AppointSubstitutes() | entries.ApplyOrder():
+                self._headers.reconsider_headers()
+                self._needs_scheduling = True
+            case entries.Tick() | entries.AssignAudits():
+                pass
+            case _:
+                self._needs_scheduling = True
+
+    def record_outage(self) -> None:
+        """The leader has no quorum, so hosts may be unable to learn of the round or to upload."""
+        self.clock.stop()
+        self._grace_end_ms = None
+
+    def plan_commands(self, now_ms: int) -> list[Command]:
+        """Return the commands to log, in order, with `clock.time_ms` as their time."""
+        self.clock.advance(now_ms)
+        self.round_blocker = self._check_group_quorums(now_ms)
+        if self._grace_end_ms is None and self.round_blocker is None:
+            self._grace_end_ms = now_ms + self._settings.failover_grace_ms
+        # Everything else waits, because a conviction may abandon the rounds that it would advance.
+        if proofs := self._headers.take_equivocations():
+            return [entries.RecordEquivocation(proof) for proof in proofs]
+        commands: list[Command] = []
+        # A beacon value must precede any seal of this plan, or it would draw that seal's sample.
+        if now_ms >= self._compute_scheduling_due_ms():
+            self._last_scheduling_ms, self._needs_scheduling = now_ms, False
+            commands += [*self._plan_finality(), *self._plan_assignments(now_ms)]
+        if signed_headers := self._headers.take_admissible():
+            commands.append(entries.Accept(signed_headers))
+        if self.round_blocker is None:
+            commands += self._plan_round(now_ms)
+        return commands or ([entries.Tick()] if self._needs_tick() else [])
+
+    def compute_delay_ms(self, now_ms: int) -> int:
+        """Return how long after an empty plan the next one is due, unless something arrives."""
+        due_ms = [self._compute_scheduling_due_ms(), self._grace_end_ms or 0]
+        if round_ := self._state.open_round:
+            due_ms.append(now_ms + round_.deadline_ms - self.clock.time_ms)
+        return min((time_ms - now_ms for time_ms in due_ms if time_ms > now_ms), default=1)
+
+    def _check_group_quorums(self, now_ms: int) -> Blocker | None:
+        self.reports.expire_reports(now_ms)
+        if blocker := self.reports.find_quorum_blocker():
+            self._grace_end_ms = None
+        return blocker
+
+    def _compute_scheduling_due_ms(self) -> int:
+        interval_ms = CLOCK_INTERVAL_MS
+        if self._needs_scheduling:
+            interval_ms = len(self._state.participants) // PARTICIPANTS_PER_SCHEDULING_MS
+        return self._last_scheduling_ms + min(interval_ms, CLOCK_INTERVAL_MS)
+
+    def _plan_round(self, now_ms: int) -> Iterator[Command]:
+        state, round_ = self._state, self._state.current_round
+        if round_ is None:
+            yield from self._plan_opening(state)
+        elif round_.seal_index is None:
+            is_in_grace = self._grace_end_ms is None or now_ms < self._grace_end_ms
+            # During the grace period, a round seals only if it is complete.
+            time_ms = round_.opened_ms if is_in_grace else self.clock.time_ms
+            if conditions.find_seal_blocker(state, round_, time_ms) is None:
+                yield entries.Seal(round_.open_index)
+        elif results := self.reports.find_results(round_.seal_index):
+            yield entries.Commit(round_.seal_index, results)
+            committed_state = msgspec.structs.replace(state, head_round=round_.round_number)
+            yield from self._plan_opening(committed_state)
+
+    def _plan_opening(self, state: LedgerState) -> Iterator[Command]:
+        if conditions.find_open_blocker(state) is None:
+            self.round_blocker = self.reports.find_disk_blocker()
+            if self.round_blocker is None:
+                yield entries.OpenRound(state.head_round + 1)
+
+    def _plan_finality(self) -> Iterator[Command]:
+        state, time_ms = self._state, self.clock.time_ms
+        self.finality_blocker = None
+        oldest = state.rounds.get(state.final_round + 1)
+        if (
+            oldest is not None
+            and oldest.seal_index is not None
+            and conditions.find_finality_blocker(state, oldest, time_ms) is None
+        ):
+            self.finality_blocker = self.reports.find_storage_blocker(oldest.seal_index)
+            if self.finality_blocker is None:
+                yield entries.Finalize(oldest.seal_index)
+        if planning.needs_beacon(state, time_ms):
+            try:
+                yield entries.RevealBeacon(self._compute_beacon_value())
+            except ConfigurationError as error:
+                self.finality_blocker = Blocker("beacon", str(error))
+
+    def _compute_beacon_value(self) -> bytes:
+        commitment = self._state.beacon_commitment
+        if commitment not in self._beacons:
+            raise ConfigurationError(f"the leader lacks the beacon chain {commitment.hex()}")
+        return self._beacons[commitment].compute_value(self._state.beacon_position + 1)
+
+    def _plan_assignments(self, now_ms: int) -> Iterator[Command]:
+        expiries_ms = self._presence_expiry_ms
+        for presence in list(takewhile(lambda key: expiries_ms[key] <= now_ms, expiries_ms)):
+            del expiries_ms[presence]
+        capacities = {
+            presence.participant_index: presence.audit_capacity
+            for presence in expiries_ms
+            if presence.audit_capacity
+        }
+        candidates = (item.participant_index for item in expiries_ms if item.accepts_substitution)
+        if audits := planning.plan_audits(self._state, self.clock.time_ms, capacities):
+            yield audits
+        if appointments := planning.plan_substitutes(self._state, self.clock.time_ms, candidates):
+            yield appointments
+
+    def _needs_tick(self) -> bool:
+        state = self._state
+        interval_ms = self._settings.compute_tick_interval_ms(state.policy.round_ms)
+        return self.clock.time_ms - state.time_ms >= interval_ms and any(
+            deadline_ms > state.time_ms for deadline_ms in _iterate_deadlines_ms(state)
+        )
+
+
+def _iterate_deadlines_ms(state: LedgerState) -> Iterator[int]:
+    """Yield every ledger time at which some condition changes."""
+    policy = state.policy
+    if open_round := state.open_round:
+        # Coverage audits start once a round is a whole length overdue.
+        yield open_round.deadline_ms + policy.round_ms
+        yield open_round.opened_ms + policy.substitute_timeout_ms
+        yield from (item.next_due_ms for item in open_round.substitutions.values())
+    for round_ in state.rounds.values():
+        if round_.window_start_ms is not None:
+            yield round_.window_start_ms + policy.window_ms
+    yield from (audit.deadline_ms for audit in state.audits.values())

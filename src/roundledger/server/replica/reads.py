@@ -1,0 +1,115 @@
+"""Reads of rounds, participants and incidents.
+
+A handler takes what it needs from the state before its first await after `prepare_read`. What it
+loads afterwards is final, so each reply describes one state.
+"""
+
+from bisect import bisect_right
+
+from roundledger.ledger.state import Round
+from roundledger.protocol.api import reads
+from roundledger.protocol.api.common import Empty, Read
+from roundledger.protocol.replies import NotFoundError
+from roundledger.server.node import NodeContext
+from roundledger.server.replica.applier import Applier
+from roundledger.server.replica.final_rounds import FinalRounds
+from roundledger.server.replica.history import HistoryStore
+from roundledger.server.replica.shared_cache import SharedCache
+from roundledger.server.replica.summaries import get_current_contributions, summarize_round
+
+# The most stripe results in one list of rounds. A list always has room for one round.
+MAX_LISTED_RESULTS = 1_000
+CACHED_LIST_COUNT = 16
+
+
+class ReadService:
+    def __init__(
+        self,
+        context: NodeContext,
+        applier: Applier,
+        history: HistoryStore,
+        final_rounds: FinalRounds,
+    ) -> None:
+        self._context = context
+        self._applier = applier
+        self._state = applier.state
+        self._history = history
+        self._final_rounds = final_rounds
+        self._final_summaries: SharedCache[list[reads.RoundSummary]] = SharedCache(
+            CACHED_LIST_COUNT
+        )
+
+    async def get_run(self, _: Empty) -> reads.RunReply:
+        await self._applier.prepare_read(Read())
+        context = self._context
+        return reads.RunReply(self._state.position, context.run.signed_manifest, context.node_urls)
+
+    async def list_rounds(self, request: reads.RoundsRead) -> reads.RoundsReply:
+        await self._applier.prepare_read(request)
+        state, position = self._state, self._state.position
+        max_count = max(1, MAX_LISTED_RESULTS // state.manifest.recipe.stripe_count)
+        numbers = range(request.first_round, state.last_opened_round + 1, request.stride)
+        numbers = numbers[: min(request.max_count, max_count)]
+        final_count = bisect_right(numbers, state.final_round)
+        non_final = [self._summarize_round(state.rounds[n]) for n in numbers[final_count:]]
+        final = await self._get_final_summaries(numbers[:final_count]) if final_count else []
+        return reads.RoundsReply(position, (*final, *non_final))
+
+    async def get_round(self, request: reads.RoundRead) -> reads.RoundReply:
+        await self._applier.prepare_read(request)
+        state, position, number = self._state, self._state.position, request.round_number
+        if number > state.last_opened_round:
+            raise NotFoundError(f"round {number} has not opened")
+        if number > state.final_round:
+            round_ = state.rounds[number]
+            return self._applier.memoize(("round", number), lambda: self._describe_round(round_))
+        (summary,) = await self._get_final_summaries(range(number, number + 1))
+        loaded = await self._final_rounds.get_round(number)
+        contributions = loaded.final_round.contributions
+        reexecuted_hosts = tuple(item.host_index for item in contributions if item.is_reexecuted)
+        return reads.RoundReply(position, summary, loaded.headers, reexecuted_hosts)
+
+    async def get_participant(self, request: reads.ParticipantRead) -> reads.ParticipantReply:
+        await self._applier.prepare_read(request)
+        state, index = self._state, request.participant_index
+        participant = state.participants.get(index)
+        if participant is None:
+            raise NotFoundError(f"participant {index} is not enrolled")
+        return reads.ParticipantReply(
+            position=state.position,
+            public_key=participant.public_key,
+            enroll_index=participant.enroll_index,
+            is_host=participant.is_host,
+            is_auditor=participant.is_auditor,
+            is_revoked=index in state.revocations,
+            conviction=state.convictions.get(index),
+            credited_round_count=participant.credited_round_count,
+        )
+
+    async def get_incidents(self, request: Read) -> reads.IncidentsReply:
+        await self._applier.prepare_read(request)
+        state = self._state
+        return reads.IncidentsReply(
+            state.position,
+            tuple(state.convictions.values()),
+            tuple(state.rollbacks),
+            tuple(state.advisories),
+        )
+
+    async def _get_final_summaries(self, numbers: range) -> list[reads.RoundSummary]:
+        return await self._final_summaries.get_value(
+            numbers, lambda: self._history.load_summaries(numbers)
+        )
+
+    def _summarize_round(self, round_: Round) -> reads.RoundSummary:
+        key = ("summary", round_.round_number)
+        return self._applier.memoize(key, lambda: summarize_round(round_))
+
+    def _describe_round(self, round_: Round) -> reads.RoundReply:
+        contributions = sorted(get_current_contributions(round_).items())
+        return reads.RoundReply(
+            self._state.position,
+            self._summarize_round(round_),
+            tuple(contribution.signed_header for _, contribution in contributions),
+            tuple(host for host, contribution in contributions if contribution.is_reexecuted),
+        )

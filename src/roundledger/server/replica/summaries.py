@@ -1,0 +1,49 @@
+"""The public summary of a round."""
+
+from roundledger.ledger.state import Contribution, Round
+from roundledger.protocol.api.reads import Phase, RoundSummary
+from roundledger.protocol.checkpoints import build_checkpoint
+from roundledger.protocol.history import CommittedRound
+
+
+def build_summary(
+    round_: Round | CommittedRound,
+    commit: CommittedRound | None,
+    *,
+    phase: Phase,
+    contribution_count: int,
+    reexecuted_count: int,
+    loss_micronats: int | None,
+    finalized_ms: int | None,
+) -> RoundSummary:
+    checkpoint = build_checkpoint(commit.results) if commit else None
+    return RoundSummary(
+        round_number=round_.round_number,
+        phase=phase,
+        base_digest=round_.base_digest,
+        contribution_count=contribution_count,
+        reexecuted_count=reexecuted_count,
+        commit=commit,
+        weights_digest=checkpoint.compute_weights_digest() if checkpoint else None,
+        checkpoint_digest=checkpoint.compute_digest() if checkpoint else None,
+        loss_micronats=loss_micronats,
+        finalized_ms=finalized_ms,
+    )
+
+
+def get_current_contributions(round_: Round) -> dict[int, Contribution]:
+    """Those that an abandoned round still holds belong to the old lineage."""
+    return {} if round_.phase is Phase.ABANDONED else round_.contributions
+
+
+def summarize_round(round_: Round) -> RoundSummary:
+    contributions = get_current_contributions(round_).values()
+    return build_summary(
+        round_,
+        round_.commit,
+        phase=round_.phase,
+        contribution_count=len(contributions),
+        reexecuted_count=sum(contribution.is_reexecuted for contribution in contributions),
+        loss_micronats=round_.loss_micronats,
+        finalized_ms=None,
+    )

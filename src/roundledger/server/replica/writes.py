@@ -1,0 +1,191 @@
+"""Requests of participants and the owner that add to the ledger.
+
+The replica that receives a request verifies it and judges it behind a read barrier. A refusal is
+therefore never based on stale state, and a refused or repeated request logs nothing.
+"""
+
+from collections.abc import Awaitable, Callable
+
+from roundledger.ledger import disputes, participants
+from roundledger.ledger.audits import find_answered_audit
+from roundledger.ledger.authentication import get_public_key, verify_command_signatures
+from roundledger.ledger.certification import build_final_slot
+from roundledger.ledger.state import Audit, RejectedCommandError
+from roundledger.protocol import entries
+from roundledger.protocol.api import participation
+from roundledger.protocol.api.common import Reply
+from roundledger.protocol.api.nodes import ProposeRequest
+from roundledger.protocol.audits import AuditPass, Challenge, compute_knowledge_digest
+from roundledger.protocol.contributions import Header, compute_trace_commitment
+from roundledger.protocol.entries import Command
+from roundledger.protocol.manifest import Run
+from roundledger.protocol.replies import InvalidRequestError, UnavailableError
+from roundledger.protocol.signatures import Signed, verify_signature
+from roundledger.server.replica.applier import Applier
+from roundledger.server.replica.cluster import Cluster
+from roundledger.server.replica.final_rounds import FinalRounds
+from roundledger.server.replica.history import HistoryStore
+from roundledger.server.replica.pacer import Pacer
+from roundledger.server.replica.peer_api import LEADER_PROPOSE, PEER_TIMEOUT_MS
+from roundledger.server.waiting import Batcher
+
+VERIFICATIONS_PER_ITERATION = 32
+# A command is built again if another entry got in before it and the ledger rejected it.
+MAX_PROPOSAL_ATTEMPTS = 3
+
+
+class WriteService:
+    def __init__(
+        self,
+        run: Run,
+        cluster: Cluster,
+        applier: Applier,
+        history: HistoryStore,
+        final_rounds: FinalRounds,
+    ) -> None:
+        self._run = run
+        self._cluster = cluster
+        self._applier = applier
+        self._state = applier.state
+        self._history = history
+        self._final_rounds = final_rounds
+        self._pacer = Pacer(VERIFICATIONS_PER_ITERATION)
+        self._passes: Batcher[list[Signed[AuditPass]]] = Batcher(self._record_passes)
+
+    async def run(self) -> None:
+        await self._passes.run()
+
+    async def enroll(self, request: participation.EnrollRequest) -> Reply:
+        enrollment, command = request.enrollment, entries.Enroll(request.enrollment)
+
+        async def build_command() -> Command | None:
+            enrolled = self._state.participants.get(enrollment.invite.body.participant_index)
+            if enrolled and enrolled.public_key == enrollment.public_key:
+                return None
+            participants.check_enrollment(self._state, enrollment)
+            return command
+
+        await self._verify_signatures(command)
+        return await self._submit_command(build_command)
+
+    async def submit_order(self, request: participation.OrderRequest) -> Reply:
+        command = entries.ApplyOrder(request.order)
+
+        async def build_command() -> Command | None:
+            if any(order.body == request.order.body for order in self._state.orders):
+                return None
+            participants.check_order(self._state, request.order)
+            return command
+
+        await self._verify_signatures(command)
+        return await self._submit_command(build_command)
+
+    async def submit_challenge(self, request: participation.ChallengeRequest) -> Reply:
+        challenge = request.challenge
+
+        async def build_command() -> Command | None:
+            await self._verify_signatures(entries.OpenDispute(challenge, None))
+            final_slot = None
+            try:
+                final_slot = await self._load_final_slot(challenge.body.header.body)
+                command = entries.OpenDispute(challenge, final_slot)
+                disputes.check_challenge(self._state, command)
+            except RejectedCommandError:
+                if self._is_open_or_settled(challenge.body, final_slot is not None):
+                    return None
+                raise
+            return command
+
+        return await self._submit_command(build_command)
+
+    async def submit_passes(self, request: participation.PassesRequest) -> Reply:
+        state = self._state
+        await self._applier.wait_for_index(request.min_log_index)
+        if not all(find_answered_audit(state, item.audit_pass.body) for item in request.passes):
+            await self._applier.synchronize()
+        passes = []
+        for pass_index, presented in enumerate(request.passes):
+            if pass_index % VERIFICATIONS_PER_ITERATION == 0:
+                await self._pacer.wait_for_turn()
+            if self._verify_pass(presented):
+                passes.append(presented.audit_pass)
+        if passes:
+            await self._passes.submit_item(passes)
+        return Reply(state.position)
+
+    async def _verify_signatures(self, command: Command) -> None:
+        await self._pacer.wait_for_turn()
+        verify_command_signatures(self._run, self._state, command)
+
+    async def _submit_command(
+        self, build_command: Callable[[], Awaitable[Command | None]]
+    ) -> Reply:
+        """`build_command` returns None if the request has already taken effect."""
+        await self._applier.synchronize()
+        for _ in range(MAX_PROPOSAL_ATTEMPTS):
+            try:
+                command = await build_command()
+            except RejectedCommandError as error:
+                raise InvalidRequestError(str(error)) from error
+            if command is None or (rejection := await self._propose(command)) is None:
+                return Reply(self._state.position)
+        raise UnavailableError(f"the ledger changed during the request: {rejection}")
+
+    async def _propose(self, command: Command) -> str | None:
+        """Return the ledger's rejection, if any, once this replica has applied the entry."""
+        reply = await self._cluster.call_leader(LEADER_PROPOSE, ProposeRequest(command))
+        await self._applier.wait_for_index(reply.position.log_index, PEER_TIMEOUT_MS)
+        return reply.rejection
+
+    def _is_open_or_settled(self, challenge: Challenge, is_in_final_round: bool) -> bool:
+        state, header = self._state, challenge.header.body
+        own_conviction = state.convictions.get(challenge.challenger_index)
+        return (
+            any(dispute.challenge.body == challenge for dispute in state.disputes)
+            or (own_conviction is not None and own_conviction.slot == header.slot)
+            # A fake in a final round still needs its advisory after its executor is convicted.
+            or any(advisory.slot == header.slot for advisory in state.advisories)
+            or (header.executor_index in state.convictions and not is_in_final_round)
+        )
+
+    async def _load_final_slot(self, header: Header) -> entries.FinalSlot | None:
+        """Return None if the round of `header` is not final."""
+        round_number = header.slot.round_number
+        if round_number > self._state.final_round:
+            return None
+        loaded = await self._final_rounds.get_round(round_number)
+        leaf_index = loaded.find_leaf_index(header.slot.host_index)
+        if leaf_index is None or loaded.headers[leaf_index].body != header:
+            raise RejectedCommandError(f"round {round_number} does not hold the challenged header")
+        parent_commit = None
+        if round_number > 1:
+            parent_commit = (await self._history.load_summaries([round_number - 1]))[0].commit
+        contribution = loaded.final_round.contributions[leaf_index]
+        return build_final_slot(self._state, parent_commit, contribution)
+
+    def _verify_pass(self, presented: participation.PresentedPass) -> Audit | None:
+        """Return the pending audit that the pass answers, if there is one."""
+        run_id, step_digests = self._run.run_id, presented.step_digests
+        auditor_index = presented.audit_pass.body.auditor_index
+        public_key = get_public_key(self._state, auditor_index)
+        audit_pass = verify_signature(run_id, presented.audit_pass, public_key)
+        subject = f"the step_digests of contribution {audit_pass.contribution_id}"
+        knowledge_digest = compute_knowledge_digest(run_id, auditor_index, step_digests)
+        if knowledge_digest != audit_pass.knowledge_digest:
+            raise InvalidRequestError(f"{subject} do not match knowledge_digest")
+        if audit := find_answered_audit(self._state, audit_pass):
+            header = audit.signed_header.body
+            commitment = compute_trace_commitment(run_id, header.slot, step_digests)
+            if commitment != header.trace_commitment:
+                raise InvalidRequestError(f"{subject} do not open the trace commitment")
+        return audit
+
+    async def _record_passes(self, requests: list[list[Signed[AuditPass]]]) -> None:
+        passes = {
+            signed_pass.body.contribution_id: signed_pass
+            for request in requests
+            for signed_pass in request
+            if find_answered_audit(self._state, signed_pass.body)
+        }
+        if passes:
+            await self._propose(entries.RecordPasses(tuple(passes.values())))
