@@ -1,0 +1,84 @@
+"""The entry point. It imports only the module of the chosen command.
+
+Importing Typer alone takes about 0.2 s, so the list of commands is printed without it.
+"""
+
+import importlib
+import sys
+
+from roundledger.protocol.errors import RoundledgerError
+
+_DESCRIPTION = "Auditable, replayable and undoable training rounds on untrusted volunteer machines."
+_USAGE_EXIT_STATUS = 2
+
+# Each command names a function or a Typer application as `MODULE:NAME` in this package.
+_SECTIONS = {
+    "Try it": {
+        "demo": ("demo:run_demo", "Train locally, catch a cheater and replay the result."),
+    },
+    "Volunteer": {
+        "join": ("participate:join_run", "Contribute updates to a run."),
+        "audit": ("participate:audit_run", "Re-execute the contributions of others."),
+    },
+    "Own a run": {
+        "init": ("creation:initialize_run", "Create and sign a run."),
+        "up": ("nodes:start_cluster", "Run all nodes on this machine."),
+        "node": ("nodes:start_node", "Run one node."),
+        "invite": ("creation:create_invites", "Create invites for hosts and auditors."),
+        "status": ("status:show_status", "Show progress, and what the run waits for."),
+        "revoke": ("orders:revoke_participants", "Bar participants from future rounds."),
+        "reinstate": ("orders:reinstate_participants", "Undo a revocation."),
+        "pause": ("orders:pause_run", "Stop opening rounds."),
+        "resume": ("orders:resume_run", "Open rounds again."),
+        "end": ("orders:end_run", "Make the current round the last one."),
+        "amend": ("amendments:app", "Change the audit policy, or replace leaked keys."),
+        "submit": ("orders:submit_order_file", "Submit orders that were signed offline."),
+    },
+    "Use and check its checkpoints": {},
+}
+COMMANDS = {name: command for section in _SECTIONS.values() for name, command in section.items()}
+
+
+def _format_help() -> str:
+    lines = ["Usage: roundledger COMMAND [OPTIONS]", "", _DESCRIPTION]
+    for title, commands in _SECTIONS.items():
+        lines += ["", f"{title}:"]
+        lines += [f"  {name:<11}{summary}" for name, (_, summary) in commands.items()]
+    return "\n".join([*lines, "", "`roundledger COMMAND --help` lists a command's options."])
+
+
+def _run_command(name: str, arguments: list[str]) -> None:
+    import typer
+
+    from roundledger.cli.output import print_error
+    from roundledger.network.runtime import limit_blas_threads
+
+    limit_blas_threads()
+    module_name, attribute = COMMANDS[name][0].split(":")
+    target = getattr(importlib.import_module(f"roundledger.cli.{module_name}"), attribute)
+    # Typer's own tracebacks can print local variables, which may hold keys.
+    app = typer.Typer(add_completion=False, pretty_exceptions_enable=False, rich_markup_mode=None)
+    if isinstance(target, typer.Typer):
+        app.add_typer(target)
+    else:
+        app.command(name)(target)
+    try:
+        app(arguments, prog_name=f"roundledger {name}", help_option_names=["-h", "--help"])
+    except (RoundledgerError, OSError) as error:
+        print_error(error, as_json="--json" in arguments)
+        sys.exit(1)
+
+
+def main() -> None:
+    name, *arguments = sys.argv[1:] or ["--help"]
+    if name in ("--help", "-h"):
+        print(_format_help())
+    elif name == "--version":
+        from importlib.metadata import version
+
+        print(f"roundledger {version('roundledger')}")
+    elif name in COMMANDS:
+        _run_command(name, arguments)
+    else:
+        print(f"{_format_help()}\n\nerror: there is no command {name!r}", file=sys.stderr)
+        sys.exit(_USAGE_EXIT_STATUS)
