@@ -6,12 +6,15 @@ from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 
+from roundledger.ledger.disputes import check_challenge
+from roundledger.ledger.participants import check_enrollment, check_order
+from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.ledger.transition import Outcome
 from roundledger.protocol.api import nodes
 from roundledger.protocol.api.reads import NodeHealth
 from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.encoding import encode
-from roundledger.protocol.entries import Command, Entry
+from roundledger.protocol.entries import ApplyOrder, Command, Enroll, Entry, OpenDispute
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.replica.applier import Applier
 from roundledger.server.replica.clock import CLOCK_INTERVAL_MS
@@ -28,6 +31,17 @@ logger = logging.getLogger(__name__)
 class _Proposal:
     encoded_command: bytes
     reply: nodes.ProposeReply | None = None
+
+
+def _check_client_command(state: LedgerState, command: Command) -> None:
+    """Keep out of the log a request that has meanwhile taken effect through another replica."""
+    match command:
+        case Enroll(enrollment):
+            check_enrollment(state, enrollment)
+        case ApplyOrder(order):
+            check_order(state, order)
+        case OpenDispute():
+            check_challenge(state, command)
 
 
 class Leader:
@@ -62,6 +76,11 @@ class Leader:
 
     async def propose(self, request: nodes.ProposeRequest) -> nodes.ProposeReply:
         planner = await self._wait_for_planner()
+        state = self._applier.state
+        try:
+            _check_client_command(state, request.command)
+        except RejectedCommandError as error:
+            return nodes.ProposeReply(state.position, str(error))
         encoded_command = encode(request.command)
         if encoded_command not in self._proposals_by_command:
             log_index = self._append_commands(planner, [request.command])
@@ -147,7 +166,9 @@ class Leader:
             with suppress(TimeoutError):
                 async with asyncio.timeout(CLOCK_INTERVAL_MS / 1000):
                     await self._applier.changes.wait_for_change()
-            if not self._log.is_available():
+            if self._log.is_available():
+                planner.clock.advance(get_monotonic_ms())
+            else:
                 planner.record_outage()
 
     def _observe_entry(self, outcome: Outcome) -> None:
