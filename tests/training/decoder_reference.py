@@ -51,8 +51,9 @@ for _ in range(4094):
 EXPONENTIALS.append(0)
 
 
-def slice_tensor(parameters, offset, row_count, column_count):
-    return split_rows(parameters[offset : offset + row_count * column_count], column_count)
+def slice_tensor(parameters, offset, row_count, column_count, limit):
+    values = parameters[offset : offset + row_count * column_count]
+    return split_rows([saturate_value(value, limit) for value in values], column_count)
 
 
 def embed_tokens(tokens, embedding, positions):

@@ -1,6 +1,9 @@
 """The Python-integer reference, the NumPy operations and the compiled kernels agree."""
 
 import math
+import os
+import subprocess
+import sys
 
 import numpy as np
 import pytest
@@ -18,7 +21,7 @@ from tests.training import decoder_reference
 TOKENS_SHAPE = (32, 17)
 # (opcode, input shapes, arguments), with the largest dimensions that the settings allow.
 CASES = [
-    (Opcode.SLICE_TENSOR, [PARAMETERS], (48, 16, 32)),
+    (Opcode.SLICE_TENSOR, [PARAMETERS], (48, 16, 32, 2**19)),
     (Opcode.EMBED_TOKENS, [TOKENS, (256, 16), (16, 16)], ()),
     (Opcode.MULTIPLY_MATRICES, [(8, 512), (512, 16)], (1, 0, 0, 16)),
     (Opcode.MULTIPLY_MATRICES, [(512, 8), (512, 16)], (1, 1, 0, 20)),
@@ -73,14 +76,14 @@ def run_kernel(opcode, inputs, arguments, output_shape):
             continue
         names.append(PARAMETERS if value.ndim == 1 else f"input{len(names)}")
         if value.ndim == 2:
-            location = (sum(matrix.size for matrix in matrices), *value.shape)
+            location = (sum(matrix.size for matrix in matrices), *value.shape, VALUE_LIMIT)
             instructions.append(
                 Instruction(names[-1], value.shape, Opcode.SLICE_TENSOR, (PARAMETERS,), location)
             )
         matrices.append(value)
     instructions.append(Instruction("output", output_shape, opcode, tuple(names), arguments))
     routine = CompiledRoutine(Routine(tokens.shape, tuple(instructions), ("output",)))
-    result = routine.compute_result(np.concatenate(matrices, axis=None), tokens.tobytes())
+    result = routine.compute_results(np.concatenate(matrices, axis=None), tokens.tobytes())
     return result.reshape(output_shape)
 
 
@@ -115,3 +118,15 @@ def test_three_implementations_agree(opcode, shapes, arguments):
 def test_exponent_table_approximates_exp():
     expected = [math.exp(-index / 256) for index in range(len(EXPONENT_TABLE))]
     np.testing.assert_allclose(EXPONENT_TABLE / 2**30, expected, atol=2e-7)
+
+
+def test_matrix_kernel_is_exact_without_wide_vector_registers(tmp_path):
+    code = """
+import numpy as np
+from roundledger.training.decoder.matmul import multiply_matrices
+left, right, output = np.random.default_rng(0).integers(-2**18, 2**18, (3, 32, 32), np.int32)
+multiply_matrices(output, left, right, np.array([1, 0, 0, 20]), np.zeros(2 * left.size))
+print(np.array_equal(output, (left.astype(np.int64) @ right + 2**19) >> 20))
+"""
+    variables = os.environ | {"NUMBA_CPU_NAME": "generic", "NUMBA_CACHE_DIR": str(tmp_path)}
+    assert subprocess.check_output([sys.executable, "-c", code], env=variables) == b"True\n"

@@ -51,14 +51,14 @@ def test_built_in_program_has_a_known_answer_and_a_canonical_recipe(name):
 
 
 def test_self_test_detects_one_wrong_bit(monkeypatch):
-    compute_result = CompiledRoutine.compute_result
+    compute_results = CompiledRoutine.compute_results
 
     def compute_wrong_result(*arguments):
-        result = compute_result(*arguments)
-        result[0] ^= np.int32(1)
+        result = compute_results(*arguments)
+        result[0, 0] ^= np.int32(1)
         return result
 
-    monkeypatch.setattr(CompiledRoutine, "compute_result", compute_wrong_result)
+    monkeypatch.setattr(CompiledRoutine, "compute_results", compute_wrong_result)
     with pytest.raises(VerificationError, match="self-test of program 'decoder'"):
         run_self_test("decoder")
 

@@ -1,13 +1,16 @@
 """Execution of a whole contribution, and of one step in detail for a dispute."""
 
+from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import groupby
 
-from roundledger.protocol.contributions import Slot
+from roundledger.protocol.audits import SlotResult
+from roundledger.protocol.contributions import Slot, compute_trace_commitment
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import VerificationError
 from roundledger.training.dataset import Dataset
 from roundledger.training.graph import (
-    Operation,
+    Graph,
     OperationContext,
     Value,
     hash_value,
@@ -23,6 +26,9 @@ from roundledger.training.trace import (
 )
 from roundledger.training.weights import Weights
 
+# A fused call holds the outputs of all its steps in memory at once.
+MAX_FUSED_STEPS = 8
+
 
 @dataclass(frozen=True)
 class Execution:
@@ -32,6 +38,10 @@ class Execution:
     stripe_digests: tuple[Digest, ...]
     update_digest: Digest
     step_digests: tuple[Digest, ...]
+
+    def compute_result(self, run_id: Digest, slot: Slot) -> SlotResult:
+        commitment = compute_trace_commitment(run_id, slot, self.step_digests)
+        return SlotResult(self.update_digest, commitment)
 
 
 class _Interpreter:
@@ -54,32 +64,42 @@ class _Interpreter:
         if graph.reads_weights:
             self.values.update(zip(graph.base_names, weights.get_stripes(), strict=True))
 
-    def run_operation(self, operation: Operation) -> None:
-        inputs = [self.values[name] for name in operation.inputs]
-        output = compute_output(operation, self._slot, inputs, self._dataset)
-        self._store_value(operation.name, output)
+    def run_operations(self, step_index: int) -> None:
+        for operation in self._graph.steps[step_index].operations:
+            inputs = [self.values[name] for name in operation.inputs]
+            output = compute_output(operation, self._slot, inputs, self._dataset)
+            self.values[operation.name] = output
 
-    def run_step(self, step_index: int) -> Digest:
-        """Run a step, hashing only the values that outlive it, and return the state digest."""
-        graph, slot, values = self._graph, self._slot, self.values
-        step = graph.steps[step_index]
-        if step.compute_fused is None:
-            for operation in step.operations:
-                inputs = [values[name] for name in operation.inputs]
-                values[operation.name] = compute_output(operation, slot, inputs, self._dataset)
-        else:
-            byte_ranges = graph.select_step_data(step_index, slot.round_number, slot.host_index)
-            context = OperationContext(slot, self._dataset.read_ranges(byte_ranges))
-            values.update(step.compute_fused(context, values))
-        self.values = {}
-        for name in graph.get_live_names(step_index, len(step.operations)):
-            self._store_value(name, values[name])
-        return hash_state(graph, step_index, len(step.operations), self.digests)
+    def run_steps(self, step_count: int) -> list[Digest]:
+        """Run the first `step_count` steps, and return the state digest after each."""
+        graph, slot = self._graph, self._slot
+        state_digests = []
+        for indices in _group_steps(graph, step_count):
+            if compute_fused := graph.steps[indices[0]].compute_fused:
+                byte_ranges = graph.select_data(indices, slot.round_number, slot.host_index)
+                context = OperationContext(slot, self._dataset.read_ranges(byte_ranges))
+                self.values.update(compute_fused(indices, context, self.values))
+            else:
+                self.run_operations(indices[0])
+            positions = [(index, len(graph.steps[index].operations)) for index in indices]
+            state_digests += [self.compute_state_digest(*position) for position in positions]
+            self.values = {name: self.values[name] for name in graph.get_live_names(*positions[-1])}
+        return state_digests
 
-    def _store_value(self, name: str, value: Value) -> None:
-        self.values[name] = value
-        if name not in self.digests:
-            self.digests[name] = hash_value(value)
+    def compute_state_digest(self, step_index: int, completed_count: int) -> Digest:
+        """Hash a state. A value is hashed only when a state that holds it is."""
+        for name in self._graph.get_live_names(step_index, completed_count):
+            if name not in self.digests:
+                self.digests[name] = hash_value(self.values[name])
+        return hash_state(self._graph, step_index, completed_count, self.digests)
+
+
+def _group_steps(graph: Graph, step_count: int) -> Iterator[list[int]]:
+    """Yield the indices of steps that one fused call computes, or of one unfused step."""
+    groups = groupby(range(step_count), lambda index: graph.steps[index].compute_fused)
+    for compute_fused, group in groups:
+        indices, size = list(group), MAX_FUSED_STEPS if compute_fused else 1
+        yield from (indices[start : start + size] for start in range(0, len(indices), size))
 
 
 def execute_contribution(
@@ -87,7 +107,7 @@ def execute_contribution(
 ) -> Execution:
     """Compute the update of `slot`. `dataset` must hold `program.get_data_ranges` of the slot."""
     interpreter = _Interpreter(program, slot, weights, dataset)
-    *step_digests, update_digest = map(interpreter.run_step, range(program.step_count))
+    *step_digests, update_digest = interpreter.run_steps(program.step_count)
     names = program.graph.update_names
     return Execution(
         stripe_payloads=tuple(interpreter.values[name].tobytes() for name in names),
@@ -114,14 +134,11 @@ class StepTrace:
         self._slot = slot
         self._dataset = dataset
         self._interpreter = interpreter = _Interpreter(program, slot, weights, dataset)
-        for earlier_index in range(step_index):
-            interpreter.run_step(earlier_index)
-        operations = graph.steps[step_index].operations
-        for operation in operations:
-            interpreter.run_operation(operation)
+        interpreter.run_steps(step_index)
+        interpreter.run_operations(step_index)
         self.state_digests = tuple(
-            hash_state(graph, step_index, completed_count, interpreter.digests)
-            for completed_count in range(len(operations) + 1)
+            interpreter.compute_state_digest(step_index, completed_count)
+            for completed_count in range(program.count_operations(step_index) + 1)
         )
 
     def build_witness(self, operation_index: int) -> OperationWitness:

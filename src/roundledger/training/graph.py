@@ -99,14 +99,18 @@ class Operation:
     select_data: Callable[[int, int], Sequence[range]] = _select_no_data
 
 
+# Takes step indices, a context with the data of all their operations, and the values that are live
+# before them. Returns each output that is live after any of those steps.
+FusedFunction = Callable[[Sequence[int], OperationContext, Mapping[str, Value]], dict[str, Value]]
+
+
 @dataclass(frozen=True)
 class Step:
     """The operations between two committed states."""
 
     operations: Sequence[Operation]
-    # An optional fast path. From the values that are live before the step, and a context with the
-    # data of all its operations, it returns the outputs that are live after the step.
-    compute_fused: Callable[[OperationContext, Mapping[str, Value]], dict[str, Value]] | None = None
+    # An optional fast path. Consecutive steps that have the same function run in one call of it.
+    compute_fused: FusedFunction | None = None
 
 
 class Graph:
@@ -154,10 +158,13 @@ class Graph:
             return self._names_after[step_index][completed_count - 1]
         return self._names_after[step_index - 1][-1] if step_index else self.base_names
 
-    def select_step_data(self, step_index: int, round_number: int, host_index: int) -> list[range]:
-        """Return the byte ranges that the operations of a step read, in order."""
+    def select_data(
+        self, step_indices: Sequence[int], round_number: int, host_index: int
+    ) -> list[range]:
+        """Return the byte ranges that the operations of some steps read, in order."""
         return [
             byte_range
+            for step_index in step_indices
             for select_data in self._data_selectors[step_index]
             for byte_range in select_data(round_number, host_index)
         ]

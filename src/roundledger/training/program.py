@@ -122,11 +122,7 @@ class Program(ABC):
 
     def get_data_ranges(self, round_number: int, host_index: int) -> list[range]:
         """Return the byte ranges of the dataset that a contribution reads."""
-        return [
-            byte_range
-            for step_index in range(self.step_count)
-            for byte_range in self.graph.select_step_data(step_index, round_number, host_index)
-        ]
+        return self.graph.select_data(range(self.step_count), round_number, host_index)
 
 
 def create_initial_stripe(program: Program, stripe_index: int) -> NDArray[np.int32]:

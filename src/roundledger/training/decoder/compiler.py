@@ -62,28 +62,24 @@ class CompiledRoutine:
         # Reuse avoids the page faults of memory that malloc would return to the system.
         self._idle_workspaces: LifoQueue[_Workspace] = LifoQueue()
 
-    def compute_result(self, parameters: Value, tokens: bytes) -> NDArray[np.int32]:
+    def compute_results(self, parameters: Value, data: bytes) -> NDArray[np.int32]:
+        """Return one result per batch of tokens in `data`. Each is the next run's parameters."""
         # Imported here because it loads Numba, which a process that only reads the graph avoids.
         from roundledger.training.decoder.kernels import run_table
 
+        tokens = np.frombuffer(data, np.uint8).reshape(-1, self._token_count)
+        results = np.empty((len(tokens), self._result_size), np.int32)
         # The kernels do not check bounds.
-        if len(tokens) != self._token_count or len(parameters) < self._min_parameter_count:
-            raise ValueError(
-                f"got {len(tokens)} tokens and {len(parameters)} parameters; "
-                f"expected {self._token_count} and {self._min_parameter_count}"
-            )
+        for vector in (parameters, *results[:-1]):
+            if len(vector) < self._min_parameter_count:
+                raise ValueError(
+                    f"got {len(vector)} parameters, expected {self._min_parameter_count}"
+                )
         workspace = self._acquire_workspace()
-        result = np.empty(self._result_size, np.int32)
-        run_table(
-            self._table,
-            view_read_only(parameters),
-            np.frombuffer(tokens, np.uint8),
-            workspace.arena,
-            workspace.panels,
-            result,
-        )
+        parameters = view_read_only(parameters)
+        run_table(self._table, parameters, tokens, workspace.arena, workspace.panels, results)
         self._idle_workspaces.put(workspace)
-        return result
+        return results
 
     def _acquire_workspace(self) -> _Workspace:
         try:

@@ -49,6 +49,12 @@ def _copy_vector(target: Vector, source: NDArray[Any], count: int) -> None:
 
 
 @jit
+def _slice_tensor(output: Vector, parameters: Vector, limit: int) -> None:
+    for index in range(len(output)):
+        output[index] = min(max(parameters[index], np.int32(-limit)), np.int32(limit))
+
+
+@jit
 def _embed_tokens(output: Matrix, tokens: Matrix, embedding: Matrix, positions: Matrix) -> None:
     for row in range(len(output)):
         window, position = divmod(row, len(positions))
@@ -194,41 +200,44 @@ def run_table(
     tokens: NDArray[np.uint8],
     arena: Vector,
     panels: Panels,
-    result: Vector,
+    results: Matrix,
 ) -> None:
-    """Execute the instructions of a `CompiledRoutine`, and copy its outputs to `result`."""
-    _copy_vector(arena, tokens, len(tokens))
-    for row in table:
-        opcode, operands, arguments = row["opcode"], row["operands"], row["arguments"]
-        output, flat_output = _view_operand(arena, operands[0])
-        first, flat_first = _view_operand(arena, operands[1])
-        second, flat_second = _view_operand(arena, operands[2])
-        if opcode == Opcode.SLICE_TENSOR.value:
-            _copy_vector(flat_output, parameters[arguments[0] :], output.size)
-        elif opcode == Opcode.EMBED_TOKENS.value:
-            _embed_tokens(output, first, second, _view_operand(arena, operands[3])[0])
-        elif opcode == Opcode.MULTIPLY_MATRICES.value:
-            multiply_matrices(output, first, second, arguments, panels)
-        elif opcode == Opcode.SWAP_AXES.value:
-            _swap_axes(flat_output, flat_first, arguments[0], arguments[1], arguments[2])
-        elif opcode == Opcode.ADD_MATRICES.value:
-            _add_matrices(flat_output, flat_first, flat_second)
-        elif opcode == Opcode.MASK_INACTIVE.value:
-            _mask_inactive(flat_output, flat_first, flat_second)
-        elif opcode == Opcode.NORMALIZE_ROWS.value:
-            _normalize_rows(output, first)
-        elif opcode == Opcode.BACKPROPAGATE_NORM.value:
-            _backpropagate_norm(output, first, second, arguments[0])
-        elif opcode == Opcode.APPLY_SOFTMAX.value:
-            _apply_softmax(output, first, arguments[0])
-        elif opcode == Opcode.BACKPROPAGATE_SOFTMAX.value:
-            _backpropagate_softmax(output, first, second)
-        elif opcode == Opcode.SUBTRACT_TARGETS.value:
-            _copy_vector(flat_output, flat_first, output.size)
-            _subtract_targets(output, second)
-        elif opcode == Opcode.UPDATE_TENSOR.value:
-            _update_tensor(flat_output, flat_first, flat_second)
-        else:  # SUM_BY_TOKEN and SUM_BY_POSITION
-            _sum_gradient_rows(output, first, second)
-        if row["result_offset"] >= 0:
-            _copy_vector(result[row["result_offset"] :], flat_output, output.size)
+    """Execute `table` once per row of `tokens`, each time on the previous row of `results`."""
+    for index in range(len(tokens)):
+        result = results[index]
+        _copy_vector(arena, tokens[index], tokens.shape[1])
+        for row in table:
+            opcode, operands, arguments = row["opcode"], row["operands"], row["arguments"]
+            output, flat_output = _view_operand(arena, operands[0])
+            first, flat_first = _view_operand(arena, operands[1])
+            second, flat_second = _view_operand(arena, operands[2])
+            if opcode == Opcode.SLICE_TENSOR.value:
+                _slice_tensor(flat_output, parameters[arguments[0] :], arguments[3])
+            elif opcode == Opcode.EMBED_TOKENS.value:
+                _embed_tokens(output, first, second, _view_operand(arena, operands[3])[0])
+            elif opcode == Opcode.MULTIPLY_MATRICES.value:
+                multiply_matrices(output, first, second, arguments, panels)
+            elif opcode == Opcode.SWAP_AXES.value:
+                _swap_axes(flat_output, flat_first, arguments[0], arguments[1], arguments[2])
+            elif opcode == Opcode.ADD_MATRICES.value:
+                _add_matrices(flat_output, flat_first, flat_second)
+            elif opcode == Opcode.MASK_INACTIVE.value:
+                _mask_inactive(flat_output, flat_first, flat_second)
+            elif opcode == Opcode.NORMALIZE_ROWS.value:
+                _normalize_rows(output, first)
+            elif opcode == Opcode.BACKPROPAGATE_NORM.value:
+                _backpropagate_norm(output, first, second, arguments[0])
+            elif opcode == Opcode.APPLY_SOFTMAX.value:
+                _apply_softmax(output, first, arguments[0])
+            elif opcode == Opcode.BACKPROPAGATE_SOFTMAX.value:
+                _backpropagate_softmax(output, first, second)
+            elif opcode == Opcode.SUBTRACT_TARGETS.value:
+                _copy_vector(flat_output, flat_first, output.size)
+                _subtract_targets(output, second)
+            elif opcode == Opcode.UPDATE_TENSOR.value:
+                _update_tensor(flat_output, flat_first, flat_second)
+            else:  # SUM_BY_TOKEN and SUM_BY_POSITION
+                _sum_gradient_rows(output, first, second)
+            if row["result_offset"] >= 0:
+                _copy_vector(result[row["result_offset"] :], flat_output, output.size)
+        parameters = result

@@ -12,6 +12,7 @@ from roundledger.training.decoder.operations import (
     FRACTION_BITS,
     GRADIENT_SHIFT,
     VOCABULARY_SIZE,
+    WEIGHT_LIMIT,
     Opcode,
 )
 from roundledger.training.graph import Shape
@@ -199,8 +200,9 @@ class _Builder:
         return at_input
 
     def _emit_tensor(self, tensor: str) -> str:
-        offset, shape = self._tensor_offsets[tensor], self._tensor_shapes[tensor]
-        return self._emit(tensor, Opcode.SLICE_TENSOR, (PARAMETERS,), offset, *shape, shape=shape)
+        shape = self._tensor_shapes[tensor]
+        arguments = (self._tensor_offsets[tensor], *shape, WEIGHT_LIMIT)
+        return self._emit(tensor, Opcode.SLICE_TENSOR, (PARAMETERS,), *arguments, shape=shape)
 
     def _emit_update(self, tensor: str) -> str:
         return self._emit(f"{tensor}.updated", Opcode.UPDATE_TENSOR, (tensor, f"{tensor}.gradient"))

@@ -78,8 +78,11 @@ def _compute_inverse_norms(values: Matrix) -> Matrix:
     return (1 << 32) // _compute_isqrt(_sum_rows(values * values) // values.shape[1] + ONE)
 
 
-def slice_tensor(parameters: Matrix, offset: int, row_count: int, column_count: int) -> Matrix:
-    return parameters[offset : offset + row_count * column_count].reshape(row_count, column_count)
+def slice_tensor(
+    parameters: Matrix, offset: int, row_count: int, column_count: int, limit: int
+) -> Matrix:
+    tensor = parameters[offset : offset + row_count * column_count]
+    return tensor.clip(-limit, limit).reshape(row_count, column_count)
 
 
 def embed_tokens(tokens: Matrix, embedding: Matrix, positions: Matrix) -> Matrix:

@@ -1,7 +1,7 @@
 """The decoder as a `Program`: settings, data shards, traced steps and evaluation."""
 
 import struct
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from functools import cached_property, partial
 from typing import ClassVar
 
@@ -102,24 +102,26 @@ class DecoderProgram(Program):
         routine = build_training_routine(self.dimensions)
         compiled = CompiledRoutine(routine)
         load = build_load_operation(self.recipe, "load_weights", WEIGHT_LIMIT)
+        step_count = self.settings["local_steps"]
+        # The parameters before each step, and after the last.
+        names = [load.name, *(f"step{index}/{PARAMETERS}" for index in range(step_count))]
 
-        def compute_step(
-            source: str, target: str, context: OperationContext, values: Mapping[str, Value]
+        def compute_steps(
+            indices: Sequence[int], context: OperationContext, values: Mapping[str, Value]
         ) -> dict[str, Value]:
-            if source == load.name:
-                values = {source: load.compute(context, *(values[name] for name in load.inputs))}
-            return {target: compiled.compute_result(values[source], context.data)}
+            # Slicing saturates too, so base stripes need only be joined, and one needs no copy.
+            parts = [values[name] for name in ([names[indices[0]]] if indices[0] else load.inputs)]
+            parameters = np.concatenate(parts) if len(parts) > 1 else parts[0]
+            results = compiled.compute_results(parameters, context.data)
+            return {names[index + 1]: row for index, row in zip(indices, results, strict=True)}
 
         steps = []
-        source = load.name
-        for step_index in range(self.settings["local_steps"]):
+        for index in range(step_count):
             # Loading is not a step of its own, because anyone could derive that step's digest.
-            operations = [] if step_index else [load]
-            operations += self._build_operations(routine, step_index, source)
-            target = operations[-1].name
-            steps.append(Step(operations, partial(compute_step, source, target)))
-            source = target
-        return [*steps, build_encode_step(self.recipe, source)]
+            operations = [] if index else [load]
+            operations += self._build_operations(routine, index, names[index])
+            steps.append(Step(operations, compute_steps))
+        return [*steps, build_encode_step(self.recipe, names[-1])]
 
     def select_windows(self, step_index: int, round_number: int, host_index: int) -> list[range]:
         """Return the windows of one step. Shards partition the offsets at which windows start."""
@@ -140,7 +142,7 @@ class DecoderProgram(Program):
         return [range(offset, offset + self._window_bytes) for offset in offsets]
 
     def compute_loss(self, weights: Weights, dataset: Dataset) -> float:
-        parameters = _load_parameters(weights)
+        parameters = weights.concatenate_stripes()
         data = dataset.read_ranges(self.get_held_out_ranges())
         windows = np.frombuffer(data, np.uint8).reshape(-1, self._window_bytes)
         total = 0.0
@@ -152,7 +154,7 @@ class DecoderProgram(Program):
     def compute_logits(self, weights: Weights, prompt: bytes) -> NDArray[np.float64]:
         # The model has no start token, so an empty prompt stands for the start of a line.
         window = np.frombuffer(prompt[-self.dimensions.context_length :] or b"\n", np.uint8)
-        logits = self._run_inference(_load_parameters(weights), window[np.newaxis])
+        logits = self._run_inference(weights.concatenate_stripes(), window[np.newaxis])
         return logits[len(window) - 1, :]
 
     @cached_property
@@ -163,7 +165,7 @@ class DecoderProgram(Program):
         """Return the logits at each position of `windows`, which is padded to a whole batch."""
         tokens = np.zeros(self.dimensions.tokens_shape, np.uint8)
         tokens[: windows.shape[0], : windows.shape[1]] = windows
-        logits = self._inference_routine.compute_result(parameters, tokens.tobytes())
+        logits = self._inference_routine.compute_results(parameters, tokens.tobytes())
         row_count = len(windows) * self.dimensions.context_length
         return logits.reshape(-1, VOCABULARY_SIZE)[:row_count] / ONE
 
@@ -203,10 +205,6 @@ def sum_cross_entropy(logits: NDArray[np.float64], windows: Value) -> float:
     # Logits saturate at 64, so the exponentials cannot overflow.
     target_logits = logits[np.arange(len(logits)), windows[:, 1:].reshape(-1)]
     return float((np.log(np.exp(logits).sum(axis=1)) - target_logits).sum())
-
-
-def _load_parameters(weights: Weights) -> Value:
-    return weights.concatenate_stripes().clip(-WEIGHT_LIMIT, WEIGHT_LIMIT)
 
 
 def _compute_instruction(
