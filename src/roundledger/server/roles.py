@@ -50,4 +50,9 @@ def _build_aggregator(directory: NodeDirectory, config: NodeConfig, context: Nod
 
     text = read_file(directory.dataset_path, manifest.recipe.dataset.byte_count)
     loader = load_initial_weights if manifest.parent else None
-    return Aggregator(context, config.settings.aggregator, text, loader)
+    settings, archive = config.settings.aggregator, None
+    if settings.archive:
+        from roundledger.server.aggregator.s3_archive import S3Archive
+
+        archive = S3Archive(settings.archive, directory.path)
+    return Aggregator(context, settings, text, loader, archive)

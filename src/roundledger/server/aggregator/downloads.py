@@ -12,8 +12,8 @@ from roundledger.protocol.replies import NotFoundError
 from roundledger.server.aggregator.derivation import Deriver
 from roundledger.server.aggregator.history_store import StripeCommit
 from roundledger.server.aggregator.stripe import Stripe
-from roundledger.server.aggregator.tasks import SingleFlight
 from roundledger.server.aggregator.weights import WeightsBuilder
+from roundledger.server.caching import SingleFlight
 from roundledger.storage.disk import DamagedRecordError
 from roundledger.training.aggregation import serialize_weights
 

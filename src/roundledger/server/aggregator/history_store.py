@@ -15,9 +15,8 @@ from roundledger.protocol.digests import Digest, hash_object
 from roundledger.protocol.encoding import Record, Unsigned, decode, encode
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.archive import ARCHIVE_BLOCK_BYTES, Archive
-from roundledger.server.aggregator.cache import LruCache
 from roundledger.server.aggregator.round_store import Extent, read_extent
-from roundledger.server.aggregator.tasks import SingleFlight
+from roundledger.server.caching import LruCache, SingleFlight
 from roundledger.storage.disk import DamagedRecordError, Disk, StorageError
 from roundledger.storage.framing import HEADER_BYTES
 from roundledger.storage.segment import SegmentFile

@@ -13,8 +13,7 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.entries import Commit
 from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.replies import Assignment, NotFoundError, UnavailableError
-from roundledger.server.aggregator.cache import LruCache
-from roundledger.server.aggregator.tasks import SingleFlight
+from roundledger.server.caching import LruCache, SingleFlight
 from roundledger.server.follower import LedgerFollower
 from roundledger.server.node import NodeContext
 

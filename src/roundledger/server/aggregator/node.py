@@ -21,7 +21,7 @@ from roundledger.server.aggregator.member import GroupMember, SharedComponents
 from roundledger.server.aggregator.reporter import Reporter
 from roundledger.server.aggregator.screening import Screener
 from roundledger.server.aggregator.settings import AggregatorSettings
-from roundledger.server.aggregator.startup import claim_directory, load_kernels
+from roundledger.server.aggregator.startup import check_format, load_kernels
 from roundledger.server.aggregator.stripe import Stripe
 from roundledger.server.aggregator.tasks import LOGGED_FAILURE_COUNT, ChangeSignal
 from roundledger.server.aggregator.witness import HeaderWitness
@@ -108,10 +108,10 @@ class Aggregator:
 
     async def _recover(self) -> None:
         """Catch up with the ledger and index the disk, however long either is unavailable."""
-        context, failure_count = self._context, 0
+        failure_count = 0
         while True:
             try:
-                await asyncio.to_thread(claim_directory, context.disk, context.run.run_id)
+                await asyncio.to_thread(check_format, self._context.disk)
                 await self.ledger.synchronize()
                 await run_concurrently(member.recover() for member in self.members.values())
                 await self._shared.witness.recover()

@@ -83,6 +83,8 @@ class PendingUpdates:
                 objects.append(StoredObject(round_number, update.header, update.payload))
         if objects:
             await rounds.store(objects)
+        else:
+            self._stripe.changes.notify()  # `reconcile` has yet to judge the entries.
         for pending in written:
             pending.is_stored_locally = True
         return RelayReply(tuple(bool(entry and self._is_stored(entry)) for entry in entries))

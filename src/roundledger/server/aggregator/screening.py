@@ -8,7 +8,6 @@ from roundledger.client.concurrency import run_concurrently
 from roundledger.protocol.entries import RecordScreens
 from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.replies import NotFoundError, RequestError
-from roundledger.server.aggregator.cache import LruCache
 from roundledger.server.aggregator.derivation import Deriver
 from roundledger.server.aggregator.endpoints import (
     GET_STATISTICS,
@@ -17,7 +16,7 @@ from roundledger.server.aggregator.endpoints import (
 )
 from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.stripe import Stripe
-from roundledger.server.aggregator.tasks import SingleFlight
+from roundledger.server.caching import LruCache, SingleFlight
 from roundledger.server.node import NodeContext
 from roundledger.training.screens import StatisticsCollector, StripeStatistics, select_outliers
 

@@ -1,10 +1,24 @@
 """The `[aggregator]` table of node.toml."""
 
-from msgspec import Struct
+from typing import Annotated
+
+from msgspec import Meta, Struct
 
 from roundledger.protocol.encoding import Positive, Unsigned
 
 MIB = 1024 * 1024
+
+
+class ArchiveSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    """An existing bucket of an S3-compatible server, to which final rounds' updates move."""
+
+    endpoint_url: Annotated[str, Meta(pattern=r"^https?://\S+$")]
+    bucket: Annotated[str, Meta(min_length=1)]
+    access_key_id: Annotated[str, Meta(min_length=1)]
+    # A file that holds the secret access key, relative to the directory of node.toml.
+    secret_key_file: str
+    region: Annotated[str, Meta(pattern=r"^[a-zA-Z0-9-]+$")] = "us-east-1"
+    timeout_ms: Positive = 30_000
 
 
 class AggregatorSettings(Struct, frozen=True, forbid_unknown_fields=True):
@@ -22,3 +36,5 @@ class AggregatorSettings(Struct, frozen=True, forbid_unknown_fields=True):
     scrub_bytes_per_second: Positive = 16 * MIB
     # The delay between the end of one pass over the stored files and the next.
     scrub_interval_ms: Positive = 60_000
+    # Without an archive, every accepted update stays on this disk.
+    archive: ArchiveSettings | None = None

@@ -2,7 +2,6 @@
 
 from msgspec import structs
 
-from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Record, Unsigned, decode, encode
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.recipe import Recipe
@@ -20,21 +19,18 @@ WARM_UP_PARAMETERS = 64
 
 class _Format(Record, frozen=True):
     version: Unsigned
-    run_id: Digest
 
 
-def claim_directory(disk: Disk, run_id: Digest) -> None:
-    """Label the directory, or raise `ConfigurationError` if it has another run's or format's."""
-    expected = _Format(FORMAT_VERSION, run_id)
+def check_format(disk: Disk) -> None:
+    """Label a new directory, or raise `ConfigurationError` if it has another format version."""
     try:
-        actual = decode(read_snapshot(disk, FORMAT_FILE_NAME), _Format)
+        version = decode(read_snapshot(disk, FORMAT_FILE_NAME), _Format).version
     except DamagedRecordError:
-        write_snapshot(disk, FORMAT_FILE_NAME, encode(expected))
+        write_snapshot(disk, FORMAT_FILE_NAME, encode(_Format(FORMAT_VERSION)))
         return
-    if actual != expected:
+    if version != FORMAT_VERSION:
         raise ConfigurationError(
-            f"the data directory holds format version {actual.version} of run "
-            f"{actual.run_id.hex()}; expected version {FORMAT_VERSION} of run {run_id.hex()}"
+            f"the data directory has format version {version}; expected {FORMAT_VERSION}"
         )
 
 

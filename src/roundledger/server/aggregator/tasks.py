@@ -1,10 +1,10 @@
-"""The concurrency patterns that the aggregator's components share."""
+"""The loop that runs the aggregator's background work, and the failures that it survives."""
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Coroutine, Hashable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager
-from typing import Any, Generic, NoReturn, TypeVar
+from typing import NoReturn
 
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import RequestError, UnavailableError
@@ -13,8 +13,6 @@ from roundledger.storage.disk import StorageError
 
 logger = logging.getLogger(__name__)
 
-KeyT = TypeVar("KeyT", bound=Hashable)
-ValueT = TypeVar("ValueT")
 
 # Failures of a peer or a disk. Any other exception is a bug, and ends the process.
 RECOVERABLE_ERRORS = (RequestError, StorageError, VerificationError)
@@ -66,21 +64,3 @@ class ChangeSignal(ChangeNotifier):
             else:
                 failure_count = 0
                 await self.wait_until(has_changed, max_idle_ms)
-
-
-class SingleFlight(Generic[KeyT, ValueT]):
-    """Shares one computation among concurrent callers. It continues if they time out."""
-
-    def __init__(self) -> None:
-        self.running: dict[KeyT, asyncio.Task[ValueT]] = {}
-
-    async def compute(self, key: KeyT, start: Callable[[], Coroutine[Any, Any, ValueT]]) -> ValueT:
-        if key not in self.running:
-            self.running[key] = asyncio.create_task(start())
-            self.running[key].add_done_callback(lambda _: self._remove_task(key))
-        return await asyncio.shield(self.running[key])
-
-    def _remove_task(self, key: KeyT) -> None:
-        task = self.running.pop(key)
-        if not task.cancelled():
-            task.exception()  # Marks a failure as retrieved, in case every caller has left.

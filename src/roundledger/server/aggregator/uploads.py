@@ -50,7 +50,7 @@ class UploadHandler:
         try:
             status = await self._process_upload(upload)
         except asyncio.CancelledError:
-            self._witness.add_headers([upload.header])
+            self._witness.offer_header(upload.header)
             raise
         except (RequestError, VerificationError):
             await self._witness.keep_header(upload.header)

@@ -11,12 +11,11 @@ from roundledger.protocol.checkpoints import build_checkpoint
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.replies import UnavailableError
-from roundledger.server.aggregator.cache import LruCache
 from roundledger.server.aggregator.derivation import Deriver
 from roundledger.server.aggregator.history_store import StripeCommit
 from roundledger.server.aggregator.states import HeldState, StateStore
 from roundledger.server.aggregator.stripe import Stripe
-from roundledger.server.aggregator.tasks import SingleFlight
+from roundledger.server.caching import LruCache, SingleFlight
 from roundledger.training.aggregation import hash_weights
 from roundledger.training.codecs.base import Int32Array
 

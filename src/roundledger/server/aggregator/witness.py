@@ -73,17 +73,23 @@ class HeaderWitness:
             if self._compare_header(signed) or judge_header(state, header) is Admission.ACCEPTED:
                 continue
             kept = self._headers.setdefault(executor_index, {})
-            if self._is_fillable(header) or self._make_room(kept):
-                kept[header.slot] = signed
-                if not is_settled:
-                    self._unsettled[header] = signed
-                self._log.add_header(signed)
-                self._compare_with_state(header)
-                self._changes.notify()
+            self._make_room(kept)
+            kept[header.slot] = signed
+            if not is_settled:
+                self._unsettled[header] = signed
+            self._log.add_header(signed)
+            self._compare_with_state(header)
+            self._changes.notify()
+
+    def offer_header(self, signed: SignedHeader) -> None:
+        """Keep a header from a client, unless its executor has too many that are unsettled."""
+        kept = self._headers.get(signed.body.executor_index, {})
+        if self._compare_header(signed) or self._is_fillable(signed.body) or self._make_room(kept):
+            self.add_headers([signed])
 
     async def keep_header(self, header: SignedHeader) -> None:
-        """Keep a refused header, and wait until it is durable unless the disk fails."""
-        self.add_headers([header])
+        """Offer a refused header, and wait until it is durable unless the disk fails."""
+        self.offer_header(header)
         with suppress(UnavailableError):
             await self._log.flush()
 

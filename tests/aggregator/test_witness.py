@@ -1,0 +1,105 @@
+import asyncio
+from contextlib import suppress
+
+import pytest
+
+from roundledger.protocol.contributions import Slot
+from roundledger.protocol.replies import InvalidRequestError, RequestError, UnavailableError
+from roundledger.server.aggregator.witness import MAX_HEADERS_PER_EXECUTOR
+from tests.aggregator.cluster import Cluster, run_simulated
+from tests.simulation.loop import wait_until
+
+CHEATER = 3
+
+
+async def start_with_conflict(**options):
+    cluster = await Cluster(**options).start()
+    cluster.replica.open_round()
+    return cluster, cluster.build_uploads(CHEATER), cluster.build_uploads(CHEATER, "other")
+
+
+async def expect_conviction(cluster):
+    await wait_until(lambda: CHEATER in cluster.state.convictions)
+    assert cluster.state.convictions[CHEATER].offence == "equivocation"
+
+
+async def send_future_headers(cluster, count):
+    for round_number in range(100, 100 + count):
+        [upload] = cluster.build_uploads(CHEATER, slot=Slot(round_number, bytes(32), CHEATER))
+        with pytest.raises(RequestError):
+            await cluster.send_upload(0, upload)
+
+
+@pytest.mark.parametrize("phase", ["open", "committed", "final"])
+@run_simulated
+async def test_a_second_header_convicts_in_every_phase(phase):
+    cluster, _, [second] = await start_with_conflict()
+    await cluster.fill_round()
+    if phase != "open":
+        await cluster.close_round()
+    if phase == "final":
+        await cluster.run_rounds(10, is_finalized=True)
+    with pytest.raises(InvalidRequestError):
+        await cluster.send_upload(1, second)
+    await expect_conviction(cluster)
+
+
+@run_simulated
+async def test_a_second_header_on_an_abandoned_base_convicts():
+    cluster = await Cluster().start()
+    await cluster.run_rounds(1)
+    cluster.replica.open_round()
+    [second] = cluster.build_uploads(CHEATER, "other")
+    await cluster.run_rounds(1)
+    cluster.replica.convict_participant(0)
+    await cluster.run_rounds(3, is_finalized=True)
+    assert list(cluster.state.convictions) == [0]
+    with pytest.raises(RequestError):
+        await cluster.send_upload(1, second)
+    await expect_conviction(cluster)
+
+
+@run_simulated
+async def test_unaccepted_headers_at_disjoint_groups_convict():
+    cluster, first, second = await start_with_conflict(
+        parameter_count=8200, stripe_groups=((0,), (1,), (2,))
+    )
+    assert await cluster.send_upload(1, first[1]) == "stored"
+    assert await cluster.send_upload(2, second[2]) == "stored"
+    await cluster.submit_uploads(cluster.build_uploads(0))
+    await wait_until(lambda: cluster.state.open_round.contributions)
+    await cluster.close_round()
+    await expect_conviction(cluster)
+
+
+@run_simulated
+async def test_an_isolated_node_keeps_the_header_through_a_flood_and_a_crash():
+    cluster, _, [second] = await start_with_conflict()
+    await asyncio.sleep(0.1)
+    cluster.isolate_node(0)
+    await wait_until(lambda: not cluster.nodes[0].is_ready())
+    await send_future_headers(cluster, 2 * MAX_HEADERS_PER_EXECUTOR)
+    with pytest.raises(UnavailableError):
+        await cluster.send_upload(0, second)
+    assert cluster.get_metric(0, "witnessed_headers") == MAX_HEADERS_PER_EXECUTOR + 1
+    cluster.crash_node(0)
+    await cluster.run_rounds(2, is_finalized=True)
+    cluster.network.heal()
+    cluster.start_node(0)
+    await expect_conviction(cluster)
+
+
+@run_simulated
+async def test_a_header_sent_before_its_round_opens_convicts():
+    cluster = await Cluster().start()
+    base_digest = cluster.state.manifest.initial_checkpoint.compute_weights_digest()
+    await send_future_headers(cluster, 3 * MAX_HEADERS_PER_EXECUTOR)
+    await asyncio.sleep(1)
+    [early] = cluster.build_uploads(CHEATER, "other", Slot(1, base_digest, CHEATER))
+    with pytest.raises(RequestError):
+        await cluster.send_upload(0, early)
+    assert cluster.get_metric(0, "witnessed_headers") == MAX_HEADERS_PER_EXECUTOR
+    cluster.replica.open_round()
+    with suppress(InvalidRequestError):
+        await cluster.submit_uploads(cluster.build_uploads(CHEATER))
+    await expect_conviction(cluster)
