@@ -2,8 +2,8 @@
 
 from roundledger.dispute.game import Game
 from roundledger.dispute.party import Party
-from roundledger.protocol.audits import Challenge, SlotResult
-from roundledger.protocol.contributions import Header, Slot, compute_trace_commitment
+from roundledger.protocol.audits import Challenge
+from roundledger.protocol.contributions import Header, Slot
 from roundledger.training.dataset import WholeDataset
 from roundledger.training.execution import execute_contribution
 from roundledger.training.registry import build_initial_weights, build_recipe, load_program
@@ -43,8 +43,7 @@ class GameFixture:
 
     def compute_result(self, program):
         execution = execute_contribution(program, self.slot, self.weights, self.dataset)
-        commitment = compute_trace_commitment(self.run.run_id, self.slot, execution.step_digests)
-        return SlotResult(execution.update_digest, commitment)
+        return execution.compute_result(self.run.run_id, self.slot)
 
     def build_challenge(self, claimed_result, challenger_result):
         header = Header(

@@ -21,11 +21,10 @@ from roundledger.protocol.api.participation import (
 from roundledger.protocol.audits import (
     AuditPass,
     Challenge,
-    SlotResult,
     compute_knowledge_digest,
     get_claimed_result,
 )
-from roundledger.protocol.contributions import SignedHeader, compute_trace_commitment, hash_header
+from roundledger.protocol.contributions import SignedHeader, hash_header
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import RoundledgerError, VerificationError
 from roundledger.protocol.replies import NotFoundError, RequestError
@@ -46,8 +45,7 @@ async def audit_header(
     header = signed_header.body
     inputs = await context.load_inputs(header.slot, stripe_weights)
     execution = await context.executor.reexecute_header(header, *inputs)
-    commitment = compute_trace_commitment(context.run.run_id, header.slot, execution.step_digests)
-    result = SlotResult(execution.update_digest, commitment)
+    result = execution.compute_result(context.run.run_id, header.slot)
     if result == get_claimed_result(header):
         return execution
     # A false challenge convicts its signer, so rule out a transient fault of this machine.

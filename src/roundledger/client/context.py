@@ -59,6 +59,22 @@ class RunResources:
         self.dataset = PartialDataset(recipe.dataset)
         self.weights_cache = weights_cache or WeightsCache(recipe)
 
+    async def load_dataset(self, downloader: Downloader, slot: Slot) -> Dataset:
+        byte_ranges = self.program.get_data_ranges(slot.round_number, slot.host_index)
+        await downloader.fill_dataset(self.dataset, byte_ranges)
+        return self.dataset
+
+    async def load_inputs(
+        self, downloader: Downloader, slot: Slot, stripe_weights: tuple[Digest, ...]
+    ) -> tuple[Weights, Dataset]:
+        """Return what an execution of `slot` reads, in any lineage."""
+        weights = Weights(stripe_weights)
+        if self.program.reads_weights:
+            weights = await self.weights_cache.load_weights(
+                downloader, slot.round_number - 1, stripe_weights
+            )
+        return weights, await self.load_dataset(downloader, slot)
+
 
 @dataclass(frozen=True)
 class ParticipantContext:
@@ -79,17 +95,9 @@ class ParticipantContext:
         return self.signing_key.sign(self.run.run_id, statement)
 
     async def load_dataset(self, slot: Slot) -> Dataset:
-        byte_ranges = self.resources.program.get_data_ranges(slot.round_number, slot.host_index)
-        await self.downloader.fill_dataset(self.resources.dataset, byte_ranges)
-        return self.resources.dataset
+        return await self.resources.load_dataset(self.downloader, slot)
 
     async def load_inputs(
         self, slot: Slot, stripe_weights: tuple[Digest, ...]
     ) -> tuple[Weights, Dataset]:
-        """Return what an execution of `slot` reads, in any lineage."""
-        weights = Weights(stripe_weights)
-        if self.resources.program.reads_weights:
-            weights = await self.resources.weights_cache.load_weights(
-                self.downloader, slot.round_number - 1, stripe_weights
-            )
-        return weights, await self.load_dataset(slot)
+        return await self.resources.load_inputs(self.downloader, slot, stripe_weights)

@@ -14,7 +14,7 @@ from roundledger.protocol.api.disputes import GET_QUESTION, MAX_MOVE_BYTES, SUBM
 from roundledger.protocol.api.nodes import REEXECUTE_STRIPE, ReexecuteReply, ReexecuteRequest
 from roundledger.protocol.api.participation import AuditTask
 from roundledger.protocol.audits import SlotResult, get_claimed_result
-from roundledger.protocol.contributions import Slot, compute_trace_commitment, hash_header
+from roundledger.protocol.contributions import Slot, hash_header
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.entries import RecordLoss, RecordVerdict
 from roundledger.protocol.errors import RoundledgerError
@@ -27,7 +27,6 @@ from roundledger.server.node import NodeContext
 from roundledger.server.referee.evaluator import Evaluator
 from roundledger.server.referee.exchanges import ExchangeRouter
 from roundledger.server.referee.settings import RefereeSettings
-from roundledger.training.registry import load_program
 
 # Listing jobs reads every pending audit, so a burst of entries shares one pass.
 MIN_SCHEDULING_INTERVAL_MS = 20
@@ -42,10 +41,10 @@ class Referee:
         self._run = context.run
         self._settings = settings
         self._standby_delay_ms = context.node_index * settings.standby_delay_ms
-        self._program = load_program(context.run.manifest.recipe)
         self._follower = LedgerFollower(context)
         self._router = ExchangeRouter(self._follower)
-        self._evaluator = Evaluator(context, self._program, settings.max_reexecutions)
+        self._evaluator = Evaluator(context, settings.max_reexecutions)
+        self._program = self._evaluator.program
         self._counts = Counter(games=0, aborted_games=0, verdicts=0)
         self.service = Service(lambda: self._follower.state.position)
         self.service.bind(GET_QUESTION, self._router.get_question)
@@ -140,18 +139,17 @@ class Referee:
         header = request.header.body
         if request.stripe_index >= self._program.recipe.stripe_count:
             raise InvalidRequestError(f"the run has no stripe_index={request.stripe_index}")
-        result = await self._compute_result(header.slot, request.stripe_weights)
+        execution = await self._evaluator.execute_slot(header.slot, request.stripe_weights)
+        result = execution.compute_result(self._run.run_id, header.slot)
         if result != get_claimed_result(header):
             await self._propose_verdict(Verdict(request.header, (), result))
             raise InvalidRequestError(f"executor {header.executor_index} signed a false header")
-        execution = await self._evaluator.execute_slot(header.slot, request.stripe_weights)
         payload = execution.stripe_payloads[request.stripe_index]
         return ReexecuteReply(self._follower.state.position, payload)
 
     async def _compute_result(self, slot: Slot, stripe_weights: tuple[Digest, ...]) -> SlotResult:
         execution = await self._evaluator.execute_slot(slot, stripe_weights)
-        commitment = compute_trace_commitment(self._run.run_id, slot, execution.step_digests)
-        return SlotResult(execution.update_digest, commitment)
+        return execution.compute_result(self._run.run_id, slot)
 
     async def _propose_verdict(self, verdict: Verdict) -> None:
         reply = await self._follower.propose(RecordVerdict(verdict))

@@ -1,0 +1,71 @@
+"""Verification of certificates and inclusion proofs from the owner's public key alone."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from roundledger.protocol.certificates import Certificate, Finalization, InclusionProof
+from roundledger.protocol.contributions import hash_header
+from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.manifest import Run, compute_majority, verify_manifest
+from roundledger.protocol.merkle import verify_merkle_proof
+from roundledger.protocol.orders import Order, ReplaceReplicaKey
+from roundledger.protocol.signatures import PublicKey, Signed, verify_signature
+
+
+@dataclass(frozen=True)
+class VerifiedCertificate:
+    run: Run
+    certificate: Certificate
+
+    @property
+    def finalization(self) -> Finalization:
+        return self.certificate.finalization
+
+    @property
+    def unaudited_count(self) -> int:
+        """The number of contributions in the whole lineage that nobody re-executed."""
+        finalization = self.finalization
+        return finalization.lineage_contribution_count - finalization.lineage_reexecuted_count
+
+
+def _derive_replica_keys(run: Run, key_replacements: Sequence[Signed[Order]]) -> list[PublicKey]:
+    replica_keys = list(run.manifest.replica_keys)
+    sequence_number = 0
+    for signed_order in key_replacements:
+        order = verify_signature(run.run_id, signed_order, run.manifest.owner_key)
+        action = order.action
+        if not isinstance(action, ReplaceReplicaKey) or action.replica_index >= len(replica_keys):
+            raise VerificationError(f"order {order.sequence_number} replaces no replica's key")
+        if order.sequence_number <= sequence_number:
+            raise VerificationError("the certificate's key replacements are out of sequence")
+        sequence_number = order.sequence_number
+        replica_keys[action.replica_index] = action.public_key
+    return replica_keys
+
+
+def verify_certificate(certificate: Certificate, owner_key: PublicKey) -> VerifiedCertificate:
+    """Raise unless every cosignature is valid and a majority of the replicas signed."""
+    run = verify_manifest(certificate.manifest, owner_key)
+    finalization = certificate.finalization
+    replica_keys = _derive_replica_keys(run, finalization.key_replacements)
+    signer_keys = set()
+    for cosignature in certificate.cosignatures:
+        index = cosignature.replica_index
+        if index >= len(replica_keys) or replica_keys[index] in signer_keys:
+            raise VerificationError(f"cosigner replica_index={index} is unknown or repeated")
+        signed = Signed(finalization, cosignature.signature)
+        verify_signature(run.run_id, signed, replica_keys[index])
+        signer_keys.add(replica_keys[index])
+    if len(signer_keys) < (majority := compute_majority(len(replica_keys))):
+        raise VerificationError(
+            f"the certificate has {len(signer_keys)} cosignatures and needs {majority}"
+        )
+    return VerifiedCertificate(run, certificate)
+
+
+def verify_inclusion_proof(proof: InclusionProof, owner_key: PublicKey) -> VerifiedCertificate:
+    """Raise unless the certified round holds the header. Its executor's key is not known here."""
+    verified = verify_certificate(proof.certificate, owner_key)
+    header_digest = hash_header(verified.run.run_id, proof.header.body)
+    verify_merkle_proof(verified.finalization.contribution_root, header_digest, proof.merkle_proof)
+    return verified

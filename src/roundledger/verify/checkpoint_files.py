@@ -1,0 +1,145 @@
+"""Checkpoints as safetensors files of float32 tensors, with their certificate in the metadata.
+
+A Q16 weight has fewer than 24 significant bits, so float32 holds it exactly, and the certified
+digests can be recomputed from the tensors that a framework loads.
+"""
+
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+from safetensors import SafetensorError, safe_open
+from safetensors.numpy import save_file
+
+from roundledger.protocol.checkpoints import Checkpoint
+from roundledger.protocol.encoding import Positive, Record
+from roundledger.protocol.errors import ConfigurationError, DecodingError, VerificationError
+from roundledger.protocol.manifest import Manifest, Run, verify_manifest
+from roundledger.protocol.signatures import PublicKey, Signed
+from roundledger.storage.disk import StorageError
+from roundledger.training.codecs.base import Int32Array
+from roundledger.training.optimizer import WEIGHT_FRACTION_BITS
+from roundledger.training.program import Program, split_tensors
+from roundledger.training.registry import load_program
+from roundledger.training.weights import Weights
+from roundledger.verify.certificates import VerifiedCertificate, verify_certificate
+from roundledger.verify.files import decode_versioned, encode_versioned, label_errors, replace_file
+from roundledger.verify.proof_files import CertificateEvidence
+
+CHECKPOINT_FORMAT = "roundledger-checkpoint"
+WEIGHTS_NAME = "model.safetensors"
+_WEIGHT_SCALE = np.float32(2**WEIGHT_FRACTION_BITS)
+
+
+class _NonFinalClaim(Record, frozen=True, tag="non_final"):
+    """What one replica said about a committed round. Nobody signed it."""
+
+    manifest: Signed[Manifest]
+    round_number: Positive
+    checkpoint: Checkpoint
+
+
+class CheckpointMetadata(Record, frozen=True):
+    source: CertificateEvidence | _NonFinalClaim
+
+
+@dataclass(frozen=True)
+class LoadedCheckpoint:
+    """Weights that match `checkpoint`."""
+
+    run: Run
+    round_number: int
+    checkpoint: Checkpoint
+    # None if the round was not final when it was fetched.
+    certificate: VerifiedCertificate | None
+    weights: Weights
+
+    def get_certificate(self) -> VerifiedCertificate:
+        if self.certificate is None:
+            raise VerificationError(
+                f"the checkpoint has no certificate: round {self.round_number} was not final "
+                "when it was fetched"
+            )
+        return self.certificate
+
+
+def is_checkpoint_path(path: Path) -> bool:
+    return path.is_dir() or path.suffix.lower() == ".safetensors"
+
+
+def save_checkpoint(path: Path, loaded: LoadedCheckpoint) -> None:
+    recipe = loaded.run.manifest.recipe
+    parameters = np.empty(recipe.parameter_count, np.float32)
+    for index, stripe in enumerate(loaded.weights.get_stripes()):
+        values = parameters[recipe.stripe_bounds[index] : recipe.stripe_bounds[index + 1]]
+        values[:] = _convert_to_float(stripe)
+        if not np.array_equal(values * _WEIGHT_SCALE, stripe):
+            raise ConfigurationError(f"stripe {index} has weights that float32 cannot hold exactly")
+    metadata = CheckpointMetadata(
+        CertificateEvidence(loaded.certificate.certificate)
+        if loaded.certificate
+        else _NonFinalClaim(loaded.run.signed_manifest, loaded.round_number, loaded.checkpoint)
+    )
+    tensors = split_tensors(load_program(recipe).tensor_shapes, parameters)
+    header = {CHECKPOINT_FORMAT: encode_versioned(CHECKPOINT_FORMAT, metadata).hex()}
+    with replace_file(path) as partial_path:
+        try:
+            save_file(tensors, partial_path, header)
+        except SafetensorError as error:
+            raise StorageError(f"cannot write {path}: {error}") from error
+
+
+def load_checkpoint(path: Path, owner_key: PublicKey | None) -> LoadedCheckpoint:
+    """Read and verify a checkpoint file, or the directory that `fetch` wrote.
+
+    With `owner_key` None, the manifest is verified against the key that it names itself.
+    """
+    path = path / WEIGHTS_NAME if path.is_dir() else path
+    with label_errors(path):
+        try:
+            with safe_open(path, framework="numpy") as file:
+                return _read_checkpoint(file, owner_key)
+        except SafetensorError as error:
+            raise DecodingError(f"malformed safetensors file: {error}") from error
+
+
+def _read_checkpoint(file: Any, owner_key: PublicKey | None) -> LoadedCheckpoint:
+    try:
+        metadata = bytes.fromhex((file.metadata() or {})[CHECKPOINT_FORMAT])
+    except (KeyError, ValueError) as error:
+        raise DecodingError(f"the file has no hexadecimal metadata {CHECKPOINT_FORMAT}") from error
+    source = decode_versioned(CHECKPOINT_FORMAT, metadata, CheckpointMetadata).source
+    if isinstance(source, CertificateEvidence):
+        owner_key = owner_key or source.certificate.manifest.body.owner_key
+        certificate = verify_certificate(source.certificate, owner_key)
+        run, finalization = certificate.run, certificate.finalization
+        round_number, checkpoint = finalization.round_number, finalization.checkpoint
+    else:
+        run = verify_manifest(source.manifest, owner_key or source.manifest.body.owner_key)
+        certificate, round_number, checkpoint = None, source.round_number, source.checkpoint
+    weights = _read_weights(file, load_program(run.manifest.recipe))
+    if weights.stripe_digests != checkpoint.stripe_weights:
+        raise VerificationError(f"the tensors are not the weights of round {round_number}")
+    return LoadedCheckpoint(run, round_number, checkpoint, certificate, weights)
+
+
+def _read_weights(file: Any, program: Program) -> Weights:
+    names = file.keys()
+    slices = {name: file.get_slice(name) for name in names}
+    layout = {name: (item.get_dtype(), tuple(item.get_shape())) for name, item in slices.items()}
+    if layout != {name: ("F32", shape) for name, shape in program.tensor_shapes.items()}:
+        raise VerificationError("the names, shapes or types of the tensors are not the program's")
+    parameters = np.empty(program.parameter_count, np.int32)
+    for name, target in split_tensors(program.tensor_shapes, parameters).items():
+        tensor = file.get_tensor(name)
+        with np.errstate(invalid="ignore", over="ignore"):
+            target[...] = tensor * _WEIGHT_SCALE
+        if not np.array_equal(_convert_to_float(target).view(np.int32), tensor.view(np.int32)):
+            raise VerificationError(f"tensor {name!r} has a value that is not a Q16 number")
+    return Weights.from_stripes(np.split(parameters, program.recipe.stripe_bounds[1:-1]))
+
+
+def _convert_to_float(weights: Int32Array) -> NDArray[np.float32]:
+    return weights.astype(np.float32) / _WEIGHT_SCALE

@@ -1,0 +1,196 @@
+"""Downloads all that offline replay needs. A second run resumes, repairs or extends an export."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
+from roundledger.client.concurrency import run_concurrently
+from roundledger.client.reader import Reader
+from roundledger.client.session import Session
+from roundledger.client.transfers import Downloader
+from roundledger.protocol.api.stripes import GET_UPDATES, UpdatesRead
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import Buffer, encode
+from roundledger.protocol.errors import ConfigurationError, VerificationError
+from roundledger.protocol.history import ChainLink, CommittedRound
+from roundledger.protocol.manifest import Run
+from roundledger.protocol.replies import Position
+from roundledger.training.dataset import PartialDataset
+from roundledger.training.registry import load_program
+from roundledger.verify.certificates import VerifiedCertificate
+from roundledger.verify.downloads import fetch_verified_certificate
+from roundledger.verify.export_directory import (
+    MANIFEST_NAME,
+    ExportDirectory,
+    LedgerSegment,
+    extend_link,
+    get_update_bytes,
+    open_export,
+    sum_update_file,
+)
+from roundledger.verify.files import PARTIAL_SUFFIX, replace_file, write_file
+from roundledger.verify.ledger_scan import scan_ledger
+from roundledger.verify.progress import ProgressCallback, ignore_progress
+from roundledger.verify.proof_files import CertificateEvidence, write_proof_file
+
+MAX_PARALLEL_FILES = 8
+UPDATES_RANGE_BYTES = 4 * 1024 * 1024
+# A ledger segment ends with the entry that reaches this size.
+SEGMENT_BYTES = 4 * 1024 * 1024
+
+_Job = Callable[[], Awaitable[None]]
+
+
+async def export_run(
+    session: Session, run: Run, root: Path, report_progress: ProgressCallback = ignore_progress
+) -> VerifiedCertificate:
+    """Export up to the latest final round, and return its certificate. Progress counts rounds."""
+    directory = await asyncio.to_thread(_prepare_directory, root, run)
+    with suppress(VerificationError):
+        # A replica that lags must not replace an earlier export's certificate with an older one.
+        as_of = directory.read_certificate().finalization.as_of
+        session.observe_position(Position(epoch=0, log_index=as_of.log_index))
+    certificate = await fetch_verified_certificate(session, run)
+    await _download_ledger(session, directory, certificate.finalization.as_of.log_index)
+
+    jobs = _Exporter(session, directory).iterate_jobs(certificate, report_progress)
+
+    async def run_jobs() -> None:
+        for job in jobs:
+            await job()
+
+    await run_concurrently(run_jobs() for _ in range(MAX_PARALLEL_FILES))
+    evidence = CertificateEvidence(certificate.certificate)
+    await asyncio.to_thread(write_proof_file, directory.certificate_path, evidence)
+    return certificate
+
+
+def _prepare_directory(root: Path, run: Run) -> ExportDirectory:
+    if (root / MANIFEST_NAME).exists():
+        directory = open_export(root, owner_key=None)
+        if directory.run != run:
+            raise ConfigurationError(f"{root} holds an export of run {directory.run.run_id.hex()}")
+        return directory
+    if any(path.name != MANIFEST_NAME + PARTIAL_SUFFIX for path in root.glob("*")):
+        raise ConfigurationError(f"{root} is not empty and holds no {MANIFEST_NAME} of an export")
+    directory = ExportDirectory(root, run)
+    directory.write_manifest()
+    return directory
+
+
+async def _download_ledger(session: Session, directory: ExportDirectory, last_index: int) -> None:
+    """Continue after the last segment of the stored, undamaged prefix."""
+    link = ChainLink(0, directory.run.run_id)
+    with suppress(VerificationError):
+        for _, stored_link in directory.iterate_segments(last_index):
+            if stored_link.log_index <= last_index:
+                link = stored_link
+    entries: list[bytes] = []
+    byte_count = 0
+    async for entry in Reader(session).follow_entries(link.log_index + 1, last_index):
+        entries.append(entry)
+        byte_count += len(entry)
+        if byte_count >= SEGMENT_BYTES or link.log_index + len(entries) == last_index:
+            path, link = directory.get_segment_path(link.log_index + 1), extend_link(link, entries)
+            segment = LedgerSegment(tuple(entries), link.chain_digest)
+            await asyncio.to_thread(write_file, path, encode(segment))
+            entries, byte_count = [], 0
+
+
+async def _ensure_file(
+    path: Path, read_verified: Callable[[], object], fetch_data: Callable[[], Awaitable[Buffer]]
+) -> None:
+    try:
+        await asyncio.to_thread(read_verified)
+    except VerificationError:
+        await asyncio.to_thread(write_file, path, await fetch_data())
+
+
+class _Exporter:
+    def __init__(self, session: Session, directory: ExportDirectory) -> None:
+        self._session = session
+        self._directory = directory
+        self._manifest = directory.run.manifest
+        self._downloader = Downloader(session, self._manifest)
+
+    def iterate_jobs(
+        self, certificate: VerifiedCertificate, report_progress: ProgressCallback
+    ) -> Iterator[_Job]:
+        """Yield one job per file, while scanning the stored ledger."""
+        directory, recipe = self._directory, self._manifest.recipe
+        finalization, stripe_indexes = certificate.finalization, range(recipe.stripe_count)
+        yield partial(
+            _ensure_file, directory.dataset_path, directory.read_dataset, self._fetch_dataset
+        )
+        if self._manifest.parent:
+            yield from (partial(self._ensure_initial_weights, index) for index in stripe_indexes)
+        reads_weights = load_program(recipe).reads_weights
+        delta_digests: set[Digest] = set()
+        for entry in scan_ledger(directory.run, directory.iterate_entries(finalization.as_of)):
+            if final_round := entry.outcome.final_round:
+                for index in stripe_indexes:
+                    yield partial(self._ensure_updates, final_round.commit, index)
+                report_progress(final_round.commit.round_number, finalization.round_number)
+            for step in entry.base_path.steps if entry.base_path and reads_weights else ():
+                for index, digest in enumerate(step.stripe_deltas):
+                    if digest not in delta_digests:
+                        delta_digests.add(digest)
+                        yield partial(self._ensure_delta, index, step.round_number, digest)
+
+    async def _fetch_dataset(self) -> bytes:
+        dataset = PartialDataset(self._manifest.recipe.dataset)
+        byte_ranges = [range(dataset.spec.byte_count)] if dataset.spec.byte_count else []
+        await self._downloader.fill_dataset(dataset, byte_ranges)
+        return dataset.read_ranges(byte_ranges)
+
+    async def _ensure_initial_weights(self, stripe_index: int) -> None:
+        digest = self._manifest.initial_checkpoint.stripe_weights[stripe_index]
+        await _ensure_file(
+            self._directory.get_initial_weights_path(stripe_index),
+            partial(self._directory.read_initial_weights, stripe_index),
+            partial(self._downloader.fetch_weights, stripe_index, 0, digest),
+        )
+
+    async def _ensure_delta(self, stripe_index: int, round_number: int, digest: Digest) -> None:
+        await _ensure_file(
+            self._directory.get_delta_path(digest),
+            partial(self._directory.read_delta, stripe_index, digest),
+            partial(self._downloader.fetch_delta, stripe_index, round_number, digest),
+        )
+
+    async def _ensure_updates(self, commit: CommittedRound, stripe_index: int) -> None:
+        path = self._directory.get_updates_path(commit.round_number, stripe_index)
+        with suppress(VerificationError):
+            return await asyncio.to_thread(self._verify_updates, path, commit, stripe_index)
+        # After a mismatch, the next attempt prefers another member of the group.
+        for attempt_index in range(len(self._manifest.stripe_groups[stripe_index])):
+            with suppress(VerificationError), replace_file(path) as partial_path:
+                rotation = commit.round_number + attempt_index
+                await self._download_updates(partial_path, commit, stripe_index, rotation)
+                return await asyncio.to_thread(
+                    self._verify_updates, partial_path, commit, stripe_index
+                )
+        raise VerificationError(f"no aggregator sent the committed updates for {path}")
+
+    async def _download_updates(
+        self, path: Path, commit: CommittedRound, stripe_index: int, rotation: int
+    ) -> None:
+        """Write range by range, because a round's updates can be larger than memory."""
+        names = self._manifest.list_group_names(stripe_index)
+        update_bytes = get_update_bytes(self._manifest.recipe, stripe_index)
+        total_bytes = commit.contribution_count * update_bytes
+        target = (stripe_index, commit.round_number, commit.results[stripe_index].aggregate)
+        with path.open("wb") as file:
+            for offset in range(0, total_bytes, UPDATES_RANGE_BYTES):
+                byte_count = min(UPDATES_RANGE_BYTES, total_bytes - offset)
+                request = UpdatesRead(*target, offset=offset, max_bytes=byte_count)
+                reply = await self._session.call(names, GET_UPDATES, request, rotation=rotation)
+                await asyncio.to_thread(file.write, reply.data[:byte_count])
+
+    def _verify_updates(self, path: Path, commit: CommittedRound, stripe_index: int) -> None:
+        recipe = self._manifest.recipe
+        stripe_sum, _ = sum_update_file(path, recipe, stripe_index, commit.contribution_count)
+        if stripe_sum.compute_digest() != commit.results[stripe_index].aggregate:
+            raise VerificationError(f"{path} does not sum to the committed aggregate")

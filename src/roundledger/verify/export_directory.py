@@ -1,0 +1,188 @@
+"""The files of an export. Every read verifies what it returns and names the file on failure.
+
+| Path                       | Content                                                         |
+|----------------------------|-----------------------------------------------------------------|
+| manifest.bin               | the format version of the directory and the signed manifest     |
+| certificate.proof          | the certificate; it is written last and completes the export    |
+| ledger/INDEX.bin           | entries from INDEX on, and the chain digest after the last one  |
+| updates/ROUND-STRIPE.bin   | one stripe of a final round's updates, in order of host index   |
+| deltas/DIGEST.bin          | a delta that leads to the base of a verdict's re-execution      |
+| initial-weights/STRIPE.bin | only for a run that continues another                           |
+| dataset.bin                | the training text                                               |
+"""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from roundledger.protocol.digests import Digest, hash_object
+from roundledger.protocol.encoding import Record, decode_canonical
+from roundledger.protocol.entries import extend_chain
+from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.history import ChainLink
+from roundledger.protocol.manifest import Manifest, Run, verify_manifest
+from roundledger.protocol.recipe import Recipe
+from roundledger.protocol.signatures import PublicKey, Signed
+from roundledger.training.aggregation import StripeSum, deserialize_weights
+from roundledger.training.codecs import create_codec
+from roundledger.training.codecs.base import Int32Array
+from roundledger.training.dataset import WholeDataset, verify_text
+from roundledger.verify.certificates import VerifiedCertificate, verify_certificate
+from roundledger.verify.files import (
+    decode_versioned,
+    encode_versioned,
+    label_errors,
+    read_file,
+    write_file,
+)
+from roundledger.verify.proof_files import CERTIFICATE_NAME, CertificateEvidence, read_proof_file
+
+EXPORT_FORMAT = "roundledger-export"
+MANIFEST_NAME = "manifest.bin"
+# Updates are read, hashed, validated and summed in batches that stay in the cache.
+UPDATE_BATCH_BYTES = 2 * 1024 * 1024
+# Each batch passes over all totals once, which dominates for a few large, sparse updates.
+MIN_UPDATE_BATCH_COUNT = 16
+
+
+class _ManifestFile(Record, frozen=True):
+    manifest: Signed[Manifest]
+
+
+class LedgerSegment(Record, frozen=True):
+    entries: tuple[bytes, ...]
+    # The certificate authenticates the chain. This digest only tells which file is damaged.
+    chain_digest: Digest
+
+
+def extend_link(link: ChainLink, entries: Sequence[bytes]) -> ChainLink:
+    chain_digest = link.chain_digest
+    for entry in entries:
+        chain_digest = extend_chain(chain_digest, entry)
+    return ChainLink(link.log_index + len(entries), chain_digest)
+
+
+def get_update_bytes(recipe: Recipe, stripe_index: int) -> int:
+    parameter_count = len(recipe.get_stripe_range(stripe_index))
+    return create_codec(recipe.update_codec).get_encoded_bytes(parameter_count)
+
+
+def sum_update_file(
+    path: Path, recipe: Recipe, stripe_index: int, update_count: int
+) -> tuple[StripeSum, list[Digest]]:
+    """Return the sum and the digests of the valid payloads in `path`, for the caller to compare."""
+    stripe_sum = StripeSum(recipe, stripe_index)
+    digests: list[Digest] = []
+    if update_count == 0:
+        return stripe_sum, digests
+    codec, size = create_codec(recipe.update_codec), get_update_bytes(recipe, stripe_index)
+    batch_count = min(update_count, max(MIN_UPDATE_BATCH_COUNT, UPDATE_BATCH_BYTES // size))
+    buffer = memoryview(bytearray(batch_count * size))
+    with label_errors(path), path.open("rb") as file:
+        if (file_bytes := path.stat().st_size) != update_count * size:
+            raise VerificationError(f"it has {file_bytes} bytes, expected {update_count * size}")
+        while byte_count := file.readinto(buffer):
+            payloads = [buffer[offset : offset + size] for offset in range(0, byte_count, size)]
+            for payload in payloads:
+                digests.append(hash_object(payload))
+                codec.validate(payload, len(stripe_sum.totals), recipe.norm_cap)
+            stripe_sum.add_payloads(payloads)
+    return stripe_sum, digests
+
+
+def _read_object(path: Path, digest: Digest, byte_count: int) -> bytes:
+    with label_errors(path):
+        data = read_file(path, byte_count)
+        if hash_object(data) != digest:
+            raise VerificationError(f"the content does not match digest {digest.hex()}")
+    return data
+
+
+@dataclass(frozen=True)
+class ExportDirectory:
+    root: Path
+    run: Run
+
+    @property
+    def certificate_path(self) -> Path:
+        return self.root / CERTIFICATE_NAME
+
+    @property
+    def dataset_path(self) -> Path:
+        return self.root / "dataset.bin"
+
+    def get_segment_path(self, first_index: int) -> Path:
+        return self.root / "ledger" / f"{first_index:012}.bin"
+
+    def get_updates_path(self, round_number: int, stripe_index: int) -> Path:
+        return self.root / "updates" / f"{round_number:08}-{stripe_index:04}.bin"
+
+    def get_delta_path(self, digest: Digest) -> Path:
+        return self.root / "deltas" / f"{digest.hex()}.bin"
+
+    def get_initial_weights_path(self, stripe_index: int) -> Path:
+        return self.root / "initial-weights" / f"{stripe_index:04}.bin"
+
+    def write_manifest(self) -> None:
+        data = encode_versioned(EXPORT_FORMAT, _ManifestFile(self.run.signed_manifest))
+        write_file(self.root / MANIFEST_NAME, data)
+
+    def read_certificate(self) -> VerifiedCertificate:
+        with label_errors(self.certificate_path):
+            evidence = read_proof_file(self.certificate_path)
+            if (
+                not isinstance(evidence, CertificateEvidence)
+                or evidence.certificate.manifest != self.run.signed_manifest
+            ):
+                raise VerificationError(f"it is not a certificate of the run in {MANIFEST_NAME}")
+            return verify_certificate(evidence.certificate, self.run.manifest.owner_key)
+
+    def read_dataset(self) -> WholeDataset:
+        spec = self.run.manifest.recipe.dataset
+        with label_errors(self.dataset_path):
+            return verify_text(spec, read_file(self.dataset_path, spec.byte_count))
+
+    def read_delta(self, stripe_index: int, digest: Digest) -> bytes:
+        recipe = self.run.manifest.recipe
+        parameter_count = len(recipe.get_stripe_range(stripe_index))
+        byte_count = create_codec(recipe.delta_codec).get_encoded_bytes(parameter_count)
+        return _read_object(self.get_delta_path(digest), digest, byte_count)
+
+    def read_initial_weights(self, stripe_index: int) -> Int32Array:
+        manifest, path = self.run.manifest, self.get_initial_weights_path(stripe_index)
+        digest = manifest.initial_checkpoint.stripe_weights[stripe_index]
+        byte_count = 4 * len(manifest.recipe.get_stripe_range(stripe_index))
+        return deserialize_weights(_read_object(path, digest, byte_count))
+
+    def iterate_segments(self, last_index: int) -> Iterator[tuple[Sequence[bytes], ChainLink]]:
+        """Yield each segment's entries with the link after them, until `last_index` is covered."""
+        link = ChainLink(0, self.run.run_id)
+        while link.log_index < last_index:
+            path = self.get_segment_path(link.log_index + 1)
+            with label_errors(path):
+                segment = decode_canonical(read_file(path), LedgerSegment)
+                link = extend_link(link, segment.entries)
+                if not segment.entries or link.chain_digest != segment.chain_digest:
+                    raise VerificationError("the entries do not match the hash chain")
+            yield segment.entries, link
+
+    def iterate_entries(self, as_of: ChainLink) -> Iterator[bytes]:
+        """Yield the ledger's entries. After the last, raise unless the chain ends at `as_of`."""
+        link = None
+        for entries, segment_link in self.iterate_segments(as_of.log_index):
+            link = segment_link
+            yield from entries
+        if link != as_of:
+            raise VerificationError(
+                f"{self.root / 'ledger'}: the hash chain does not end at the certified digest "
+                f"{as_of.chain_digest.hex()} at log_index={as_of.log_index}"
+            )
+
+
+def open_export(root: Path, owner_key: PublicKey | None) -> ExportDirectory:
+    """With `owner_key` None, the manifest is verified against the key that it names itself."""
+    path = root / MANIFEST_NAME
+    with label_errors(path):
+        manifest = decode_versioned(EXPORT_FORMAT, read_file(path), _ManifestFile).manifest
+        run = verify_manifest(manifest, owner_key or manifest.body.owner_key)
+    return ExportDirectory(root, run)

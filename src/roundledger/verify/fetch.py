@@ -1,0 +1,155 @@
+"""Selects a checkpoint, downloads it, and writes it with its certificate and model card."""
+
+import asyncio
+from dataclasses import dataclass
+from pathlib import Path
+
+from roundledger.client.reader import Reader
+from roundledger.client.session import Session
+from roundledger.client.transfers import Downloader
+from roundledger.client.weights_cache import WeightsCache
+from roundledger.protocol.api.reads import Phase
+from roundledger.protocol.api.stripes import ByteRange
+from roundledger.protocol.checkpoints import Checkpoint, build_checkpoint
+from roundledger.protocol.errors import ConfigurationError, RoundledgerError
+from roundledger.protocol.history import CommittedRound
+from roundledger.protocol.manifest import Run
+from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport
+from roundledger.verify.certificates import VerifiedCertificate
+from roundledger.verify.checkpoint_files import WEIGHTS_NAME, LoadedCheckpoint, save_checkpoint
+from roundledger.verify.downloads import fetch_verified_certificate
+from roundledger.verify.files import write_file
+from roundledger.verify.model_card import format_model_card
+from roundledger.verify.progress import ProgressCallback, ignore_progress
+from roundledger.verify.proof_files import CERTIFICATE_NAME, CertificateEvidence, write_proof_file
+
+MODEL_CARD_NAME = "README.md"
+
+
+class CheckpointRefusedError(RoundledgerError):
+    """The checkpoint does not meet the caller's `Selection`."""
+
+
+@dataclass(frozen=True)
+class Selection:
+    # None: the latest round that the other fields allow, not counting advisories.
+    round_number: int | None = None
+    allow_non_final: bool = False
+    allow_advisory: bool = False
+    # Require that every contribution of the lineage was re-executed.
+    fully_verified: bool = False
+
+    def __post_init__(self) -> None:
+        if self.fully_verified and self.allow_non_final:
+            raise ConfigurationError("--fully-verified excludes --allow-non-final")
+
+
+@dataclass
+class _MeteredTransport:
+    transport: Transport
+    total_bytes: int
+    report_progress: ProgressCallback
+    received_bytes: int = 0
+
+    async def call(
+        self,
+        node_name: str,
+        endpoint: Endpoint[RequestT, ReplyT],
+        request: RequestT,
+        *,
+        timeout_ms: int,
+    ) -> ReplyT:
+        reply = await self.transport.call(node_name, endpoint, request, timeout_ms=timeout_ms)
+        if isinstance(reply, ByteRange):
+            self.received_bytes += len(reply.data)
+            # An old round needs deltas in addition to one snapshot.
+            self.report_progress(self.received_bytes, max(self.received_bytes, self.total_bytes))
+        return reply
+
+
+async def fetch_checkpoint(
+    session: Session,
+    run: Run,
+    output_directory: Path,
+    selection: Selection,
+    report_progress: ProgressCallback = ignore_progress,
+) -> LoadedCheckpoint:
+    """Write the selected checkpoint to `output_directory`. Progress counts bytes."""
+    for name in (WEIGHTS_NAME, MODEL_CARD_NAME, CERTIFICATE_NAME):
+        if (output_directory / name).exists():
+            raise ConfigurationError(f"{output_directory / name} exists; choose another directory")
+    round_number, checkpoint, certificate = await _select_checkpoint(session, run, selection)
+    recipe = run.manifest.recipe
+    transport = _MeteredTransport(session.transport, 4 * recipe.parameter_count, report_progress)
+    metered_session = Session(
+        transport, session.replica_names, session.random, retry_timeout_ms=session.retry_timeout_ms
+    )
+    metered_session.observe_position(session.position)
+    weights = await WeightsCache(recipe, max_bytes=0).load_weights(
+        Downloader(metered_session, run.manifest), round_number, checkpoint.stripe_weights
+    )
+    loaded = LoadedCheckpoint(run, round_number, checkpoint, certificate, weights)
+    await asyncio.to_thread(_write_files, output_directory, loaded)
+    return loaded
+
+
+def _write_files(directory: Path, loaded: LoadedCheckpoint) -> None:
+    save_checkpoint(directory / WEIGHTS_NAME, loaded)
+    write_file(directory / MODEL_CARD_NAME, format_model_card(loaded).encode())
+    if loaded.certificate:
+        evidence = CertificateEvidence(loaded.certificate.certificate)
+        write_proof_file(directory / CERTIFICATE_NAME, evidence)
+
+
+async def _select_checkpoint(
+    session: Session, run: Run, selection: Selection
+) -> tuple[int, Checkpoint, VerifiedCertificate | None]:
+    reader, round_number = Reader(session), selection.round_number
+    if round_number is None and selection.allow_non_final:
+        round_number = (await reader.fetch_status()).head_round or None
+    if round_number and (commit := await _find_non_final_commit(reader, round_number)):
+        if not selection.allow_non_final:
+            raise CheckpointRefusedError(
+                f"round {round_number} is not final and can still be rolled back; "
+                "--allow-non-final downloads it without a certificate"
+            )
+        return round_number, build_checkpoint(commit.results), None
+
+    certificate = await fetch_verified_certificate(session, run, round_number)
+    if selection.fully_verified and round_number is None:
+        certificate = await _find_fully_verified(session, certificate)
+    finalization = certificate.finalization
+    if selection.fully_verified and certificate.unaudited_count:
+        raise CheckpointRefusedError(
+            f"nobody re-executed {certificate.unaudited_count} of the "
+            f"{finalization.lineage_contribution_count} contributions up to round "
+            f"{finalization.round_number}, so neither it nor a later round is fully verified"
+        )
+    if finalization.advisories and not selection.allow_advisory:
+        first_round = min(advisory.slot.round_number for advisory in finalization.advisories)
+        raise CheckpointRefusedError(
+            f"round {finalization.round_number} has an advisory: round {first_round} holds a "
+            "proved fake; choose an earlier --round, or pass --allow-advisory"
+        )
+    return finalization.round_number, finalization.checkpoint, certificate
+
+
+async def _find_non_final_commit(reader: Reader, round_number: int) -> CommittedRound | None:
+    summary = (await reader.fetch_round(round_number)).summary
+    if summary.commit is None:
+        raise CheckpointRefusedError(f"round {round_number} is {summary.phase}, not committed")
+    return None if summary.phase is Phase.FINAL else summary.commit
+
+
+async def _find_fully_verified(
+    session: Session, latest: VerifiedCertificate
+) -> VerifiedCertificate:
+    """Return the last certificate with no unaudited work, or that of round 1 if there is none."""
+    lowest, highest = 1, latest.finalization.round_number
+    while lowest < highest:
+        middle = (lowest + highest + 1) // 2
+        if (await fetch_verified_certificate(session, latest.run, middle)).unaudited_count:
+            highest = middle - 1
+        else:
+            lowest = middle
+    return await fetch_verified_certificate(session, latest.run, lowest)

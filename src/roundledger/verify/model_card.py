@@ -1,0 +1,81 @@
+"""The Markdown model card that accompanies a fetched checkpoint."""
+
+import json
+
+from roundledger.protocol.certificates import Finalization
+from roundledger.verify.checkpoint_files import WEIGHTS_NAME, LoadedCheckpoint
+
+
+def describe_audits(finalization: Finalization) -> list[str]:
+    """Return one sentence per fact that bears on whether the lineage holds a fake."""
+    total, reexecuted = (
+        finalization.lineage_contribution_count,
+        finalization.lineage_reexecuted_count,
+    )
+    # Rounding down never shows 100% for a lineage with unaudited work.
+    percent = 1000 * reexecuted // total / 10 if total else 100
+    sentences = [f"Audits re-executed {reexecuted:,} of {total:,} contributions ({percent:g}%)."]
+    if count := finalization.unaudited_convicted_count:
+        sentences.append(f"Keys that were convicted later made {count:,} unaudited contributions.")
+    return sentences + [
+        f"Advisory: the contribution for host {advisory.slot.host_index} in round "
+        f"{advisory.slot.round_number} is a proved fake (ledger entry {advisory.log_index})."
+        for advisory in finalization.advisories
+    ]
+
+
+def _format_code(value: object) -> str:
+    """Return `value` as a code span that its own characters cannot end."""
+    text = json.dumps(value).replace("`", r"\u0060").replace("|", r"\u007c")
+    return f"`{text}`"
+
+
+def _describe_trust(loaded: LoadedCheckpoint) -> list[str]:
+    if loaded.certificate is None:
+        return ["**Not final.** It has no certificate, and an audit can still roll it back."]
+    finalization, manifest = loaded.certificate.finalization, loaded.run.manifest
+    return [
+        f"Final: cosigned by {len(loaded.certificate.certificate.cosignatures)} of "
+        f"{len(manifest.replica_keys)} replicas, as of ledger entry "
+        f"{finalization.as_of.log_index}.",
+        "",
+        *(f"- {sentence}" for sentence in describe_audits(finalization)),
+        "",
+        "A contribution that nobody re-executed can be a fake. Obtain the owner's key from the",
+        "owner, and add `--url` to look for newer advisories:",
+        "",
+        f"    roundledger verify {WEIGHTS_NAME} --owner-key KEY",
+    ]
+
+
+def format_model_card(loaded: LoadedCheckpoint) -> str:
+    manifest = loaded.run.manifest
+    recipe = manifest.recipe
+    facts = {
+        "Run name": _format_code(manifest.name),
+        "Run id": loaded.run.run_id.hex(),
+        "Owner key": manifest.owner_key.hex(),
+        "Checkpoint digest": loaded.checkpoint.compute_digest().hex(),
+        "Weights digest": loaded.weights.digest.hex(),
+        "Program": f"{_format_code(recipe.program.name)}, version {recipe.program.version}",
+        "Settings": _format_code(recipe.program.settings),
+        "Parameters": f"{recipe.parameter_count:,}, as float32 multiples of 2^-16",
+        "Dataset": f"{recipe.dataset.byte_count:,} bytes, root {recipe.dataset.root.hex()}",
+    }
+    if parent := manifest.parent:
+        facts["Continues"] = (
+            f"round {parent.round_number} of run {parent.run_id.hex()}, whose audits are not "
+            "counted below"
+        )
+    lines = [
+        f"# Checkpoint of round {loaded.round_number}",
+        "",
+        "| Field | Value |",
+        "|---|---|",
+        *(f"| {name} | {value} |" for name, value in facts.items()),
+        "",
+        "## Trust",
+        "",
+        *_describe_trust(loaded),
+    ]
+    return "\n".join(lines) + "\n"

@@ -1,0 +1,52 @@
+"""Self-contained proof files. Each carries the manifest and the enrollment that it relies on."""
+
+from pathlib import Path
+
+from roundledger.protocol.certificates import Certificate, InclusionProof
+from roundledger.protocol.encoding import Record
+from roundledger.protocol.enrollment import Enrollment
+from roundledger.protocol.evidence import EquivocationProof, FraudProof
+from roundledger.protocol.manifest import Manifest
+from roundledger.protocol.signatures import Signed
+from roundledger.verify.files import decode_versioned, encode_versioned, read_file, write_file
+
+PROOF_FORMAT = "roundledger-proof"
+CERTIFICATE_NAME = "certificate.proof"
+
+
+class CertificateEvidence(Record, frozen=True, tag="certificate"):
+    certificate: Certificate
+
+
+class InclusionEvidence(Record, frozen=True, tag="inclusion"):
+    # That of the header's executor.
+    enrollment: Enrollment
+    proof: InclusionProof
+
+
+class FraudEvidence(Record, frozen=True, tag="fraud"):
+    manifest: Signed[Manifest]
+    enrollment: Enrollment
+    proof: FraudProof
+
+
+class EquivocationEvidence(Record, frozen=True, tag="equivocation"):
+    manifest: Signed[Manifest]
+    enrollment: Enrollment
+    proof: EquivocationProof
+
+
+Evidence = CertificateEvidence | InclusionEvidence | FraudEvidence | EquivocationEvidence
+
+
+class ProofFile(Record, frozen=True):
+    evidence: Evidence
+
+
+def write_proof_file(path: Path, evidence: Evidence) -> None:
+    write_file(path, encode_versioned(PROOF_FORMAT, ProofFile(evidence)))
+
+
+def read_proof_file(path: Path) -> Evidence:
+    """Return unverified evidence, for `findings.verify_evidence`."""
+    return decode_versioned(PROOF_FORMAT, read_file(path), ProofFile).evidence
