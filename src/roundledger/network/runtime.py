@@ -3,6 +3,7 @@
 import gc
 import os
 import resource
+import sys
 
 MAX_OPEN_FILES = 1_048_576
 # Work is spread over processes, so a thread pool in each BLAS would only oversubscribe the cores.
@@ -14,6 +15,10 @@ SINGLE_THREAD_ENVIRONMENT = dict.fromkeys(
 def limit_blas_threads() -> None:
     """Call before NumPy is imported."""
     os.environ.update(SINGLE_THREAD_ENVIRONMENT)
+
+
+def count_usable_cores() -> int:
+    return len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
 
 
 def raise_file_limit() -> int:
