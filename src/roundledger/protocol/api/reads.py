@@ -159,62 +159,70 @@ class InclusionReply(Reply, frozen=True):
     proof: InclusionProof
 
 
-def _build_route(path: str) -> Route:
+def build_read_route(path: str) -> Route:
     return Route(NodeRole.REPLICA, "GET", path)
 
 
 GET_RUN = Endpoint(
-    "get_run", Empty, RunReply, "The signed manifest and node addresses.", _build_route("/v1/run")
+    "get_run",
+    Empty,
+    RunReply,
+    "The signed manifest and node addresses.",
+    build_read_route("/v1/run"),
 )
 GET_STATUS = Endpoint(
-    "get_status", Read, Status, "Progress, and what the run waits for.", _build_route("/v1/status")
+    "get_status",
+    Read,
+    Status,
+    "Progress, and what the run waits for.",
+    build_read_route("/v1/status"),
 )
 LIST_ROUNDS = Endpoint(
     "list_rounds",
     RoundsRead,
     RoundsReply,
     "Rounds of the current lineage, in order.",
-    _build_route("/v1/rounds"),
+    build_read_route("/v1/rounds"),
 )
 GET_ROUND = Endpoint(
     "get_round",
     RoundRead,
     RoundReply,
     "One round of the current lineage, with its accepted headers.",
-    _build_route("/v1/rounds/{round_number}"),
+    build_read_route("/v1/rounds/{round_number}"),
 )
 GET_PARTICIPANT = Endpoint(
     "get_participant",
     ParticipantRead,
     ParticipantReply,
     "One host or auditor.",
-    _build_route("/v1/participants/{participant_index}"),
+    build_read_route("/v1/participants/{participant_index}"),
 )
 GET_INCIDENTS = Endpoint(
     "get_incidents",
     Read,
     IncidentsReply,
     "All convictions, rollbacks and advisories.",
-    _build_route("/v1/incidents"),
+    build_read_route("/v1/incidents"),
 )
 READ_ENTRIES = Endpoint(
     "read_entries",
     EntriesRead,
     EntriesReply,
     "Consecutive committed ledger entries.",
-    _build_route("/v1/entries"),
+    build_read_route("/v1/entries"),
 )
 GET_CERTIFICATE = Endpoint(
     "get_certificate",
     CertificateRead,
     CertificateReply,
     "The certificate of a final checkpoint.",
-    _build_route("/v1/certificate"),
+    build_read_route("/v1/certificate"),
 )
 GET_INCLUSION_PROOF = Endpoint(
     "get_inclusion_proof",
     InclusionRead,
     InclusionReply,
     "Proof that a final round holds a host's contribution.",
-    _build_route("/v1/rounds/{round_number}/inclusion/{host_index}"),
+    build_read_route("/v1/rounds/{round_number}/inclusion/{host_index}"),
 )

@@ -9,7 +9,7 @@ from roundledger.protocol.contributions import SignedHeader, Slot, build_contrib
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.entries import Accept, Entry
-from roundledger.protocol.history import FinalRound
+from roundledger.protocol.history import FinalContribution, FinalRound
 from roundledger.protocol.merkle import MerkleTree
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.replica.history import HistoryStore
@@ -18,6 +18,12 @@ from roundledger.server.replica.shared_cache import SharedCache
 
 CACHED_ROUND_COUNT = 16
 LOG_READ_BYTES = 128 * 1024
+
+
+def find_host_offset(contributions: Sequence[FinalContribution], host_index: int) -> int | None:
+    offset = bisect_left(contributions, host_index, key=lambda item: item.host_index)
+    is_present = offset < len(contributions) and contributions[offset].host_index == host_index
+    return offset if is_present else None
 
 
 @dataclass(frozen=True)
@@ -29,10 +35,7 @@ class LoadedRound:
     tree: MerkleTree
 
     def find_leaf_index(self, host_index: int) -> int | None:
-        contributions = self.final_round.contributions
-        index = bisect_left(contributions, host_index, key=lambda item: item.host_index)
-        is_present = index < len(contributions) and contributions[index].host_index == host_index
-        return index if is_present else None
+        return find_host_offset(self.final_round.contributions, host_index)
 
 
 class FinalRounds:

@@ -4,13 +4,14 @@ import asyncio
 from collections.abc import Sequence
 from functools import partial
 
-from roundledger.protocol.api import nodes, participation, reads
+from roundledger.protocol.api import browsing, nodes, participation, reads
 from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.rpc import Service
 from roundledger.protocol.signatures import SigningKey
 from roundledger.server.node import NodeContext
 from roundledger.server.replica import peer_api
 from roundledger.server.replica.applier import Applier
+from roundledger.server.replica.browsing import BrowsingService
 from roundledger.server.replica.certificates import CertificateService
 from roundledger.server.replica.cluster import Cluster
 from roundledger.server.replica.duties import DutyService
@@ -64,6 +65,7 @@ class Replica:
         self._reads = ReadService(context, applier, history, final_rounds)
         self._status = StatusService(cluster, applier, self._liveness)
         self._certificates = CertificateService(run, keys, cluster, applier, final_rounds)
+        self._browsing = BrowsingService(self.log, applier, history)
         self._feed = FeedService(cluster, applier, self._liveness)
         self._bind_public_endpoints()
         self._bind_node_endpoints()
@@ -128,6 +130,11 @@ class Replica:
         bind(reads.READ_ENTRIES, self._feed.read_entries)
         bind(reads.GET_CERTIFICATE, self._certificates.get_certificate)
         bind(reads.GET_INCLUSION_PROOF, self._certificates.get_inclusion_proof)
+        bind(browsing.LIST_PARTICIPANTS, self._browsing.list_participants)
+        bind(browsing.LIST_ROUND_SLOTS, self._browsing.list_round_slots)
+        bind(browsing.LIST_HOST_SLOTS, self._browsing.list_host_slots)
+        bind(browsing.LIST_DISPUTES, self._browsing.list_disputes)
+        bind(browsing.GET_EVIDENCE, self._browsing.get_evidence)
 
     def _bind_node_endpoints(self) -> None:
         bind, call_leader = self.service.bind, self._cluster.call_leader

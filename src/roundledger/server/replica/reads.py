@@ -15,7 +15,11 @@ from roundledger.server.replica.applier import Applier
 from roundledger.server.replica.final_rounds import FinalRounds
 from roundledger.server.replica.history import HistoryStore
 from roundledger.server.replica.shared_cache import SharedCache
-from roundledger.server.replica.summaries import get_current_contributions, summarize_round
+from roundledger.server.replica.summaries import (
+    get_current_contributions,
+    summarize_participant,
+    summarize_round,
+)
 
 # The most stripe results in one list of rounds. A list always has room for one round.
 MAX_LISTED_RESULTS = 1_000
@@ -71,20 +75,7 @@ class ReadService:
 
     async def get_participant(self, request: reads.ParticipantRead) -> reads.ParticipantReply:
         await self._applier.prepare_read(request)
-        state, index = self._state, request.participant_index
-        participant = state.participants.get(index)
-        if participant is None:
-            raise NotFoundError(f"participant {index} is not enrolled")
-        return reads.ParticipantReply(
-            position=state.position,
-            public_key=participant.public_key,
-            enroll_index=participant.enroll_index,
-            is_host=participant.is_host,
-            is_auditor=participant.is_auditor,
-            is_revoked=index in state.revocations,
-            conviction=state.convictions.get(index),
-            credited_round_count=participant.credited_round_count,
-        )
+        return summarize_participant(self._state, request.participant_index)
 
     async def get_incidents(self, request: Read) -> reads.IncidentsReply:
         await self._applier.prepare_read(request)

@@ -1,9 +1,10 @@
-"""The public summary of a round."""
+"""The public summaries of rounds and participants."""
 
-from roundledger.ledger.state import Contribution, Round
-from roundledger.protocol.api.reads import Phase, RoundSummary
+from roundledger.ledger.state import Contribution, LedgerState, Round
+from roundledger.protocol.api.reads import ParticipantReply, Phase, RoundSummary
 from roundledger.protocol.checkpoints import build_checkpoint
 from roundledger.protocol.history import CommittedRound
+from roundledger.protocol.replies import NotFoundError
 
 
 def build_summary(
@@ -46,4 +47,20 @@ def summarize_round(round_: Round) -> RoundSummary:
         reexecuted_count=sum(contribution.is_reexecuted for contribution in contributions),
         loss_micronats=round_.loss_micronats,
         finalized_ms=None,
+    )
+
+
+def summarize_participant(state: LedgerState, index: int) -> ParticipantReply:
+    participant = state.participants.get(index)
+    if participant is None:
+        raise NotFoundError(f"participant {index} is not enrolled")
+    return ParticipantReply(
+        position=state.position,
+        public_key=participant.public_key,
+        enroll_index=participant.enroll_index,
+        is_host=participant.is_host,
+        is_auditor=participant.is_auditor,
+        is_revoked=index in state.revocations,
+        conviction=state.convictions.get(index),
+        credited_round_count=participant.credited_round_count,
     )

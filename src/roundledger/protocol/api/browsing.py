@@ -1,0 +1,138 @@
+"""Paged replica reads that summarize the ledger for display. They carry no signatures."""
+
+from typing import Annotated
+
+import msgspec
+
+from roundledger.protocol.api.common import Read, Reply
+from roundledger.protocol.api.reads import ParticipantReply, build_read_route
+from roundledger.protocol.audits import AuditReason, SlotResult
+from roundledger.protocol.contributions import Header
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import Message, Positive, Unsigned
+from roundledger.protocol.rpc import Endpoint
+
+PageSize = Annotated[int, msgspec.Meta(ge=1, le=500)]
+# The number of rounds that one page of a host's slots covers.
+HOST_PAGE_ROUNDS = 12
+
+
+class PageRead(Read, frozen=True, kw_only=True):
+    offset: Unsigned = 0
+    max_count: PageSize = 100
+
+
+class ParticipantsReply(Reply, frozen=True):
+    total_count: Unsigned
+    # By participant index, in ascending order.
+    participants: dict[Unsigned, ParticipantReply]
+
+
+class PendingAudit(Message, frozen=True):
+    reason: AuditReason
+    assignee_index: Unsigned | None
+
+
+class SlotSummary(Message, frozen=True):
+    round_number: Unsigned
+    host_index: Unsigned
+    executor_index: Unsigned
+    accept_index: Unsigned
+    is_reexecuted: bool
+    # Empty for a re-executed slot if the referee did it.
+    auditor_indexes: tuple[Unsigned, ...]
+    pending_audit: PendingAudit | None
+
+
+class RoundSlotsRead(PageRead, frozen=True):
+    round_number: Positive
+
+
+class RoundSlotsReply(Reply, frozen=True):
+    total_count: Unsigned
+    slots: tuple[SlotSummary, ...]
+
+
+class HostSlotsRead(Read, frozen=True):
+    participant_index: Unsigned
+    # None: the latest opened round.
+    last_round: Positive | None = None
+
+
+class HostSlotsReply(Reply, frozen=True):
+    first_round: Unsigned
+    last_round: Unsigned
+    slots: tuple[SlotSummary, ...]
+
+
+class DisputeSummary(Message, frozen=True):
+    open_index: Unsigned
+    header: Header
+    challenger_index: Unsigned
+
+
+class DisputesReply(Reply, frozen=True):
+    disputes: tuple[DisputeSummary, ...]
+
+
+class EvidenceRead(Read, frozen=True):
+    # That of a conviction.
+    log_index: Positive
+
+
+class FalseOperation(Message, frozen=True):
+    """A fraud proof without its witness."""
+
+    party_index: Unsigned
+    step_index: Unsigned
+    operation_index: Unsigned
+    operation_name: str
+    input_state_digest: Digest
+    claimed_state_digest: Digest
+    witness_bytes: Unsigned
+
+
+class EvidenceSummary(Message, frozen=True):
+    header: Header
+    # The other header of an equivocation.
+    conflicting_header: Header | None = None
+    false_operations: tuple[FalseOperation, ...] = ()
+    reexecution: SlotResult | None = None
+    exchange_count: Unsigned = 0
+
+
+class EvidenceReply(Reply, frozen=True):
+    evidence: EvidenceSummary
+
+
+LIST_PARTICIPANTS = Endpoint(
+    "list_participants",
+    PageRead,
+    ParticipantsReply,
+    "One page of the enrolled hosts and auditors.",
+    build_read_route("/v1/participants"),
+)
+LIST_ROUND_SLOTS = Endpoint(
+    "list_round_slots",
+    RoundSlotsRead,
+    RoundSlotsReply,
+    "One page of a round's filled slots, in order of host index.",
+    build_read_route("/v1/rounds/{round_number}/slots"),
+)
+LIST_HOST_SLOTS = Endpoint(
+    "list_host_slots",
+    HostSlotsRead,
+    HostSlotsReply,
+    "A host's filled slots in one page of rounds.",
+    build_read_route("/v1/participants/{participant_index}/slots"),
+)
+LIST_DISPUTES = Endpoint(
+    "list_disputes", Read, DisputesReply, "The open disputes.", build_read_route("/v1/disputes")
+)
+GET_EVIDENCE = Endpoint(
+    "get_evidence",
+    EvidenceRead,
+    EvidenceReply,
+    "A summary of the evidence behind a conviction.",
+    build_read_route("/v1/evidence/{log_index}"),
+)

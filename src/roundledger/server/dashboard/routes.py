@@ -1,0 +1,43 @@
+"""Serves the dashboard's static files. They read everything else from the public API."""
+
+from functools import partial
+from importlib.resources import files
+from pathlib import PurePath
+
+from aiohttp import web
+
+from roundledger.network.http_server import HttpServer
+
+CONTENT_TYPES = {
+    ".html": "text/html",
+    ".css": "text/css",
+    ".js": "text/javascript",
+    ".svg": "image/svg+xml",
+}
+# Trusted Types make the browser refuse every way of parsing a string as markup or code.
+CONTENT_SECURITY_POLICY = (
+    "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; "
+    "connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
+    "require-trusted-types-for 'script'; trusted-types 'none'"
+)
+RESPONSE_HEADERS = {
+    "Content-Security-Policy": CONTENT_SECURITY_POLICY,
+    "X-Content-Type-Options": "nosniff",
+    "Referrer-Policy": "no-referrer",
+    "Cache-Control": "no-cache",
+}
+
+
+async def _send_file(
+    body: bytes, content_type: str, _request: web.BaseRequest, _parameters: dict[str, str]
+) -> web.StreamResponse:
+    return web.Response(
+        body=body, content_type=content_type, charset="utf-8", headers=RESPONSE_HEADERS
+    )
+
+
+def add_dashboard_routes(server: HttpServer) -> None:
+    for file in files(__package__).joinpath("static").iterdir():
+        if content_type := CONTENT_TYPES.get(PurePath(file.name).suffix):
+            path = "/" if file.name == "index.html" else f"/dashboard/{file.name}"
+            server.add_route(path, partial(_send_file, file.read_bytes(), content_type))

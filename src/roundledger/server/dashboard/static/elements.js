@@ -1,0 +1,77 @@
+// Building blocks of the pages. Strings only ever become text nodes or attribute values.
+
+export const PAGE_SIZE = 50;
+export const NO_VALUE = "–";
+
+function fillElement(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  element.append(...children.flat(Infinity).filter((child) => child || child === 0));
+  return element;
+}
+
+export function createElement(tag, attributes, ...children) {
+  return fillElement(document.createElement(tag), attributes, children);
+}
+
+export function createSvgElement(tag, attributes, ...children) {
+  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  return fillElement(element, attributes, children);
+}
+
+export const formatCount = (count) => count.toLocaleString("en-US");
+export const formatName = (identifier) => identifier.replaceAll("_", " ");
+export const formatLoss = (micronats) =>
+  micronats === null ? NO_VALUE : (micronats / 1e6).toFixed(3);
+
+export const createLink = (path, ...label) => createElement("a", { href: `#/${path}` }, label);
+export const createRoundLink = (number) => createLink(`rounds/${number}`, number);
+export const createParticipantLink = (index) => createLink(`participants/${index}`, index);
+export const createNote = (...content) => createElement("span", { class: "muted" }, content);
+export const createInlineList = (...items) => createElement("span", { class: "inline" }, items);
+export const createCode = (text) => (text ? createElement("code", {}, text) : NO_VALUE);
+
+export function createBadge(state) {
+  return createElement("span", { class: `badge ${state}` }, formatName(state));
+}
+
+export function createSpread(left, right) {
+  return createElement("div", { class: "spread" }, left, right);
+}
+
+export function createSection(title, { aside = null, width = "" }, ...content) {
+  const heading = createSpread(createElement("h2", {}, title), aside);
+  return createElement("section", { class: width, "aria-label": title }, heading, content);
+}
+
+/** `columns` maps each heading to a function that returns its cell for one row. */
+export function createTable(rows, emptyText, columns) {
+  if (rows.length === 0) return createNote(emptyText);
+  const createRow = (tag, cells) =>
+    createElement("tr", {}, cells.map((cell) => createElement(tag, {}, cell)));
+  const createCells = (row) => Object.values(columns).map((createCell) => createCell(row));
+  return createElement(
+    "table",
+    {},
+    createElement("thead", {}, createRow("th", Object.keys(columns))),
+    createElement("tbody", {}, rows.map((row) => createRow("td", createCells(row)))),
+  );
+}
+
+export function createDetails(valuesByLabel) {
+  const items = Object.entries(valuesByLabel).map(([label, value]) => [
+    createElement("dt", {}, label),
+    createElement("dd", {}, value),
+  ]);
+  return createElement("dl", {}, items);
+}
+
+/** Return links that set the `offset` parameter of `path` to the neighbouring pages. */
+export function createPager(path, offset, totalCount, pageSize = PAGE_SIZE) {
+  if (offset === 0 && totalCount <= pageSize) return null;
+  const pageNumber = Math.floor(offset / pageSize) + 1;
+  return createInlineList(
+    offset > 0 && createLink(`${path}?offset=${Math.max(0, offset - pageSize)}`, "Previous"),
+    createNote(`page ${pageNumber} of ${formatCount(Math.ceil(totalCount / pageSize))}`),
+    offset + pageSize < totalCount && createLink(`${path}?offset=${offset + pageSize}`, "Next"),
+  );
+}
