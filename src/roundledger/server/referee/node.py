@@ -21,7 +21,7 @@ from roundledger.protocol.errors import RoundledgerError
 from roundledger.protocol.evidence import Verdict
 from roundledger.protocol.manifest import MILLION
 from roundledger.protocol.replies import InvalidRequestError
-from roundledger.protocol.rpc import Service
+from roundledger.protocol.rpc import NodeRole, Service
 from roundledger.server.follower import LedgerFollower
 from roundledger.server.node import NodeContext
 from roundledger.server.referee.evaluator import Evaluator
@@ -41,7 +41,7 @@ class Referee:
         self._run = context.run
         self._settings = settings
         self._standby_delay_ms = context.node_index * settings.standby_delay_ms
-        self._follower = LedgerFollower(context)
+        self._follower = LedgerFollower(context, NodeRole.REFEREE)
         self._router = ExchangeRouter(self._follower)
         self._evaluator = Evaluator(context, settings.max_reexecutions)
         self._program = self._evaluator.program
