@@ -2,7 +2,6 @@
 
 import codecs
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
@@ -14,12 +13,13 @@ from numpy.typing import NDArray
 from roundledger.network.certificates import RunAuthority
 from roundledger.owner.credentials import issue_peer_identities, issue_server_identities
 from roundledger.owner.directory import ClusterUrls, RunDirectory
+from roundledger.owner.parent import ParentCheckpoint
 from roundledger.owner.placement import Placement, plan_placement
 from roundledger.owner.settings import RunSettings, TrainingSettings
 from roundledger.owner.signing import Owner, create_owner_directory, generate_seed
 from roundledger.protocol.beacon import SEGMENT_LENGTH, BeaconChain, build_beacon_chain
 from roundledger.protocol.errors import ConfigurationError
-from roundledger.protocol.manifest import Manifest, ParentLink, Run, sign_manifest
+from roundledger.protocol.manifest import Manifest, Run, sign_manifest
 from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import KeySeed, SigningKey
@@ -35,15 +35,6 @@ from roundledger.training.registry import build_recipe, find_program_class, load
 MAX_TEXT_BYTES = 1024**3
 
 _StripeSource = Callable[[int], NDArray[np.int32]]
-
-
-@dataclass(frozen=True)
-class ParentCheckpoint:
-    """A verified final checkpoint. The new run takes its weights and starts a new optimizer."""
-
-    link: ParentLink
-    recipe: Recipe
-    weights: NDArray[np.int32]
 
 
 def read_text(path: Path) -> bytes:
@@ -149,15 +140,7 @@ def _build_recipe(training: TrainingSettings, text: bytes) -> Recipe:
 def _select_initial_weights(recipe: Recipe, parent: ParentCheckpoint | None) -> _StripeSource:
     if parent is None:
         return partial(create_initial_stripe, load_program(recipe))
-    shapes, parent_shapes = (
-        list(find_program_class(spec.name).get_tensor_shapes(spec.settings).items())
-        for spec in (recipe.program, parent.recipe.program)
-    )
-    if shapes != parent_shapes:
-        raise ConfigurationError(
-            "the run's tensor shapes differ from those of the parent checkpoint, which has program "
-            f"{parent.recipe.program.name!r} with settings {parent.recipe.program.settings}"
-        )
+    parent.check_shapes(recipe)
     bounds = recipe.stripe_bounds
     return lambda stripe_index: parent.weights[bounds[stripe_index] : bounds[stripe_index + 1]]
 

@@ -12,7 +12,7 @@ import tomllib
 from collections.abc import Iterator, Mapping
 from functools import cache
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, TypeVar, get_args
 
 import msgspec
 import msgspec.inspect
@@ -94,7 +94,9 @@ def _format_table(
     subtables = []
     for field in msgspec.structs.fields(table):
         value = getattr(table, field.name)
-        if isinstance(value, msgspec.Struct | dict):
+        if value is None:
+            value = next(filter(msgspec.inspect.is_struct_type, get_args(field.type)), None)
+        if isinstance(value, msgspec.Struct | dict | type):
             subtables.append((field.name, value))
             continue
         if field.name in comments:
@@ -105,17 +107,32 @@ def _format_table(
             is_omitted = prefix.startswith(sparse_tables) and value == field.default
             yield f"{'#' if is_omitted else ''}{field.name} = {_format_value(value)}"
     for name, value in subtables:
-        yield f"\n[{prefix}{name}]"
+        yield f"\n{'#' if isinstance(value, type) else ''}[{prefix}{name}]"
         if name in comments:
             yield comments[name]
         if isinstance(value, msgspec.Struct):
             yield from _format_table(value, f"{prefix}{name}.", sparse_tables, key_comments)
-            continue
-        for key, item in value.items():
-            if key in key_comments:
-                yield f"# {key_comments[key]}"
-            is_bare = re.fullmatch(r"[\w-]+", key, re.ASCII)
-            yield f"{key if is_bare else _format_value(key)} = {_format_value(item)}"
+        elif isinstance(value, dict):
+            yield from _format_dictionary(value, key_comments)
+        else:
+            yield from _format_absent_table(value)
+
+
+def _format_dictionary(table: dict[str, object], key_comments: Mapping[str, str]) -> Iterator[str]:
+    for key, value in table.items():
+        if key in key_comments:
+            yield f"# {key_comments[key]}"
+        is_bare = re.fullmatch(r"[\w-]+", key, re.ASCII)
+        yield f"{key if is_bare else _format_value(key)} = {_format_value(value)}"
+
+
+def _format_absent_table(table_type: type) -> Iterator[str]:
+    comments = _extract_comments(table_type)
+    for field in msgspec.structs.fields(table_type):
+        if field.name in comments:
+            yield comments[field.name]
+        has_value = field.default not in (None, msgspec.NODEFAULT)
+        yield f"#{field.name} = {_format_value(field.default) if has_value else ''}".rstrip()
 
 
 def _format_value(value: object) -> str:

@@ -1,0 +1,74 @@
+"""`amend`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from roundledger.cli.options import JsonOption, RunDirectoryArgument, check_new_file
+from roundledger.cli.orders import OutputOption, issue_order, save_orders
+from roundledger.cli.output import print_report
+from roundledger.owner.credentials import reissue_server_identity, rotate_beacon, rotate_node_keys
+from roundledger.owner.directory import RunDirectory
+from roundledger.owner.settings import RunSettings
+from roundledger.owner.signing import Owner
+from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.orders import AmendAuditPolicy
+from roundledger.storage.settings_files import read_settings
+
+app = typer.Typer()
+
+_NodeArgument = Annotated[str, typer.Argument(help="A node name, such as replica-2.")]
+_ORDER_FILE_HELP = "The file for the orders that activate the new keys."
+_DEPLOYMENT_STEPS = "Copy each directory of nodes/ to its server, and restart the nodes one by one."
+_ACTIVATION_STEPS = f"{_DEPLOYMENT_STEPS} Then pass the file to `roundledger submit`."
+
+
+@app.command("audit-policy")
+def amend_audit_policy(
+    directory: RunDirectoryArgument, output: OutputOption = None, as_json: JsonOption = False
+) -> None:
+    """Apply the [audits] table of run.toml to later seals."""
+    settings = read_settings(RunDirectory(directory).run_file_path, RunSettings)
+    issue_order(directory, AmendAuditPolicy(settings.audits.build_policy()), output, as_json)
+
+
+@app.command("keys")
+def replace_node_keys(
+    directory: RunDirectoryArgument,
+    node: _NodeArgument,
+    output: Annotated[Path | None, typer.Option(help=f"{_ORDER_FILE_HELP} Replicas only.")] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Replace every secret of a node whose directory leaked."""
+    check_new_file(output)
+    owner = Owner(directory)
+    if output is None and node in owner.run.manifest.list_replica_names():
+        raise ConfigurationError(f"the keys of {node} need --output FILE for their orders")
+    actions = rotate_node_keys(owner, node)
+    if actions and output:
+        save_orders(owner, actions, output, _ACTIVATION_STEPS, as_json)
+    else:
+        print_report({"orders": []}, _DEPLOYMENT_STEPS, as_json=as_json)
+
+
+@app.command("beacon")
+def replace_beacon(
+    directory: RunDirectoryArgument,
+    output: Annotated[Path, typer.Option(help=_ORDER_FILE_HELP)],
+    as_json: JsonOption = False,
+) -> None:
+    """Start a new beacon chain before the current one ends."""
+    check_new_file(output)
+    owner = Owner(directory)
+    save_orders(owner, [rotate_beacon(owner)], output, _ACTIVATION_STEPS, as_json)
+
+
+@app.command("certificate")
+def reissue_certificate(
+    directory: RunDirectoryArgument, node: _NodeArgument, as_json: JsonOption = False
+) -> None:
+    """Certify a node for its new host name in urls.toml."""
+    reissue_server_identity(Owner(directory), node)
+    message = f"Copy nodes/{node}/keys/server.pem to its server, and restart {node}."
+    print_report({"node": node}, message, as_json=as_json)

@@ -1,0 +1,161 @@
+"""`init` and `invite`."""
+
+import shlex
+import sys
+from enum import StrEnum
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+from roundledger.cli.options import (
+    JsonOption,
+    RunDirectoryArgument,
+    check_new_file,
+    parse_owner_key,
+)
+from roundledger.cli.output import print_report
+from roundledger.client.invitation import format_invitation
+from roundledger.owner.creation import create_run, format_run_file
+from roundledger.owner.directory import RunDirectory
+from roundledger.owner.parent import ParentCheckpoint, load_parent_checkpoint
+from roundledger.owner.settings import RunSettings
+from roundledger.owner.signing import MAX_INVITES_PER_CALL, Owner
+from roundledger.protocol.errors import ConfigurationError
+from roundledger.storage.local_files import write_file
+from roundledger.storage.settings_files import convert_settings, read_settings
+
+
+class InviteRole(StrEnum):
+    HOST = "host"
+    AUDITOR = "auditor"
+    BOTH = "both"
+
+
+def initialize_run(
+    directory: RunDirectoryArgument,
+    draft: Annotated[
+        bool, typer.Option("--draft", help="Only write run.toml, to edit it before signing.")
+    ] = False,
+    name: Annotated[str | None, typer.Option(help="The run's name.")] = None,
+    text: Annotated[Path | None, typer.Option(help="The training text.")] = None,
+    machines: Annotated[
+        list[str] | None,
+        typer.Option("--machine", help="A server's host name. Repeat it for each server."),
+    ] = None,
+    replicas: Annotated[int | None, typer.Option(help="The number of replicas.")] = None,
+    round_seconds: Annotated[float | None, typer.Option(help="The length of a round.")] = None,
+    rounds: Annotated[int | None, typer.Option(help="End the run after this round.")] = None,
+    first_port: Annotated[int | None, typer.Option(help="The lowest port on each server.")] = None,
+    checkpoint: Annotated[
+        Path | None, typer.Option("--from", help="Start from this fetched, final checkpoint.")
+    ] = None,
+    owner_key: Annotated[
+        str | None, typer.Option(help="With --from: the public key of that checkpoint's owner.")
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Create keys, the signed manifest and one directory per node from DIRECTORY/run.toml.
+
+    If that file does not exist, it is written from the options and the defaults.
+    """
+    if (checkpoint is None) != (owner_key is None):
+        raise ConfigurationError("--from and --owner-key must be given together")
+    parent = None
+    if checkpoint is not None and owner_key is not None:
+        parent = load_parent_checkpoint(checkpoint, parse_owner_key(owner_key))
+    options: dict[str, object] = {
+        "name": name,
+        "training.text_file": text and str(text.absolute()),
+        "cluster.machines": machines or None,
+        "cluster.replica_count": replicas,
+        "cluster.first_port": first_port,
+        "rounds.round_seconds": round_seconds,
+        "rounds.last_round": rounds,
+    }
+    overrides = {key: value for key, value in options.items() if value is not None}
+    run_file_path = RunDirectory(directory).run_file_path
+    if not run_file_path.exists():
+        settings = _build_settings(overrides, parent)
+    elif overrides or draft:
+        raise ConfigurationError(
+            f"{run_file_path} already exists; edit it and repeat the command without "
+            f"{'--draft' if draft else 'the options for ' + ', '.join(overrides)}"
+        )
+    else:
+        settings = read_settings(run_file_path, RunSettings)
+    if draft:
+        write_file(run_file_path, format_run_file(settings).encode())
+        command = f"roundledger init {shlex.quote(str(directory))}"
+        if checkpoint:
+            command += f" --from {shlex.quote(str(checkpoint))} --owner-key {owner_key}"
+        message = f"Wrote {run_file_path}. Edit it, then run: {command}"
+        print_report({"run_file": str(run_file_path)}, message, as_json=as_json)
+    else:
+        _report_run(create_run(directory, settings, parent=parent), as_json)
+
+
+def _build_settings(overrides: dict[str, object], parent: ParentCheckpoint | None) -> RunSettings:
+    defaults = RunSettings(training=parent.build_training_settings()) if parent else RunSettings()
+    document = msgspec.to_builtins(defaults)
+    for dotted_name, value in overrides.items():
+        table_name, _, name = dotted_name.rpartition(".")
+        (document[table_name] if table_name else document)[name] = value
+    return convert_settings(document, RunSettings, "options")
+
+
+def _report_run(owner: Owner, as_json: bool) -> None:
+    manifest, urls = owner.run.manifest, owner.directory.read_urls().urls
+    path = shlex.quote(str(owner.directory.path))
+    print_report(
+        {
+            "run_id": owner.run.run_id,
+            "owner_key": manifest.owner_key,
+            "node_urls": urls,
+            "manifest": manifest,
+        },
+        f"Created run {manifest.name!r} with {manifest.recipe.parameter_count:,} parameters.",
+        f"  run id     {owner.run.run_id.hex()}",
+        f"  owner key  {manifest.owner_key.hex()}",
+        *(f"  {name:<13} {url}" for name, url in urls.items()),
+        f"Publish the owner key. Back up {owner.directory.owner_path}; no server needs it.",
+        f"Start all nodes here:  roundledger up {path}",
+        f"Or each on its server: roundledger node {path}/nodes/NAME",
+        f"Invite a volunteer:    roundledger invite {path}",
+        as_json=as_json,
+    )
+
+
+def create_invites(
+    directory: RunDirectoryArgument,
+    count: Annotated[
+        int, typer.Option(min=1, max=MAX_INVITES_PER_CALL, help="The number of invites.")
+    ] = 1,
+    role: Annotated[
+        InviteRole, typer.Option(case_sensitive=False, help="What the holder may do.")
+    ] = InviteRole.HOST,
+    output: Annotated[
+        Path | None, typer.Option(help="Write a CSV file with mode 0600 instead of printing.")
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Print one invite per line. Each is a secret, and enrolls one key."""
+    check_new_file(output)
+    invitations = Owner(directory).create_invitations(
+        count, is_host=role != InviteRole.AUDITOR, is_auditor=role != InviteRole.HOST
+    )
+    tokens = {item.invite.body.participant_index: format_invitation(item) for item in invitations}
+    indexes = (
+        f"participants {min(tokens)}-{max(tokens)}" if count > 1 else f"participant {min(tokens)}"
+    )
+    summary = f"Invited {indexes} with role {role}."
+    if output:
+        rows = "".join(f"{index},{token}\n" for index, token in tokens.items())
+        write_file(output, f"participant_index,invite\n{rows}".encode(), is_secret=True)
+        report = {"participant_indexes": list(tokens), "output": str(output)}
+        print_report(report, f"{summary} Wrote {output}.", as_json=as_json)
+    else:
+        print(summary, file=sys.stderr)
+        report = {"participant_indexes": list(tokens), "invites": list(tokens.values())}
+        print_report(report, *tokens.values(), as_json=as_json)

@@ -1,0 +1,61 @@
+"""`up` and `node`."""
+
+import asyncio
+import logging
+import signal
+from contextlib import suppress
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from roundledger.cli.options import JsonOption, RunDirectoryArgument
+from roundledger.cli.output import print_report
+from roundledger.harness.cluster import LocalCluster
+from roundledger.server.process import run_node
+
+
+def start_node(
+    directory: Annotated[Path, typer.Argument(help="A node directory, such as nodes/replica-0.")],
+    data_directory: Annotated[
+        Path | None, typer.Option(help="Overrides data_directory of node.toml.")
+    ] = None,
+) -> None:
+    """Run one node until SIGTERM or Ctrl-C. It logs JSON lines to standard error."""
+    raise typer.Exit(run_node(directory, data_directory=data_directory))
+
+
+def start_cluster(
+    directory: RunDirectoryArgument,
+    ephemeral_ports: Annotated[
+        bool,
+        typer.Option(
+            "--ephemeral-ports",
+            help="Use free loopback ports. Invites then work only until this command ends.",
+        ),
+    ] = False,
+    as_json: JsonOption = False,
+) -> None:
+    """Run every node of DIRECTORY until SIGTERM or Ctrl-C, and restart any that crashes."""
+    logging.basicConfig(format="warning: %(message)s")
+    cluster = LocalCluster(directory, ephemeral_ports=ephemeral_ports)
+
+    async def run_until_signal() -> None:
+        task = asyncio.create_task(_serve_cluster(cluster, as_json))
+        for signal_number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+        with suppress(asyncio.CancelledError):
+            await task
+
+    asyncio.run(run_until_signal())
+
+
+async def _serve_cluster(cluster: LocalCluster, as_json: bool) -> None:
+    async with cluster:
+        print_report(
+            {"node_urls": cluster.node_urls, "pids": cluster.get_pids()},
+            *(f"{name:<13} {url}" for name, url in cluster.node_urls.items()),
+            f"All nodes are ready. Logs are in {cluster.directory.logs_path}. Ctrl-C stops them.",
+            as_json=as_json,
+        )
+        await asyncio.Future()

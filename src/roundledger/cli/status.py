@@ -1,0 +1,61 @@
+"""`status`."""
+
+import asyncio
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from roundledger.cli.options import JsonOption, parse_owner_key
+from roundledger.cli.output import print_report
+from roundledger.client.connection import connect_run
+from roundledger.owner.directory import RunDirectory
+from roundledger.owner.requests import fetch_best_status
+from roundledger.protocol.api.reads import Status
+from roundledger.protocol.errors import ConfigurationError
+
+
+def show_status(
+    source: Annotated[str, typer.Argument(help="A run directory, or the URL of a replica.")],
+    owner_key: Annotated[
+        str | None, typer.Option(help="With a URL: the owner's public key.")
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Show the run's progress, the health of its nodes and what it is waiting for."""
+    if "://" not in source:
+        status = asyncio.run(fetch_best_status(RunDirectory(Path(source))))
+    elif owner_key is None:
+        raise ConfigurationError("a URL needs --owner-key, which authenticates the run")
+    else:
+        status = asyncio.run(_fetch_status(source, parse_owner_key(owner_key)))
+    print_report(status, *_format_status(status), as_json=as_json)
+
+
+async def _fetch_status(url: str, owner_key: bytes) -> Status:
+    async with connect_run(url, owner_key, system_roots=True) as connection:
+        return await connection.fetch_status()
+
+
+def _format_status(status: Status) -> list[str]:
+    rows = {
+        "run": status.run_id.hex() + (" (complete)" if status.is_run_complete else ""),
+        "source": status.node_name + ("" if status.is_serving else " (not serving; may be stale)"),
+        "leader": status.leader_name or "none",
+        "ledger": f"index {status.position.log_index}, epoch {status.position.epoch}",
+        "rounds": f"final {status.final_round}, committed {status.head_round}, "
+        f"open {status.open_round or 'none'}",
+        "checkpoint": status.final_checkpoint_digest.hex(),
+        "participants": f"hosts {status.host_count}, auditors {status.auditor_count}, "
+        f"convicted {status.conviction_count}",
+        "audits": f"pending {status.pending_audit_count}, "
+        f"rounds in the backlog {status.backlog_round_count}",
+        "incidents": f"open disputes {status.open_dispute_count}, "
+        f"advisories {status.advisory_count}",
+    }
+    if status.waiting_for:
+        rows["round waits"] = status.waiting_for.message
+    if status.finality_waiting_for:
+        rows["finality waits"] = status.finality_waiting_for.message
+    rows |= {node.node_name: node.state for node in status.nodes}
+    return [f"{label:<15} {text}" for label, text in rows.items()]

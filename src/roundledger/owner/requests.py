@@ -1,0 +1,56 @@
+"""The owner's requests to a running cluster. They need no secret of the run directory."""
+
+import asyncio
+from collections.abc import Sequence
+from random import Random
+
+from roundledger.client.connection import DEFAULT_RETRY_TIMEOUT_MS
+from roundledger.client.session import Session
+from roundledger.network.http_transport import HttpTransport
+from roundledger.owner.directory import RunDirectory
+from roundledger.protocol.api.common import Read
+from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
+from roundledger.protocol.api.reads import GET_STATUS, Status
+from roundledger.protocol.orders import Order
+from roundledger.protocol.replies import Position, RequestError, UnavailableError
+from roundledger.protocol.signatures import Signed
+
+STATUS_TIMEOUT_MS = 3000
+
+
+def _create_transport(directory: RunDirectory) -> HttpTransport:
+    return HttpTransport(directory.read_urls().urls, directory.read_trust())
+
+
+async def submit_orders(directory: RunDirectory, orders: Sequence[Signed[Order]]) -> Position:
+    """Return once all of `orders` are in the ledger. Submitting one again changes nothing."""
+    names = directory.read_run().manifest.list_replica_names()
+    async with _create_transport(directory) as transport:
+        session = Session(transport, names, Random(), retry_timeout_ms=DEFAULT_RETRY_TIMEOUT_MS)
+        for order in orders:
+            await session.call_replica(SUBMIT_ORDER, OrderRequest(order))
+    return session.position
+
+
+async def fetch_best_status(directory: RunDirectory) -> Status:
+    """Ask every replica, and return the leader's status or else the most advanced one."""
+    run = directory.read_run()
+    names = run.manifest.list_replica_names()
+
+    async def fetch_status(name: str) -> Status | str:
+        try:
+            status = await transport.call(name, GET_STATUS, Read(), timeout_ms=STATUS_TIMEOUT_MS)
+        except RequestError as error:
+            return str(error)
+        return status if status.run_id == run.run_id else f"{name} serves another run"
+
+    async with _create_transport(directory) as transport:
+        results = await asyncio.gather(*map(fetch_status, names))
+    statuses = [result for result in results if isinstance(result, Status)]
+    if not statuses:
+        raise UnavailableError(f"none of the {len(names)} replicas answered; {results[0]}")
+    return max(statuses, key=_rank_status)
+
+
+def _rank_status(status: Status) -> tuple[bool, bool, int]:
+    return status.is_serving, status.node_name == status.leader_name, status.position.log_index
