@@ -2,6 +2,7 @@
 
 import asyncio
 from bisect import bisect_left
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import cast
 
