@@ -95,7 +95,7 @@ class DecoderProgram(Program):
 
     @classmethod
     def get_default_norm_cap(cls, settings: Settings) -> int:
-        # Text concentrates the embedding's update in about a quarter of its chunks.
+        # STEP_SIZE bounds a whole tensor's step, and one of its chunks can move further.
         return 2 * STEP_SIZE * settings["local_steps"]
 
     def build_steps(self) -> list[Step]:
