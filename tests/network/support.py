@@ -2,7 +2,7 @@
 
 import asyncio
 import socket
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager, closing, suppress
 from dataclasses import dataclass
 
 from roundledger.network.certificates import build_peer_certificate, encode_peer_key
@@ -15,11 +15,12 @@ from roundledger.network.settings import HttpSettings, PeerSettings
 from roundledger.network.tls import ServerTrust, create_peer_contexts
 from roundledger.protocol.api.common import Empty, Read
 from roundledger.protocol.api.stripes import GET_DATASET_CHUNK, ByteRange
-from roundledger.protocol.digests import create_hasher, hash_bytes
+from roundledger.protocol.digests import create_hasher
 from roundledger.protocol.encoding import Message, Unsigned
 from roundledger.protocol.replies import ERROR_TYPES, NotFoundError, Position
 from roundledger.protocol.rpc import Endpoint, NodeRole, Route, Service
 from roundledger.protocol.signatures import SigningKey
+from tests.support.runs import derive_seed
 
 RUN_ID = bytes(range(32))
 OWNER_SEED = b"o" * 32
@@ -90,8 +91,8 @@ async def wait_until(condition):
 
 
 @asynccontextmanager
-async def run_server(server, tls_context=None, port=0):
-    with socket.create_server(("127.0.0.1", port)) as listener:
+async def run_server(server, tls_context=None):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
         task = asyncio.create_task(server.serve(listener.dup(), tls_context))
         try:
             yield listener.getsockname()[1]
@@ -125,8 +126,34 @@ async def start_http(tls_context=None, trust=TRUST, transport_options=None, **se
             yield Fixture(service, server, port, transport)
 
 
-def derive_seed(node_name):
-    return hash_bytes("test-seed", node_name.encode())
+@dataclass
+class RawResponse:
+    status: int
+    headers: dict
+    body: bytes
+
+
+def build_request(method, target, headers=None, body=None):
+    headers = {"Host": "127.0.0.1", **(headers or {})}
+    if body is not None:
+        headers["Content-Length"] = len(body)
+    lines = [f"{method} {target} HTTP/1.1", *(f"{name}: {headers[name]}" for name in headers)]
+    return "\r\n".join([*lines, "", ""]).encode() + (body or b"")
+
+
+async def read_response(reader, has_body=True):
+    status_line, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().strip().split("\r\n")
+    headers = dict(line.split(": ", 1) for line in lines)
+    body = await reader.readexactly(int(headers.get("Content-Length", 0)) * has_body)
+    return RawResponse(int(status_line.split()[1]), headers, body)
+
+
+async def send_raw_request(port, request):
+    reader, writer = await asyncio.open_connection("127.0.0.1", port)
+    with closing(writer):
+        writer.write(request)
+        async with asyncio.timeout(TIMEOUT_MS / 1000):
+            return await read_response(reader, has_body=not request.startswith(b"HEAD"))
 
 
 def build_identity(node_name, seed=None, run_id=RUN_ID):
@@ -156,13 +183,13 @@ def connect_peer(port, identity=None, tls_context=None, **settings):
 
 
 @asynccontextmanager
-async def start_peer(tls_directory=None, identity=None, port=0):
+async def start_peer(tls_directory=None, identity=None):
     service = EchoService()
     settings = PeerSettings(connect_timeout_ms=TIMEOUT_MS)
     server = PeerServer(service, identity or build_identity("replica-0"), settings)
     server_context = tls_directory and build_peer_contexts(tls_directory, "replica-0").server
     client_context = tls_directory and build_peer_contexts(tls_directory, "replica-1").client
-    async with run_server(server, server_context, port) as port:
+    async with run_server(server, server_context) as port:
         transport = connect_peer(port, tls_context=client_context)
         try:
             yield Fixture(service, server, port, transport)

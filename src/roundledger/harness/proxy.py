@@ -16,6 +16,7 @@ import uvloop
 from roundledger.network.bandwidth import PACED_CHUNK_BYTES, BandwidthLimit
 
 _CHUNK_BYTES = 256 * 1024
+_RECEIVE_BUFFER_BYTES = 128 * 1024
 # Bounds the bytes in flight on a delayed link, as a TCP window does.
 _MAX_QUEUED_CHUNKS = 64
 
@@ -111,6 +112,12 @@ class LinkProxy:
             await self._from_target.unblocked.wait()
             writer.transport.abort()
             return
+        for stream in (writer, target[1]):
+            # An autotuned buffer grows to megabytes: seconds of queueing on a capped link.
+            with suppress(OSError):
+                stream.get_extra_info("socket").setsockopt(
+                    socket.SOL_SOCKET, socket.SO_RCVBUF, _RECEIVE_BUFFER_BYTES
+                )
         await asyncio.gather(
             self._to_target.forward_stream(reader, target[1]),
             self._from_target.forward_stream(target[0], writer),

@@ -1,0 +1,190 @@
+"""What clients other than `HttpTransport` see, and how `HttpTransport` treats other servers."""
+
+import asyncio
+import json
+from contextlib import asynccontextmanager
+
+import pytest
+import uvloop
+
+from roundledger.network.http_transport import HttpTransport
+from roundledger.protocol.api.stripes import GET_DATASET_CHUNK, DatasetRead
+from roundledger.protocol.encoding import encode
+from roundledger.protocol.replies import UnavailableError
+from tests.network.support import (
+    DIGEST,
+    ECHO,
+    MAX_ECHO_BYTES,
+    TIMEOUT_MS,
+    TRUST,
+    Echo,
+    build_request,
+    send_raw_request,
+    start_http,
+)
+
+OBJECT_PATH = f"/v1/dataset/{DIGEST.hex()}/1"
+ETAG = f'"{DIGEST.hex()}"'
+
+
+def exchange_once(request):
+    async def scenario():
+        async with start_http() as fixture:
+            return await send_raw_request(fixture.port, request), fixture.service.request_count
+
+    return uvloop.run(scenario())
+
+
+def test_get_answers_json_unless_the_client_accepts_messagepack():
+    response, _ = exchange_once(build_request("GET", "/items/7?key=AB01&epoch=3&text=%3Cb%3E"))
+    assert response.headers["Content-Type"] == "application/json"
+    assert response.headers["Cache-Control"] == "no-store"
+    assert json.loads(response.body) == {
+        "item_index": 7,
+        "key": "ab01",
+        "text": "<b>",
+        "is_verbose": False,
+        "min_log_index": 0,
+        "epoch": 3,
+    }
+
+
+BAD_REQUESTS = {
+    "not HTTP": (b"\x16\x03\x01 hello\r\n\r\n", "invalid"),
+    "long line": (build_request("GET", "/" + "a" * 5000), "invalid"),
+    "many headers": (build_request("GET", "/", {f"H{n}": n for n in range(99)}), "invalid"),
+    "unknown route": (build_request("GET", "/missing%0d%0a%ff"), "not_found"),
+    "invalid UTF-8 path": (b"GET /items/\xff HTTP/1.0\r\n\r\n", "invalid"),
+    "invalid UTF-8 query": (b"GET /items/1?text=\xff&\xfe=1 HTTP/1.0\r\n\r\n", "invalid"),
+    "internal endpoint": (build_request("POST", "/internal", body=b"\x80"), "not_found"),
+    "wrong method": (build_request("DELETE", "/echo"), "not_found"),
+    "negative index": (build_request("GET", "/items/-1"), "invalid"),
+    "huge index": (build_request("GET", "/items/" + "9" * 400), "invalid"),
+    "not hexadecimal": (build_request("GET", "/items/1?key=xyz"), "invalid"),
+    "short digest": (build_request("GET", "/v1/dataset/abab/0"), "invalid"),
+    "unknown digest": (build_request("GET", f"/v1/dataset/{'00' * 32}/0"), "not_found"),
+    "empty body": (build_request("POST", "/echo", body=b""), "invalid"),
+    "wrong type": (build_request("POST", "/echo", body=encode({"payload": 1})), "invalid"),
+    "deep nesting": (
+        build_request("POST", "/echo", body=b"\x81\xa1x" + b"\x91" * 10**6),
+        "invalid",
+    ),
+    "false array size": (build_request("POST", "/echo", body=b"\xdd\xff\xff\xff\xff"), "invalid"),
+    "no length": (
+        build_request("POST", "/echo", {"Transfer-Encoding": "chunked"}) + b"0\r\n\r\n",
+        "invalid",
+    ),
+    "oversized": (
+        build_request("POST", "/echo", {"Content-Length": MAX_ECHO_BYTES + 1}),
+        "too_large",
+    ),
+}
+
+
+@pytest.mark.parametrize("name", BAD_REQUESTS)
+def test_bad_request_gets_a_typed_error_and_reaches_no_handler(name, caplog):
+    request, expected_code = BAD_REQUESTS[name]
+    response, request_count = exchange_once(request)
+    reply = json.loads(response.body)
+    assert (reply["code"], reply["position"]) == (expected_code, {"epoch": 3, "log_index": 77})
+    assert response.status == {"invalid": 400, "not_found": 404, "too_large": 413}[expected_code]
+    assert response.headers["Cache-Control"] == "no-store"
+    assert request_count == 0
+    assert not caplog.records
+
+
+def test_unavailable_has_retry_after():
+    body = encode(Echo(error_code="unavailable"))
+    response, _ = exchange_once(build_request("POST", "/echo", body=body))
+    assert (response.status, response.headers["Retry-After"]) == (503, "3")
+
+
+@pytest.mark.parametrize(
+    ("headers", "status", "body", "content_range"),
+    [
+        ({}, 200, b"0123456789", None),
+        ({"Range": "bytes=2-4"}, 206, b"234", "bytes 2-4/10"),
+        ({"Range": "bytes=7-"}, 206, b"789", "bytes 7-9/10"),
+        ({"Range": "bytes=7-99"}, 206, b"789", "bytes 7-9/10"),
+        ({"Range": "bytes=-2"}, 206, b"89", "bytes 8-9/10"),
+        ({"Range": "bytes=10-"}, 416, b"", "bytes */10"),
+        ({"Range": "bytes=4-2"}, 200, b"0123456789", None),
+        ({"Range": "bytes=0-1,3-4"}, 200, b"0123456789", None),
+        ({"Range": "bytes=2-4", "If-Range": ETAG}, 206, b"234", "bytes 2-4/10"),
+        ({"Range": "bytes=2-4", "If-Range": '"other"'}, 200, b"0123456789", None),
+        ({"If-None-Match": f'"other", W/{ETAG}'}, 304, b"", None),
+        ({"If-None-Match": '"other"'}, 200, b"0123456789", None),
+    ],
+)
+def test_immutable_object(headers, status, body, content_range):
+    response, _ = exchange_once(build_request("GET", OBJECT_PATH, headers))
+    assert (response.status, response.body) == (status, body)
+    assert response.headers.get("Content-Range") == content_range
+    if status != 416:
+        assert response.headers["ETag"] == ETAG
+        assert response.headers["Cache-Control"] == "public, max-age=31536000, immutable"
+
+
+def test_head_reports_the_size():
+    response, _ = exchange_once(build_request("HEAD", OBJECT_PATH))
+    assert (response.status, response.headers["Content-Length"]) == (200, "10")
+
+
+@asynccontextmanager
+async def start_fixed_server(status, headers, body):
+    """Yield a transport to a server that always sends one reply, and the requests that it saw."""
+    requests = []
+
+    async def handle_connection(reader, writer):
+        requests.append(await reader.readuntil(b"\r\n\r\n"))
+        head = f"HTTP/1.1 {status} X\r\n{headers}\r\nContent-Length: {len(body)}\r\n\r\n"
+        writer.write(head.encode() + body)
+        writer.close()
+
+    async with await asyncio.start_server(handle_connection, "127.0.0.1", 0) as server:
+        url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        async with HttpTransport({"node": url}, TRUST) as transport:
+            yield transport, requests
+
+
+@pytest.mark.parametrize(
+    ("status", "headers", "body", "message"),
+    [
+        (302, "Location: /elsewhere", b"", "HTTP status 302"),
+        (502, "Content-Type: text/html", b"<h1>", "HTTP status 502"),
+        (400, "Content-Type: application/vnd.msgpack", b"\xc1", "malformed ErrorReply"),
+        (206, "Content-Range: bytes 0-2/10", b"012", "offset=2"),
+        (206, "Content-Range: bytes 2-9/10", b"23456789", "limit of 3 bytes"),
+    ],
+)
+def test_client_treats_a_foreign_reply_as_unavailable(status, headers, body, message):
+    async def scenario():
+        async with start_fixed_server(status, headers, body) as (transport, requests):
+            read = DatasetRead(DIGEST, 0, offset=2, max_bytes=3)
+            with pytest.raises(UnavailableError, match=message):
+                await transport.call("node", GET_DATASET_CHUNK, read, timeout_ms=TIMEOUT_MS)
+            assert len(requests) == 1
+
+    asyncio.run(scenario())
+
+
+def test_client_accepts_a_cache_that_ignores_the_range():
+    async def scenario():
+        async with start_fixed_server(200, "Age: 1", b"0123456789") as (transport, _):
+            read = DatasetRead(DIGEST, 0, offset=2, max_bytes=3)
+            reply = await transport.call("node", GET_DATASET_CHUNK, read, timeout_ms=TIMEOUT_MS)
+            assert (reply.data, reply.total_bytes) == (b"234", 10)
+
+    asyncio.run(scenario())
+
+
+@pytest.mark.parametrize("option", ["upload_bytes_per_second", "download_bytes_per_second"])
+def test_capped_transfer_outlasts_its_timeout_while_it_progresses(option):
+    async def scenario():
+        async with start_http(transport_options={option: 1_000_000}) as fixture:
+            loop, request = asyncio.get_running_loop(), Echo(bytes(3_000_000))
+            start_time = loop.time()
+            assert await fixture.call(ECHO, request, timeout_ms=2000) == request
+            assert loop.time() - start_time > 2.9
+
+    uvloop.run(scenario())

@@ -1,0 +1,178 @@
+"""One address saturates each limit, and a client at another address is still served."""
+
+import asyncio
+import socket
+import sys
+from contextlib import ExitStack, closing, suppress
+
+import pytest
+import uvloop
+
+from roundledger.network.fair_share import FairShare
+from roundledger.network.http_objects import SEGMENT_BYTES
+from roundledger.protocol.api.stripes import GET_DATASET_CHUNK, DatasetRead
+from roundledger.protocol.encoding import encode
+from tests.network.support import (
+    DIGEST,
+    ECHO,
+    OBJECTS,
+    Echo,
+    build_request,
+    read_response,
+    start_http,
+    wait_until,
+)
+
+pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="needs all of 127.0.0.0/8")
+
+LARGE_DOWNLOAD = build_request("GET", f"/v1/dataset/{DIGEST.hex()}/0")
+UNFINISHED_UPLOAD = build_request("POST", "/echo", {"Content-Length": 1_000_000}) + bytes(1000)
+
+
+@pytest.fixture
+def open_connections():
+    """Send `request` on `count` connections from 127.0.0.2, and read nothing."""
+
+    def open_sockets(port, count, request=b""):
+        sockets = [stack.enter_context(socket.socket()) for _ in range(count)]
+        for client in sockets:
+            client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+            client.bind(("127.0.0.2", 0))
+            client.connect(("127.0.0.1", port))
+            client.sendall(request)
+        return sockets
+
+    with ExitStack() as stack:
+        yield open_sockets
+
+
+def test_saturating_addresses_leave_room():
+    share = FairShare(120)
+    assert sum(share.try_acquire("a") for _ in range(200)) == 60
+    assert sum(share.try_acquire("b") for _ in range(200)) == 30
+    share.release("a", 20)
+    assert sum(share.try_acquire("b") for _ in range(200)) == 10
+    assert not share.try_acquire("a")
+    assert share.try_acquire("c")
+
+
+def test_waiters_are_granted_in_order_and_leak_nothing():
+    async def scenario():
+        share = FairShare(2)
+        assert share.try_acquire("a")
+        assert not await share.acquire("a", 1, timeout_ms=1)
+        tasks = [asyncio.create_task(share.acquire("a", 1, timeout_ms=60_000)) for _ in range(4)]
+        await asyncio.sleep(0)
+        tasks[1].cancel()
+        share.release("a")
+        tasks[0].cancel()  # After its grant, but before it has resumed.
+        assert await tasks[2]
+        assert not tasks[3].done()
+        share.release("a")
+        assert await tasks[3]
+        share.release("a")
+        assert share.used == 0
+
+    asyncio.run(scenario())
+
+
+def test_connections(open_connections):
+    async def scenario():
+        async with start_http(max_connections=20) as fixture:
+            open_connections(fixture.port, 30)
+            await wait_until(lambda: fixture.get_metric("refused_connections_total") == 20)
+            assert await fixture.call(ECHO, Echo()) == Echo()
+
+    uvloop.run(scenario())
+
+
+def test_abandoned_long_polls_keep_their_connection_slots(open_connections):
+    async def scenario():
+        async with start_http(max_connections=20) as fixture:
+            request = build_request("POST", "/echo", body=encode(Echo(is_gated=True)))
+            sockets = open_connections(fixture.port, 10, request)
+            await wait_until(lambda: fixture.service.request_count == 10)
+            for client in sockets:
+                client.close()
+            await fixture.call(ECHO, Echo())
+            open_connections(fixture.port, 5, request)
+            await wait_until(lambda: fixture.get_metric("refused_connections_total") == 5)
+            fixture.service.gate.set()
+            await wait_until(lambda: fixture.get_metric("connections") == 1)
+
+    uvloop.run(scenario())
+
+
+def test_request_rate(open_connections):
+    async def scenario():
+        async with start_http(max_requests_per_second=4) as fixture:
+            sockets = open_connections(fixture.port, 40, build_request("GET", "/items/1"))
+            await wait_until(lambda: fixture.get_metric("requests_total") == 40)
+            assert await fixture.call(ECHO, Echo()) == Echo()
+            reader, writer = await asyncio.open_connection(sock=sockets[20].dup())
+            with closing(writer):
+                response = await read_response(reader)
+            assert (response.status, response.headers["Retry-After"]) == (503, "1")
+            assert b"max_requests_per_second=4" in response.body
+
+    uvloop.run(scenario())
+
+
+def test_upload_bytes(open_connections, caplog):
+    async def scenario():
+        async with start_http(max_upload_bytes=10_000_000) as fixture:
+            sockets = open_connections(fixture.port, 30, UNFINISHED_UPLOAD)
+            await wait_until(lambda: fixture.get_metric("requests_total") == 30)
+            assert fixture.get_metric("upload_bytes") == 5_000_000
+            # These exceed their own address's share too, and take turns.
+            requests = [Echo(bytes(1_000_000))] * 12
+            assert (
+                await asyncio.gather(*(fixture.call(ECHO, item) for item in requests)) == requests
+            )
+            for client in sockets:
+                client.close()
+            await wait_until(lambda: fixture.get_metric("upload_bytes") == 0)
+
+    uvloop.run(scenario())
+    assert not caplog.records
+
+
+def test_download_bytes(open_connections, caplog):
+    async def scenario():
+        async with start_http(max_download_bytes=6 * SEGMENT_BYTES) as fixture:
+            sockets = open_connections(fixture.port, 30, LARGE_DOWNLOAD)
+            await wait_until(lambda: fixture.get_metric("requests_total") == 30)
+            assert fixture.get_metric("download_bytes") == 3 * SEGMENT_BYTES
+            reply = await fixture.call(GET_DATASET_CHUNK, DatasetRead(DIGEST, 0))
+            assert bytes(reply.data) == OBJECTS[0]
+            for client in sockets:
+                client.close()
+            await wait_until(lambda: fixture.get_metric("download_bytes") == 0)
+
+    uvloop.run(scenario())
+    assert not caplog.records
+
+
+def test_slow_clients_are_disconnected_but_long_polls_are_not(open_connections):
+    async def scenario():
+        settings = {"stall_timeout_ms": 500, "idle_timeout_ms": 500, "min_bytes_per_second": 10**6}
+        async with start_http(**settings) as fixture:
+            long_poll = asyncio.create_task(fixture.call(ECHO, Echo(is_gated=True)))
+            unfinished_head = b"GET /items/1 HTTP/1.1\r\nHo"
+            second_head = build_request("GET", "/items/1") + unfinished_head
+            for request in (b"", unfinished_head, second_head, UNFINISHED_UPLOAD, LARGE_DOWNLOAD):
+                open_connections(fixture.port, 1, request)
+            (slow_sender,) = open_connections(fixture.port, 1, UNFINISHED_UPLOAD)
+            await wait_until(lambda: fixture.get_metric("requests_total") == 5)
+
+            def send_byte_and_check():
+                with suppress(ConnectionError):
+                    slow_sender.send(b"x")
+                return fixture.get_metric("connections") == 1
+
+            await wait_until(send_byte_and_check)
+            assert fixture.get_metric("upload_bytes") == fixture.get_metric("download_bytes") == 0
+            fixture.service.gate.set()
+            assert (await long_poll).is_gated
+
+    uvloop.run(scenario())

@@ -1,0 +1,91 @@
+import asyncio
+import socket
+import ssl
+
+import pytest
+
+from roundledger.network.certificates import RunAuthority
+from roundledger.network.peer_transport import PeerTransport
+from roundledger.network.settings import PeerSettings
+from roundledger.network.tls import (
+    ServerTrust,
+    check_listener,
+    create_server_context,
+    normalize_url,
+)
+from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.replies import UnavailableError
+from tests.network.support import ECHO, OWNER_SEED, RUN_ID, TRUST, Echo, build_identity, start_http
+from tests.support.runs import derive_key
+
+
+def build_context(directory, authority, host="127.0.0.1"):
+    path = directory / "server.pem"
+    path.write_bytes(authority.issue_server_identity("replica-0", host))
+    return create_server_context(path, path)
+
+
+def call_server(context, trust=TRUST):
+    async def scenario():
+        async with start_http(context, trust) as fixture:
+            return await fixture.call(ECHO, Echo())
+
+    return asyncio.run(scenario())
+
+
+@pytest.mark.parametrize(
+    ("owner_seed", "host"),
+    [(b"x" * 32, "127.0.0.1"), (OWNER_SEED, "localhost")],
+    ids=["another owner", "another host"],
+)
+def test_client_refuses_the_certificate_of(tmp_path, owner_seed, host):
+    with pytest.raises(UnavailableError, match="certificate is not trusted"):
+        call_server(build_context(tmp_path, RunAuthority(RUN_ID, owner_seed), host))
+
+
+def test_system_roots_count_only_when_the_owner_allows_them(tmp_path, monkeypatch):
+    public_authority = RunAuthority(RUN_ID, b"x" * 32)
+    (tmp_path / "roots.pem").write_bytes(public_authority.root_certificate)
+    monkeypatch.setenv("SSL_CERT_FILE", str(tmp_path / "roots.pem"))
+    context, owner_key = build_context(tmp_path, public_authority), derive_key("roots").public_key
+    assert call_server(context, ServerTrust(owner_key, system_roots=True)) == Echo()
+    with pytest.raises(UnavailableError, match="certificate is not trusted"):
+        call_server(context, ServerTrust(owner_key))
+
+
+def test_ordinary_client_verifies_with_the_root_certificate(tmp_path):
+    async def scenario():
+        authority = RunAuthority(RUN_ID, OWNER_SEED)
+        roots = RunAuthority(RUN_ID, OWNER_SEED).root_certificate + authority.root_certificate
+        context = ssl.create_default_context(cadata=roots.decode())
+        context.verify_flags |= ssl.VERIFY_X509_STRICT
+        async with start_http(build_context(tmp_path, authority)) as fixture:
+            _, writer = await asyncio.open_connection("127.0.0.1", fixture.port, ssl=context)
+            assert writer.get_extra_info("ssl_object").version() == "TLSv1.3"
+            writer.close()
+
+    asyncio.run(scenario())
+
+
+def test_plaintext_is_refused_off_loopback_before_any_connection():
+    with pytest.raises(ConfigurationError, match="must use https"):
+        normalize_url("http://node.invalid:7400")
+    with pytest.raises(ConfigurationError, match="needs TLS"):
+        PeerTransport({"n": "node.invalid:7401"}, build_identity("replica-0"), PeerSettings(), None)
+    with socket.socket() as unbound, pytest.raises(ConfigurationError, match="needs TLS"):
+        check_listener(unbound, is_encrypted=False)
+
+
+def test_urls():
+    assert normalize_url(" HTTP://[::1]:7400/ ") == "http://[::1]:7400"
+    assert normalize_url("https://node.invalid/prefix/") == "https://node.invalid/prefix"
+    for url in (
+        "",
+        "localhost:1",
+        "ftp://localhost",
+        "http://localhost:x",
+        "https://a/?b",
+        "https://[",
+    ):
+        with pytest.raises(ConfigurationError, match="URL"):
+            normalize_url(url)
