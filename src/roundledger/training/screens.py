@@ -4,6 +4,7 @@ Screens never convict, and the ledger records their selection instead of recompu
 therefore use floating point, which cannot overflow at any model size.
 """
 
+import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -14,18 +15,34 @@ from roundledger.protocol.encoding import Buffer, Record, Unsigned
 from roundledger.protocol.recipe import Recipe
 from roundledger.training.aggregation import StripeSum
 from roundledger.training.codecs import create_codec
-from roundledger.training.codecs.base import Accumulator, Int32Array, prefetch_block
+from roundledger.training.codecs.base import Accumulator, Int32Array
 from roundledger.training.codecs.top_k import TopKCodec
 from roundledger.training.jit import jit
 
 FloatArray = NDArray[np.float32]
 
 SKETCH_SIZE = 64
-# The columns of a host's row.
-SQUARED_NORM, AGGREGATE_DOT, SKETCH_START = range(3)
+# The columns of a host's row. For its update u and the aggregate a, they hold the sums of u * u,
+# u * a and u * u * abs(a), and then a count sketch of u.
+SQUARED_NORM, AGGREGATE_DOT, OVERLAP, SKETCH_START = range(4)
 COLUMN_COUNT = SKETCH_START + SKETCH_SIZE
+
+# Each screen's score is 0 at the round's median and 1 at its threshold below, which is about the
+# most extreme of 600 honest updates of the decoder. See journal/screen-scores.md.
+# The norm is this many times larger or smaller than the median.
+NORM_RATIO = 1.5
+# The nearest sketch is this many times closer than the median, in cosine distance.
+DISTANCE_RATIO = 4
+# This share of the median cosine to the other updates' sum is missing.
+COSINE_DEFICIT = 0.95
+# This share of the median logarithm of the overlap is missing.
+OVERLAP_DEFICIT = 0.6
+
+# In a round of independent updates, both medians are zero. These floors exceed its noise.
+_MIN_COSINE_DEVIATIONS = 5
+_MIN_OVERLAP_THRESHOLD = 0.2
 _SIMILARITY_BLOCK_ROWS = 128
-_TINY = 1e-6
+_EPSILON = 1e-6
 
 
 class StripeStatistics(Record, frozen=True):
@@ -35,6 +52,9 @@ class StripeStatistics(Record, frozen=True):
     host_indexes: tuple[Unsigned, ...]
     # One row of COLUMN_COUNT little-endian float32 values per host.
     rows: bytes
+    parameter_count: Unsigned
+    # The sum of the aggregate's magnitudes.
+    aggregate_magnitude: float
 
     def __post_init__(self) -> None:
         if len(self.rows) != 4 * COLUMN_COUNT * len(self.host_indexes):
@@ -59,13 +79,16 @@ class StatisticsCollector:
         self._totals = stripe_sum.totals
         self._key = int.from_bytes(hash_bytes("sketch", sketch_seed)[:4], "little")
         self._rows: dict[int, bytes] = {}
+        self._aggregate_magnitude = 0.0
 
     def add_payloads(self, host_indexes: Sequence[int], payloads: Sequence[Buffer]) -> None:
         """Measure validated payloads, in any order. Batches are faster on large stripes."""
         rows = np.zeros((len(payloads), COLUMN_COUNT), "<f4")
+        self._aggregate_magnitude = 0.0
         for parameter_slice, byte_slice in self._codec.iterate_blocks(len(self._totals)):
             totals = self._totals[parameter_slice]
-            prefetch_block(totals)
+            # Every batch repeats this sequential read, because it prefetches the block.
+            self._aggregate_magnitude += _sum_magnitudes(totals)
             counter = self._key + self._first_parameter + parameter_slice.start
             for payload, row in zip(payloads, rows, strict=True):
                 block = memoryview(payload)[byte_slice]
@@ -78,7 +101,16 @@ class StatisticsCollector:
 
     def build_statistics(self) -> StripeStatistics:
         host_indexes = tuple(sorted(self._rows))
-        return StripeStatistics(host_indexes, b"".join(self._rows[host] for host in host_indexes))
+        rows = b"".join(self._rows[host_index] for host_index in host_indexes)
+        return StripeStatistics(host_indexes, rows, len(self._totals), self._aggregate_magnitude)
+
+
+@jit
+def _sum_magnitudes(totals: Accumulator) -> int:
+    magnitude = 0
+    for index in range(len(totals)):
+        magnitude += abs(totals[index])
+    return magnitude
 
 
 @jit
@@ -92,14 +124,17 @@ def _apply_random_sign(value: np.float32, counter: int) -> np.float32:
 def _measure_sparse(
     indexes: Int32Array, values: Int32Array, totals: Accumulator, counter: int, row: FloatArray
 ) -> None:
-    squared_norm, aggregate_dot = 0.0, 0.0
+    squared_norm, aggregate_dot, overlap = 0.0, 0.0, 0.0
     for entry in range(len(indexes)):
         index, value = indexes[entry], np.float32(values[entry])
+        total = np.float32(totals[index])
         squared_norm += float(value * value)
-        aggregate_dot += float(value * np.float32(totals[index]))
+        aggregate_dot += float(value * total)
+        overlap += float(value * value * abs(total))
         row[SKETCH_START + index % SKETCH_SIZE] += _apply_random_sign(value, counter + index)
     row[SQUARED_NORM] += squared_norm
     row[AGGREGATE_DOT] += aggregate_dot
+    row[OVERLAP] += overlap
 
 
 @jit
@@ -109,9 +144,10 @@ def _measure_dense(values: Int32Array, totals: Accumulator, counter: int, row: F
     for start in range(0, len(values), SKETCH_SIZE):
         for lane in range(min(SKETCH_SIZE, len(values) - start)):
             index = np.uint64(start + lane)
-            value = np.float32(values[index])
+            value, total = np.float32(values[index]), np.float32(totals[index])
             lanes[SQUARED_NORM, lane] += value * value
-            lanes[AGGREGATE_DOT, lane] += value * np.float32(totals[index])
+            lanes[AGGREGATE_DOT, lane] += value * total
+            lanes[OVERLAP, lane] += value * value * abs(total)
             lanes[SKETCH_START, lane] += _apply_random_sign(value, counter + start + lane)
     for lane in range(SKETCH_SIZE):
         for column in range(SKETCH_START):
@@ -124,33 +160,43 @@ def select_outliers(
     previous_statistics: Sequence[StripeStatistics] | None,
     outlier_count: int,
 ) -> tuple[int, ...]:
-    """Return the hosts of the `outlier_count` strongest outliers, strongest first.
+    """Return the hosts of the strongest outliers, strongest first, without importing Numba.
 
     Two near-duplicates within the round are one outlier, and both are returned, because either
-    may be the copy. This function does not import Numba.
+    may be the copy. After `outlier_count` outliers, selection continues only with those beyond a
+    screen's threshold, up to `2 * outlier_count` hosts in all. An unusual honest update therefore
+    does not displace a fake.
     """
     host_indexes = statistics[0].host_indexes
     if len(host_indexes) <= outlier_count or not outlier_count:
         return host_indexes[:outlier_count]
     rows = sum_statistics(statistics)
     previous_rows = sum_statistics(previous_statistics) if previous_statistics else rows[:0]
+    parameter_count = sum(stripe.parameter_count for stripe in statistics)
+    mean_magnitude = sum(stripe.aggregate_magnitude for stripe in statistics) / parameter_count
     similarities, neighbors = _find_nearest_neighbors(rows, previous_rows)
-    duplicate_scores = _standardize(-np.log(np.maximum(1 - similarities, _TINY)))
-    norm_scores = np.abs(_standardize(np.log(rows[:, SQUARED_NORM] + _TINY)))
-    cosine_scores = -_standardize(_compute_cosines_to_others(rows))
-    scores = np.maximum.reduce([duplicate_scores, norm_scores, cosine_scores])
+    log_distances = np.log(np.maximum(1 - similarities, _EPSILON))
+    duplicate_scores = (np.median(log_distances) - log_distances) / math.log(DISTANCE_RATIO)
+    scores = np.maximum.reduce(
+        [
+            duplicate_scores,
+            _score_norms(rows),
+            _score_cosines(rows, parameter_count),
+            _score_overlaps(rows, mean_magnitude),
+        ]
+    )
 
     selected: dict[int, None] = {}
+    found_count = 0
     for row_index in np.argsort(-scores, kind="stable"):
-        if host_indexes[row_index] in selected:
-            continue
-        selected[host_indexes[row_index]] = None
-        if scores[row_index] == duplicate_scores[row_index] and neighbors[row_index] < len(rows):
-            selected[host_indexes[neighbors[row_index]]] = None
-        outlier_count -= 1
-        if not outlier_count:
+        if found_count >= outlier_count and scores[row_index] < 1:
             break
-    return tuple(selected)
+        if host_indexes[row_index] not in selected:
+            found_count += 1
+            selected[host_indexes[row_index]] = None
+            if duplicate_scores[row_index] >= 1 and neighbors[row_index] < len(rows):
+                selected[host_indexes[neighbors[row_index]]] = None
+    return tuple(selected)[: 2 * outlier_count]
 
 
 def sum_statistics(statistics: Sequence[StripeStatistics]) -> FloatArray:
@@ -164,20 +210,32 @@ def sum_statistics(statistics: Sequence[StripeStatistics]) -> FloatArray:
     return rows
 
 
-def _standardize(values: FloatArray) -> FloatArray:
-    """Return each value's deviation from the median, in units of the median deviation."""
-    deviations: FloatArray = values - np.median(values)
-    return deviations / max(float(np.median(np.abs(deviations))), _TINY)
+def _score_norms(rows: FloatArray) -> FloatArray:
+    log_norms: FloatArray = np.log(rows[:, SQUARED_NORM] + _EPSILON) / 2
+    return abs(log_norms - float(np.median(log_norms))) / math.log(NORM_RATIO)
 
 
-def _compute_cosines_to_others(rows: FloatArray) -> FloatArray:
+def _score_cosines(rows: FloatArray, parameter_count: int) -> FloatArray:
+    """Score each update by how low its cosine to the sum of the other updates is."""
     squared_norms, dots = rows[:, SQUARED_NORM], rows[:, AGGREGATE_DOT]
     # The dot products of all updates with their sum add up to its squared norm.
     other_norms = np.sqrt(np.maximum(dots.sum() - 2 * dots + squared_norms, 1))
-    cosines: FloatArray = (
-        (dots - squared_norms) / np.sqrt(np.maximum(squared_norms, 1)) / other_norms
-    )
-    return cosines
+    norms = np.sqrt(np.maximum(squared_norms, 1))
+    cosines: FloatArray = (dots - squared_norms) / norms / other_norms
+    median = float(np.median(cosines))
+    min_threshold = _MIN_COSINE_DEVIATIONS / math.sqrt(parameter_count)
+    return (median - cosines) / max(COSINE_DEFICIT * median, min_threshold)
+
+
+def _score_overlaps(rows: FloatArray, mean_magnitude: float) -> FloatArray:
+    """Score each update by how little it concentrates on the aggregate's large parameters.
+
+    Noise has an overlap of 1. That separates it from honest updates whose cosine is near zero.
+    """
+    overlaps = (rows[:, OVERLAP] + _EPSILON) / (rows[:, SQUARED_NORM] * mean_magnitude + _EPSILON)
+    log_overlaps: FloatArray = np.log(overlaps)
+    median = float(np.median(log_overlaps))
+    return (median - log_overlaps) / max(OVERLAP_DEFICIT * median, _MIN_OVERLAP_THRESHOLD)
 
 
 def _find_nearest_neighbors(
@@ -185,7 +243,7 @@ def _find_nearest_neighbors(
 ) -> tuple[FloatArray, NDArray[np.intp]]:
     """Return each row's highest sketch cosine, and its index in `rows` + `previous_rows`."""
     sketches = np.concatenate([rows[:, SKETCH_START:], previous_rows[:, SKETCH_START:]])
-    sketches /= np.maximum(np.linalg.norm(sketches, axis=1, keepdims=True), _TINY)
+    sketches /= np.maximum(np.linalg.norm(sketches, axis=1, keepdims=True), _EPSILON)
     neighbors = np.empty(len(rows), np.intp)
     for start in range(0, len(rows), _SIMILARITY_BLOCK_ROWS):
         block = slice(start, min(start + _SIMILARITY_BLOCK_ROWS, len(rows)))

@@ -37,9 +37,13 @@ class SequentialRun:
 
     def advance_round(self, host_indices: Iterable[int]) -> list[StripeResult]:
         """Run the next round with the contributions of `host_indices`."""
+        return self.apply_executions(self._map_function(self.execute_slot, host_indices))
+
+    def apply_executions(self, executions: Iterable[Execution]) -> list[StripeResult]:
+        """Run the next round with contributions that `execute_slot` has returned."""
         recipe = self.program.recipe
         sums = [StripeSum(recipe, stripe_index) for stripe_index in range(recipe.stripe_count)]
-        for execution in self._map_function(self.execute_slot, host_indices):
+        for execution in executions:
             for stripe_sum, payload in zip(sums, execution.stripe_payloads, strict=True):
                 stripe_sum.add_payloads([payload])
         outcomes = [
