@@ -1,6 +1,6 @@
 """Connects to a run over HTTP and verifies its manifest."""
 
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager
 from random import Random
 
@@ -30,6 +30,7 @@ async def connect_run(
     *,
     system_roots: bool = False,
     retry_timeout_ms: int | None = DEFAULT_RETRY_TIMEOUT_MS,
+    on_retry: Callable[[Exception], None] | None = None,
 ) -> AsyncIterator[Connection]:
     """Reach the run through any of `replica_urls`, and trust only `owner_key`.
 
@@ -40,6 +41,7 @@ async def connect_run(
     given_urls = {f"url-{index}": url for index, url in enumerate(urls)}
     async with HttpTransport(given_urls, ServerTrust(owner_key, system_roots)) as transport:
         session = Session(transport, list(given_urls), Random(), retry_timeout_ms=retry_timeout_ms)
+        session.on_retry = on_retry
         run, node_urls = await Reader(session).fetch_run(owner_key)
         transport.add_node_urls(node_urls)
         names = [*given_urls, *run.manifest.list_replica_names()]

@@ -78,6 +78,7 @@ class Participant:
         self._context = ParticipantContext(
             resources, settings, index, signing_key, session, downloader, executor, on_event
         )
+        self.manifest = manifest
         self._enrollment = enrollment
         self._is_auditor = settings.is_auditor and enrollment.invite.body.is_auditor
         self._idle_wait_ms: float = 0

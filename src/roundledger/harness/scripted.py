@@ -34,6 +34,9 @@ class ParticipantSpec(Struct, frozen=True):
     # Later behaviours wrap earlier ones.
     behaviors: tuple[AnyBehavior, ...] = ()
     settings: ParticipantSettings = ParticipantSettings()
+    # For the participant's HTTP transport in a fleet. None: no limit.
+    upload_bytes_per_second: float | None = None
+    download_bytes_per_second: float | None = None
 
     @property
     def participant_index(self) -> int:

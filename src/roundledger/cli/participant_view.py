@@ -1,0 +1,138 @@
+"""Shows a volunteer's progress: one line per notable event, above a live status line."""
+
+import math
+import time
+from pathlib import Path
+from typing import Self
+
+from rich.console import Console
+from rich.text import Text
+
+from roundledger.cli.output import escape_text
+from roundledger.client import events
+from roundledger.client.events import ParticipantEvent, ProgressChanged, SlotOutcome
+from roundledger.client.participant import Departure
+from roundledger.protocol.contributions import Slot
+from roundledger.protocol.manifest import Manifest
+
+_MIN_FAILURE_LINE_INTERVAL_SECONDS = 10
+_OUTCOME_LINES = {
+    SlotOutcome.ACCEPTED: ("update accepted", "green"),
+    SlotOutcome.SUPERSEDED: ("another executor was faster; the host keeps the credit", ""),
+    SlotOutcome.LATE: ("the round closed before the update arrived", "yellow"),
+    SlotOutcome.STALE_BASE: ("a rollback replaced the base weights", "yellow"),
+    SlotOutcome.INVALID: ("update refused", "red"),
+    SlotOutcome.CANCELLED: ("work stopped before an acceptance was confirmed", "yellow"),
+}
+_DEPARTURE_LINES = {
+    None: "Stopped; repeat the command to continue.",
+    Departure.RUN_COMPLETE: "The run is complete.",
+    Departure.CONVICTED: "This key is convicted of signing a false result and cannot take part.",
+}
+
+
+class ParticipantView:
+    def __init__(self, participant_index: int) -> None:
+        self._participant_index = participant_index
+        self._console = Console(highlight=False, soft_wrap=True)
+        self._activity = "connecting and running the self-test"
+        self._status = self._console.status(self._activity, refresh_per_second=4)
+        self._progress = ProgressChanged(0, None, 0, 0, is_revoked=False, waiting_for=None)
+        self._passed_audit_count = 0
+        self._challenge_count = 0
+        self._last_failure_time = -math.inf
+
+    def __enter__(self) -> Self:
+        self._status.start()
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self._status.stop()
+
+    def show_start(self, manifest: Manifest, key_path: Path) -> None:
+        self._print_line(f"Connected to {manifest.name!r}. The self-test passed.")
+        self._print_line(f"Your key is {key_path}; the invite works with this key only.")
+
+    def show_event(self, event: ParticipantEvent) -> None:
+        match event:
+            case events.Enrolled():
+                self._print_line(f"Enrolled as participant {self._participant_index}.")
+            case ProgressChanged():
+                self._show_progress(event)
+            case events.SlotStarted(slot):
+                self._activity = f"{self._format_slot(slot)}: downloading"
+            case events.WeightsLoaded(slot):
+                self._activity = f"{self._format_slot(slot)}: computing"
+            case events.HeaderSigned(header):
+                self._activity = f"{self._format_slot(header.slot)}: uploading"
+            case events.SlotEnded(slot, outcome):
+                message, style = _OUTCOME_LINES[outcome]
+                self._print_line(
+                    f"{self._format_slot(slot)}: {message} {self._format_totals()}", style
+                )
+                self._activity = self._describe_wait()
+            case events.AuditPassed():
+                self._passed_audit_count += 1
+            case events.ChallengeOpened(header):
+                self._challenge_count += 1
+                self._print_line(f"{self._format_slot(header.slot)}: challenged", "yellow")
+            case events.DisputeJoined(header):
+                self._print_line(f"{self._format_slot(header.slot)}: answering the referee")
+            case events.RequestFailed(message):
+                self._show_failure(message)
+        self._status.update(
+            Text.assemble(escape_text(self._activity), (f"  {self._format_totals()}", "dim"))
+        )
+
+    def build_report(self, departure: Departure | None) -> dict[str, object]:
+        return {
+            "participant_index": self._participant_index,
+            "outcome": departure or "stopped",
+            "credited_rounds": self._progress.credited_round_count,
+            "final_round": self._progress.final_round,
+            "passed_audits": self._passed_audit_count,
+            "challenges": self._challenge_count,
+        }
+
+    def format_summary(self, departure: Departure | None) -> str:
+        return f"{_DEPARTURE_LINES[departure]} {self._format_totals()}"
+
+    def _show_progress(self, progress: ProgressChanged) -> None:
+        previous, self._progress = self._progress, progress
+        if progress.epoch != previous.epoch:
+            self._print_line(f"The run is in epoch {progress.epoch}, after a rollback.", "yellow")
+        if progress.is_revoked != previous.is_revoked:
+            change = "revoked" if progress.is_revoked else "reinstated"
+            self._print_line(f"The owner has {change} this key.", "yellow")
+        if progress.waiting_for not in (None, previous.waiting_for):
+            self._print_line(f"waiting: {progress.waiting_for}", "dim")
+        self._activity = self._describe_wait()
+
+    def _show_failure(self, message: str) -> None:
+        self._activity = f"retrying: {message}"
+        if time.monotonic() - self._last_failure_time >= _MIN_FAILURE_LINE_INTERVAL_SECONDS:
+            self._last_failure_time = time.monotonic()
+            self._print_line(message, "yellow")
+
+    def _describe_wait(self) -> str:
+        progress = self._progress
+        if progress.is_revoked:
+            return "waiting: the owner has revoked this key"
+        return f"waiting: {progress.waiting_for or 'the next round has not opened'}"
+
+    def _format_slot(self, slot: Slot) -> str:
+        is_own = slot.host_index == self._participant_index
+        return f"round {slot.round_number}" + ("" if is_own else f", host {slot.host_index}")
+
+    def _format_totals(self) -> str:
+        totals = [
+            f"credited rounds: {self._progress.credited_round_count}",
+            f"latest final round: {self._progress.final_round}",
+        ]
+        if self._passed_audit_count or self._challenge_count:
+            totals.append(f"audits: {self._passed_audit_count + self._challenge_count}")
+        return f"({', '.join(totals)})"
+
+    def _print_line(self, message: str, style: str = "") -> None:
+        timestamp = (time.strftime("%H:%M:%S  "), "dim")
+        self._console.print(Text.assemble(timestamp, (escape_text(message), style)))

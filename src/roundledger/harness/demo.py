@@ -1,0 +1,251 @@
+"""Trains the decoder on real processes while some hosts cheat, then replays the run offline."""
+
+import asyncio
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Protocol
+
+from msgspec import Struct
+
+from roundledger.client.context import ParticipantSettings
+from roundledger.client.transfers import Downloader
+from roundledger.client.weights_cache import WeightsCache
+from roundledger.harness.behaviors import AnyBehavior, CorruptOperation, Straggle
+from roundledger.harness.behaviors.base import FakeCreated
+from roundledger.harness.fleet import Fleet, choose_process_count
+from roundledger.harness.fleet_messages import FleetEvent, FleetSettings
+from roundledger.harness.local_run import LocalRun, start_local_run
+from roundledger.harness.scripted import ParticipantSpec
+from roundledger.ledger.state import LedgerState
+from roundledger.ledger.transition import Outcome
+from roundledger.network.runtime import count_usable_cores
+from roundledger.owner.creation import create_run
+from roundledger.owner.settings import (
+    DEFAULT_WINDOW_ROUNDS,
+    AuditSettings,
+    ClusterSettings,
+    RoundSettings,
+    RunSettings,
+    TrainingSettings,
+)
+from roundledger.owner.signing import Owner
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.errors import ConfigurationError, VerificationError
+from roundledger.protocol.manifest import AuditPolicy, Run
+from roundledger.training.dataset import WholeDataset
+from roundledger.training.program import Program
+from roundledger.training.registry import build_initial_weights, load_program
+from roundledger.training.warmup import compile_kernels
+from roundledger.training.weights import Weights
+from roundledger.verify.export import export_run
+from roundledger.verify.replay import replay_export
+
+MAX_HOST_COUNT = 10_000
+MAX_ROUND_COUNT = 10_000
+BEACON_LENGTH = 2**17
+MIN_AUDITOR_COUNT = 3
+AUDIT_CAPACITY = 16
+HOSTS_PER_SCREEN = 60
+# Rounds seal once every host is in, so the deadline only has to be long enough for a slow machine.
+MIN_ROUND_SECONDS = 60
+ROUND_SECONDS_PER_HOST = 0.2
+# The slowest host takes this long over a slot, or a small run would be too fast to follow.
+SLOT_DURATION_MS = 400
+# Cheater i falsifies this operation in local step i + 1, wrapping around.
+CORRUPTED_OPERATION_SUFFIX = "layer1.mlp.up"
+
+
+@dataclass(frozen=True)
+class DemoSettings:
+    host_count: int
+    round_count: int
+    cheater_count: int
+
+    def __post_init__(self) -> None:
+        for name, value, minimum, maximum in (
+            ("hosts", self.host_count, 1, MAX_HOST_COUNT),
+            ("rounds", self.round_count, 1, MAX_ROUND_COUNT),
+            ("cheaters", self.cheater_count, 0, self.host_count - 1),
+        ):
+            if not minimum <= value <= maximum:
+                raise ConfigurationError(f"--{name}={value} is not in {minimum}..{maximum}")
+
+
+class DemoReport(Struct, frozen=True):
+    final_rounds: int
+    epoch: int
+    cheating_hosts: list[int]
+    convicted_hosts: list[int]
+    fakes_signed: int
+    fakes_finalized: int
+    initial_loss: float | None
+    final_loss: float | None
+    final_checkpoint_digest: Digest
+    contribution_count: int
+    reexecuted_count: int
+    export_directory: str
+
+
+class DemoView(Protocol):
+    def show_stage(self, description: str) -> None: ...
+
+    def show_plan(
+        self, run: Run, auditor_count: int, faults: dict[int, CorruptOperation], loss: float | None
+    ) -> None: ...
+
+    def show_entry(self, state: LedgerState, outcome: Outcome) -> None: ...
+
+
+@dataclass(frozen=True)
+class _TrainingResult:
+    state: LedgerState
+    weights: Weights
+    fakes_signed: int
+    fakes_finalized: int
+
+
+def run_demo(settings: DemoSettings, text: bytes, directory: Path, view: DemoView) -> DemoReport:
+    view.show_stage("Signing the manifest")
+    owner = create_run(directory, _build_run_settings(settings), text=text)
+    recipe = owner.run.manifest.recipe
+    view.show_stage("Loading compiled kernels (the first run compiles them)")
+    compile_kernels([recipe.update_codec])
+    program, dataset = load_program(recipe), WholeDataset(text)
+    initial_loss = program.compute_loss(build_initial_weights(program), dataset)
+    faults = _plan_faults(settings, program)
+    view.show_plan(owner.run, _count_auditors(settings), faults, initial_loss)
+
+    export_directory = directory / "export"
+    result = asyncio.run(_train_model(settings, owner, faults, export_directory, view))
+    state = result.state
+
+    view.show_stage("Replaying the export with every server stopped")
+    replay = replay_export(
+        export_directory, owner.key.public_key, thread_count=count_usable_cores()
+    )
+    checkpoint_digest = state.build_checkpoint(state.final_commit).compute_digest()
+    if replay.final_checkpoint_digest != checkpoint_digest:
+        raise VerificationError(
+            f"replay derived checkpoint {replay.final_checkpoint_digest.hex()}, "
+            f"but the cluster finalized {checkpoint_digest.hex()}"
+        )
+    return DemoReport(
+        final_rounds=replay.final_rounds,
+        epoch=state.epoch,
+        cheating_hosts=sorted(faults),
+        convicted_hosts=sorted(state.convictions),
+        fakes_signed=result.fakes_signed,
+        fakes_finalized=result.fakes_finalized,
+        initial_loss=initial_loss,
+        final_loss=program.compute_loss(result.weights, dataset),
+        final_checkpoint_digest=checkpoint_digest,
+        contribution_count=state.lineage_contribution_count,
+        reexecuted_count=state.lineage_reexecuted_count,
+        export_directory=str(export_directory),
+    )
+
+
+def _build_run_settings(settings: DemoSettings) -> RunSettings:
+    host_count = settings.host_count
+    return RunSettings(
+        name="demo",
+        training=TrainingSettings(program_settings={"shard_count": host_count}),
+        rounds=RoundSettings(
+            round_seconds=max(MIN_ROUND_SECONDS, ROUND_SECONDS_PER_HOST * host_count),
+            window_seconds=DEFAULT_WINDOW_ROUNDS * SLOT_DURATION_MS / 1000,
+            last_round=settings.round_count,
+            start_host_count=host_count,
+            seal_when_complete=True,
+        ),
+        # A small run gets no larger share of audits than one with 600 hosts.
+        audits=AuditSettings(
+            screen_count=min(AuditPolicy().screen_count, host_count // HOSTS_PER_SCREEN),
+            best_effort=False,
+        ),
+        cluster=ClusterSettings(beacon_length=BEACON_LENGTH),
+    )
+
+
+def _count_auditors(settings: DemoSettings) -> int:
+    return max(MIN_AUDITOR_COUNT, choose_process_count(settings.host_count) // 2)
+
+
+def _plan_faults(settings: DemoSettings, program: Program) -> dict[int, CorruptOperation]:
+    """Spread the cheaters over the hosts, and their first fakes over the rounds."""
+    faults = {}
+    for number in range(1, settings.cheater_count + 1):
+        step_index = number % (program.step_count - 1)
+        names = [operation.name for operation in program.graph.steps[step_index].operations]
+        faults[number * settings.host_count // (settings.cheater_count + 1)] = CorruptOperation(
+            step_index,
+            names.index(f"step{step_index}/{CORRUPTED_OPERATION_SUFFIX}"),
+            first_round=1 + number * settings.round_count // (settings.cheater_count + 2),
+        )
+    return faults
+
+
+def _build_host_specs(
+    settings: DemoSettings, owner: Owner, faults: dict[int, CorruptOperation]
+) -> list[ParticipantSpec]:
+    specs = []
+    for index, invitation in enumerate(owner.create_invitations(settings.host_count)):
+        behaviors: list[AnyBehavior] = [faults[index]] if index in faults else []
+        duration_ms = SLOT_DURATION_MS * (index + 1) // settings.host_count
+        specs.append(ParticipantSpec(invitation, (*behaviors, Straggle(duration_ms))))
+    return specs
+
+
+async def _train_model(
+    settings: DemoSettings,
+    owner: Owner,
+    faults: dict[int, CorruptOperation],
+    export_directory: Path,
+    view: DemoView,
+) -> _TrainingResult:
+    events: list[FleetEvent] = []
+    fleet_settings = FleetSettings(event_names=frozenset({FakeCreated.__name__}))
+    process_count = choose_process_count(settings.host_count)
+    view.show_stage("Starting replicas, aggregators, the referee, auditors and hosts")
+    async with (
+        start_local_run(
+            owner,
+            process_count=process_count,
+            on_event=events.append,
+            fleet_settings=fleet_settings,
+        ) as local_run,
+        Fleet(
+            owner.run,
+            local_run.cluster.node_urls,
+            owner.directory.logs_path / "auditors",
+            process_count=max(1, process_count // 2),
+            on_event=events.append,
+            settings=fleet_settings,
+        ) as auditor_fleet,
+    ):
+        observer = local_run.observer
+        observer.listeners.append(lambda outcome: view.show_entry(observer.state, outcome))
+        host_specs = _build_host_specs(settings, owner, faults)
+        await auditor_fleet.start_participants(
+            ParticipantSpec(invitation, settings=ParticipantSettings(audit_capacity=AUDIT_CAPACITY))
+            for invitation in owner.create_invitations(
+                _count_auditors(settings), is_host=False, is_auditor=True
+            )
+        )
+        await local_run.fleet.start_participants(host_specs)
+        state = await observer.wait_for_state(lambda state: state.is_run_complete)
+        await local_run.fleet.stop_participants(range(settings.host_count))
+        fakes = {item.event.header for item in events if isinstance(item.event, FakeCreated)}
+
+        view.show_stage("Exporting the ledger, the updates and the dataset")
+        await export_run(local_run.connection.session, owner.run, export_directory)
+        weights = await _fetch_final_weights(local_run)
+        return _TrainingResult(state, weights, len(fakes), await observer.count_finalized(fakes))
+
+
+async def _fetch_final_weights(local_run: LocalRun) -> Weights:
+    state = local_run.observer.state
+    return await WeightsCache(state.manifest.recipe).load_weights(
+        Downloader(local_run.connection.session, state.manifest),
+        state.final_round,
+        state.build_checkpoint(state.final_commit).stripe_weights,
+    )

@@ -1,0 +1,129 @@
+"""One process of a fleet. Its participants share verified data, but no key and no connection."""
+
+import asyncio
+import socket
+import sys
+import time
+from collections import defaultdict
+from functools import partial
+from random import Random
+
+import uvloop
+
+from roundledger.client.concurrency import TaskScope
+from roundledger.client.context import RunResources
+from roundledger.client.executor import ComputePool
+from roundledger.client.volunteer import prepare_program
+from roundledger.client.weights_cache import WeightsCache
+from roundledger.harness.fleet_messages import (
+    Action,
+    FleetEvent,
+    WorkerCommand,
+    WorkerReport,
+    WorkerSetup,
+    read_message,
+    write_message,
+)
+from roundledger.harness.scripted import HarnessEvent, ParticipantSpec, ScriptedParticipant
+from roundledger.network.http_transport import HttpTransport
+from roundledger.network.runtime import tune_garbage_collector
+from roundledger.protocol.manifest import verify_manifest
+
+REPORT_DELAY_SECONDS = 0.01
+
+
+class _Worker:
+    def __init__(self, setup: WorkerSetup, writer: asyncio.StreamWriter, scope: TaskScope) -> None:
+        run, settings = (
+            verify_manifest(setup.manifest, setup.manifest.body.owner_key),
+            setup.settings,
+        )
+        cache = WeightsCache(
+            run.manifest.recipe,
+            settings.cache_bytes,
+            transfers_every_delta=settings.transfers_every_delta,
+        )
+        self._resources = RunResources(run, setup.node_urls, cache)
+        self._pool = ComputePool(settings.thread_count)
+        self._setup = setup
+        self._writer = writer
+        self._scope = scope
+        # By participant index. A cloned key has several.
+        self._participants: defaultdict[int, dict[asyncio.Task[None], ScriptedParticipant]] = (
+            defaultdict(dict)
+        )
+        self._events: list[FleetEvent] = []
+        self._completed_count = 0
+
+    async def execute_command(self, command: WorkerCommand) -> None:
+        targets = {
+            task: participant
+            for index in command.participant_indexes
+            for task, participant in self._participants[index].items()
+        }
+        match command.action:
+            case Action.START:
+                for spec in command.specs:
+                    self._start_participant(spec)
+                await asyncio.sleep(0)  # A task that is cancelled before it starts reports nothing.
+            case Action.STOP:
+                for task in targets:
+                    task.cancel()
+                await asyncio.gather(*targets, return_exceptions=True)
+            case Action.PAUSE:
+                for participant in targets.values():
+                    participant.pause()
+            case Action.RESUME:
+                for participant in targets.values():
+                    participant.resume()
+
+    def report_completion(self) -> None:
+        self._completed_count += 1
+        self._send_report()
+
+    def _start_participant(self, spec: ParticipantSpec) -> None:
+        transport = HttpTransport(
+            self._setup.node_urls,
+            spec.invitation.trust,
+            upload_bytes_per_second=spec.upload_bytes_per_second,
+            download_bytes_per_second=spec.download_bytes_per_second,
+        )
+        on_event = partial(self._record_event, spec.participant_index)
+        participant = ScriptedParticipant(
+            spec, self._resources, self._pool, transport, Random(), on_event
+        )
+
+        async def run_participant() -> None:
+            async with transport:
+                await participant.run()
+
+        task = self._scope.create_task(run_participant())
+        self._participants[spec.participant_index][task] = participant
+        task.add_done_callback(self._participants[spec.participant_index].pop)
+
+    def _record_event(self, participant_index: int, event: HarnessEvent) -> None:
+        event_names = self._setup.settings.event_names
+        if event_names is None or type(event).__name__ in event_names:
+            if not self._events:
+                asyncio.get_running_loop().call_later(REPORT_DELAY_SECONDS, self._send_report)
+            self._events.append(FleetEvent(time.monotonic(), participant_index, event))
+
+    def _send_report(self) -> None:
+        events, self._events = self._events, []
+        write_message(self._writer, WorkerReport(self._completed_count, events))
+
+
+async def _serve_fleet(descriptor: int) -> None:
+    reader, writer = await asyncio.open_unix_connection(sock=socket.socket(fileno=descriptor))
+    setup = await read_message(reader, WorkerSetup)
+    prepare_program(setup.manifest.body.recipe)
+    async with TaskScope() as scope:
+        worker = _Worker(setup, writer, scope)
+        tune_garbage_collector()
+        while True:
+            worker.report_completion()
+            await worker.execute_command(await read_message(reader, WorkerCommand))
+
+
+if __name__ == "__main__":
+    uvloop.run(_serve_fleet(int(sys.argv[1])))
