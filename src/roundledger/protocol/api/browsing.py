@@ -24,8 +24,7 @@ class PageRead(Read, frozen=True, kw_only=True):
 
 class ParticipantsReply(Reply, frozen=True):
     total_count: Unsigned
-    # By participant index, in ascending order.
-    participants: dict[Unsigned, ParticipantReply]
+    participants: tuple[ParticipantReply, ...]
 
 
 class PendingAudit(Message, frozen=True):

@@ -114,6 +114,7 @@ class ParticipantRead(Read, frozen=True):
 
 
 class ParticipantReply(Reply, frozen=True):
+    participant_index: Unsigned
     public_key: PublicKey
     enroll_index: Unsigned
     is_host: bool

@@ -61,7 +61,7 @@ class BrowsingService:
         state = self._state
         indexes = self._applier.memoize("participant_indexes", lambda: sorted(state.participants))
         page = indexes[request.offset : request.offset + request.max_count]
-        participants = {index: summarize_participant(state, index) for index in page}
+        participants = tuple(summarize_participant(state, index) for index in page)
         return browsing.ParticipantsReply(state.position, len(indexes), participants)
 
     async def list_round_slots(self, request: browsing.RoundSlotsRead) -> browsing.RoundSlotsReply:

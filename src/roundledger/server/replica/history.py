@@ -65,7 +65,10 @@ def _encode_records(details: RoundDetails) -> _Records:
         msgspec.structs.replace(final_round, contributions=()),
         sum(contribution.is_reexecuted for contribution in final_round.contributions),
     )
-    return _Records(zlib.compress(encode(details), COMPRESSION_LEVEL), encode(totals))
+    # The canonical encoder has no integer keys.
+    return _Records(
+        zlib.compress(msgspec.msgpack.encode(details), COMPRESSION_LEVEL), encode(totals)
+    )
 
 
 def _decode_details(record: bytes) -> RoundDetails:

@@ -1,11 +1,10 @@
 """A cache of immutable values that are slow to load."""
 
-import asyncio
-from collections.abc import Callable, Coroutine, Hashable
-from functools import partial
-from typing import Any, Generic, TypeVar
+from collections.abc import Awaitable, Callable, Hashable
+from typing import Generic, TypeVar
 
 from roundledger.protocol.replies import UnavailableError
+from roundledger.server.caching import LruCache, SingleFlight
 
 ValueT = TypeVar("ValueT")
 
@@ -15,27 +14,16 @@ MAX_CONCURRENT_LOADS = 64
 class SharedCache(Generic[ValueT]):
     """Keeps the most recently used values. Concurrent requests for one key share one load."""
 
-    def __init__(self, capacity: int) -> None:
-        self._capacity = capacity
-        self._values: dict[Hashable, ValueT] = {}
-        self._loads: dict[Hashable, asyncio.Task[ValueT]] = {}
+    def __init__(self, max_count: int) -> None:
+        self._values: LruCache[Hashable, ValueT] = LruCache(max_count)
+        self._loads: SingleFlight[Hashable, ValueT] = SingleFlight()
 
-    async def get_value(
-        self, key: Hashable, load_value: Callable[[], Coroutine[Any, Any, ValueT]]
-    ) -> ValueT:
-        if key in self._values:
-            value = self._values[key] = self._values.pop(key)
+    async def get_value(self, key: Hashable, load_value: Callable[[], Awaitable[ValueT]]) -> ValueT:
+        async def fill_cache() -> ValueT:
+            return self._values.put(key, await load_value())
+
+        if (value := self._values.get(key)) is not None:
             return value
-        if key not in self._loads:
-            if len(self._loads) >= MAX_CONCURRENT_LOADS:
-                raise UnavailableError(f"{MAX_CONCURRENT_LOADS} uncached reads are in progress")
-            self._loads[key] = asyncio.create_task(load_value())
-            self._loads[key].add_done_callback(partial(self._finish_load, key))
-        return await asyncio.shield(self._loads[key])
-
-    def _finish_load(self, key: Hashable, task: asyncio.Task[ValueT]) -> None:
-        del self._loads[key]
-        if not task.cancelled() and task.exception() is None:
-            self._values[key] = task.result()
-            if len(self._values) > self._capacity:
-                del self._values[next(iter(self._values))]
+        if key not in self._loads.running and len(self._loads.running) >= MAX_CONCURRENT_LOADS:
+            raise UnavailableError(f"{MAX_CONCURRENT_LOADS} uncached reads are in progress")
+        return await self._loads.compute(key, fill_cache)

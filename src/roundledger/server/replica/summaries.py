@@ -56,6 +56,7 @@ def summarize_participant(state: LedgerState, index: int) -> ParticipantReply:
         raise NotFoundError(f"participant {index} is not enrolled")
     return ParticipantReply(
         position=state.position,
+        participant_index=index,
         public_key=participant.public_key,
         enroll_index=participant.enroll_index,
         is_host=participant.is_host,

@@ -33,9 +33,8 @@ function createStateBadge(participant) {
 
 export async function renderParticipants({ read, offset }) {
   const page = await read("participants", { offset, max_count: PAGE_SIZE });
-  const rows = Object.entries(page.participants).map(([index, fields]) => ({ index, ...fields }));
-  const table = createTable(rows, "Nobody is enrolled.", {
-    Participant: (participant) => createParticipantLink(participant.index),
+  const table = createTable(page.participants, "Nobody is enrolled.", {
+    Participant: (participant) => createParticipantLink(participant.participant_index),
     Roles: formatRoles,
     State: createStateBadge,
     "Credited rounds": (participant) => formatCount(participant.credited_round_count),
