@@ -1,0 +1,202 @@
+"""The leader's decisions, against a hand-written ledger and without any event loop."""
+
+from msgspec.structs import replace
+
+from roundledger.protocol import entries
+from roundledger.protocol.api.nodes import AggregatorReport, SealResult, StripeReport
+from roundledger.protocol.api.participation import Presence
+from roundledger.protocol.checkpoints import StripeResult
+from roundledger.protocol.orders import Pause, ReplaceBeacon
+from roundledger.server.replica.clock import MAX_STEP_MS
+from roundledger.server.replica.pending_headers import PendingHeaders
+from roundledger.server.replica.planner import LIVENESS_TIMEOUT_MS, Planner
+from roundledger.server.replica.settings import ReplicaSettings
+from roundledger.training.registry import build_recipe
+from tests.ledger.script import AUDITORS, ROUND_MS, LedgerScript
+from tests.support.runs import TEST_TEXT, build_test_run
+
+TERM = 7
+SETTINGS = ReplicaSettings()
+STEP_MS = 50
+
+
+class ScriptedLeader:
+    def __init__(self, script):
+        self.script = script
+        self.planner = Planner(script.state, TERM, SETTINGS, [script.keyed_run.beacon])
+        self.now_ms = 1_000_000
+
+    def add_reports(self, indexes=(0, 1), headers=(), result=None, held=(), **fields):
+        seal_result = None
+        if result is not None:
+            digests = [bytes([result]) * 32] * 4
+            seal_index = self.script.state.current_round.seal_index
+            seal_result = SealResult(fields.pop("seal_index", seal_index), StripeResult(*digests))
+        stripes = (StripeReport(0, tuple(headers), seal_result, tuple(held)),)
+        for index in indexes:
+            report = replace(AggregatorReport(index, stripes, True, TERM), **fields)
+            self.planner.add_report(report, self.now_ms)
+
+    def apply_plan(self):
+        """Apply one plan, and return the types of its commands."""
+        commands = self.planner.plan_commands(self.now_ms)
+        self.script.time_ms = self.planner.clock.time_ms
+        for command in commands:
+            outcome = self.script.append(command)
+            assert outcome.rejection is None
+            self.planner.observe_entry(outcome)
+        return [type(command) for command in commands]
+
+    def advance_time(self, duration_ms, **report_fields):
+        command_types = self.apply_plan()
+        for _ in range(duration_ms // STEP_MS):
+            self.now_ms += STEP_MS
+            self.add_reports(**report_fields)
+            command_types += self.apply_plan()
+        return command_types
+
+
+def create_leader_of_open_round(accepted_hosts=(0,), **policy):
+    script = LedgerScript(**policy)
+    script.open_round()
+    script.accept_hosts(accepted_hosts)
+    return ScriptedLeader(script)
+
+
+def create_leader_of_sealed_round():
+    script = create_leader_of_open_round().script
+    script.seal_round()
+    script.reveal_beacon()
+    return ScriptedLeader(script)
+
+
+def test_header_is_accepted_once_every_stripe_is_durable():
+    recipe = build_recipe("synthetic", {"parameter_count": 8192}, TEST_TEXT, stripe_count=2)
+    script = LedgerScript()
+    script.open_round()
+    script.state.manifest = build_test_run(recipe=recipe).run.manifest
+    pending, header = PendingHeaders(script.state), script.build_header(0)
+    pending.add_durable_stripe(header, 1)
+    pending.add_durable_stripe(header, 1)
+    assert pending.take_admissible() == ()
+    pending.add_durable_stripe(header, 0)
+    assert pending.take_admissible() == (header,)
+    assert pending.take_admissible() == ()
+
+
+def test_repeated_reports_log_a_header_once():
+    leader = create_leader_of_open_round()
+    headers = [leader.script.build_header(1), leader.script.build_header(2)]
+    leader.add_reports(headers=headers)
+    assert leader.apply_plan() == [entries.Accept]
+    leader.add_reports([2], headers)
+    assert leader.apply_plan() == []
+    assert sorted(leader.script.state.open_round.contributions) == [0, 1, 2]
+
+
+def test_conflicting_headers_convict_before_anything_else_is_logged():
+    leader = create_leader_of_open_round()
+    build_header = leader.script.build_header
+    leader.add_reports([0], [build_header(0, "other"), build_header(1), build_header(2)])
+    leader.add_reports([1], [build_header(1, "other")])
+    assert leader.apply_plan() == [entries.RecordEquivocation] * 2
+    assert list(leader.script.state.convictions) == [0, 1]
+    # Host 2 was reported only before the rollback, and its base has not changed.
+    assert leader.apply_plan() + leader.apply_plan() == [entries.OpenRound, entries.Accept]
+    assert list(leader.script.state.open_round.contributions) == [2]
+
+
+def test_round_seals_at_its_deadline_and_the_beacon_follows_in_a_later_plan():
+    leader = create_leader_of_open_round()
+    assert entries.Seal not in leader.advance_time(ROUND_MS - STEP_MS)
+    assert leader.planner.compute_delay_ms(leader.now_ms) == STEP_MS
+    assert leader.advance_time(STEP_MS) == [entries.Seal]
+    assert leader.apply_plan() == [entries.RevealBeacon]
+
+
+def test_new_leader_seals_only_after_full_reports_and_the_grace_period():
+    leader = create_leader_of_open_round()
+    assert entries.Seal not in leader.advance_time(2 * ROUND_MS, leadership_id=TERM - 1)
+    assert entries.Seal not in leader.advance_time(ROUND_MS, indexes=[0])
+    assert "waiting for aggregator-1, aggregator-2" in leader.planner.round_blocker.message
+    assert entries.Seal not in leader.advance_time(SETTINGS.failover_grace_ms)
+    assert entries.Seal in leader.advance_time(STEP_MS)
+
+
+def test_complete_round_does_not_wait_for_the_grace_period():
+    leader = create_leader_of_open_round(range(4), seal_when_complete=True)
+    leader.add_reports()
+    assert leader.apply_plan() == [entries.Seal]
+
+
+def test_commit_needs_equal_results_of_a_majority_for_the_current_seal():
+    leader = create_leader_of_sealed_round()
+    leader.add_reports([0], result=1)
+    leader.add_reports([1], result=2)
+    leader.add_reports([2], result=1, seal_index=1)
+    assert leader.apply_plan() == []
+    leader.add_reports([2], result=2)
+    assert leader.apply_plan() == [entries.Commit, entries.OpenRound]
+    assert leader.script.state.head_commit.results[0].weights == bytes([2]) * 32
+
+
+def test_full_disks_delay_the_opening_but_not_the_commit():
+    leader = create_leader_of_sealed_round()
+    leader.add_reports([0, 1], result=1, has_disk_space=False)
+    leader.add_reports([2])
+    assert leader.apply_plan() + leader.apply_plan() == [entries.Commit]
+    assert leader.planner.round_blocker.code == "disk_space"
+    leader.add_reports([1])
+    assert leader.apply_plan() == [entries.OpenRound]
+
+
+def test_finalization_needs_recent_confirmations_of_a_majority():
+    script = LedgerScript(last_round=1)
+    script.run_rounds()
+    script.pass_all_audits()
+    leader, held = ScriptedLeader(script), [script.state.rounds[1].seal_index]
+    leader.add_reports([1], held=held)
+    assert entries.Finalize not in leader.advance_time(5 * ROUND_MS, indexes=[0], held=held)
+    assert leader.planner.finality_blocker.code == "storage"
+    leader.add_reports([1], held=held)
+    assert leader.apply_plan() == [entries.Finalize]
+
+
+def test_audits_go_only_to_live_auditors():
+    leader = create_leader_of_open_round(round_ms=LIVENESS_TIMEOUT_MS)
+    leader.planner.add_presences([Presence(AUDITORS[0], 4, False)], leader.now_ms)
+    assert entries.AssignAudits not in leader.advance_time(2 * LIVENESS_TIMEOUT_MS)
+    leader.planner.add_presences([Presence(AUDITORS[1], 4, False)], leader.now_ms)
+    assert leader.apply_plan() == [entries.AssignAudits]
+    assert [audit.assignees for audit in leader.script.state.audits.values()] == [[AUDITORS[1]]]
+
+
+def test_missing_beacon_chain_is_reported():
+    script = create_leader_of_open_round().script
+    script.apply_order(ReplaceBeacon(bytes(32)))
+    script.seal_round()
+    leader = ScriptedLeader(script)
+    assert leader.apply_plan() == []
+    assert leader.planner.finality_blocker.code == "beacon"
+
+
+def test_pauses_and_outages_do_not_use_up_a_deadline():
+    leader = create_leader_of_open_round()
+    leader.advance_time(100)
+    leader.now_ms += 3_600_000
+    leader.apply_plan()
+    assert leader.planner.clock.time_ms == 100 + MAX_STEP_MS
+    leader.planner.record_outage()
+    leader.now_ms += 3_600_000
+    leader.apply_plan()
+    assert leader.planner.clock.time_ms == 100 + MAX_STEP_MS
+
+
+def test_ticks_stop_when_no_deadline_is_ahead():
+    script = LedgerScript()
+    script.run_rounds()
+    script.apply_order(Pause())
+    leader, window_ms = ScriptedLeader(script), script.state.policy.window_ms
+    tick_count = window_ms // SETTINGS.tick_interval_ms
+    assert leader.advance_time(window_ms) == [entries.Tick] * tick_count
+    assert leader.advance_time(window_ms) == []
