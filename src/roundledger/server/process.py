@@ -23,7 +23,9 @@ from roundledger.network.peer_server import PeerServer
 from roundledger.network.peer_transport import PeerTransport
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.manifest import Run
+from roundledger.protocol.rpc import NodeRole
 from roundledger.server.config import Addresses, NodeConfig, NodeDirectory, read_manifest
+from roundledger.server.dashboard.routes import add_dashboard_routes
 from roundledger.server.node import Node, NodeContext
 from roundledger.server.roles import build_node
 from roundledger.server.telemetry import MetricsPage, bind_health_endpoints, configure_logging
@@ -94,6 +96,8 @@ def _build_http_server(node: Node, config: NodeConfig) -> HttpServer:
         lambda: {"node_ready": node.is_ready()}, node.collect_metrics, server.collect_metrics
     )
     server.add_route("/metrics", metrics.handle_request)
+    if config.role is NodeRole.REPLICA:
+        add_dashboard_routes(server)
     server.add_route(OPENAPI_PATH, serve_openapi)
     return server
 
