@@ -104,7 +104,6 @@ class Fleet:
             scope = await stack.enter_async_context(TaskScope())
             for _ in range(self._process_count):
                 await self._start_worker(worker_stack, scope)
-            await self._wait_for_workers()
             self._exit_stack = stack.pop_all()
         return self
 
@@ -115,6 +114,7 @@ class Fleet:
         return [worker.pid for worker in self._workers]
 
     async def start_participants(self, specs: Iterable[ParticipantSpec]) -> None:
+        await self._wait_for_workers()  # Participants of all workers then start together.
         shares: list[list[ParticipantSpec]] = [[] for _ in self._workers]
         for spec in specs:
             shares[spec.participant_index % len(shares)].append(spec)

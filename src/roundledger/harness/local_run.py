@@ -1,12 +1,13 @@
 """A whole run on this machine: its nodes, a fleet of participants and an observer of its ledger."""
 
+import asyncio
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 
 from roundledger.client.concurrency import TaskScope
 from roundledger.client.connection import Connection, connect_run
-from roundledger.harness.cluster import LocalCluster
+from roundledger.harness.cluster import RESTART_INTERVAL_SECONDS, ClusterError, LocalCluster
 from roundledger.harness.fleet import Fleet
 from roundledger.harness.fleet_messages import FleetEvent, FleetSettings
 from roundledger.harness.observer import LedgerObserver
@@ -30,8 +31,12 @@ async def start_local_run(
     on_event: Callable[[FleetEvent], None],
     fleet_settings: FleetSettings | None = None,
     use_proxies: bool = False,
+    allows_crashes: bool = False,
 ) -> AsyncIterator[LocalRun]:
-    """Start the nodes of the owner's run and an empty fleet. No process outlives the block."""
+    """Start the nodes of the owner's run and an empty fleet. No process outlives the block.
+
+    Unless `allows_crashes`, a node that exits by itself ends the block with `ClusterError`.
+    """
     run, directory = owner.run, owner.directory
     async with LocalCluster(directory.path, use_proxies=use_proxies) as cluster:
         replica_urls = [cluster.node_urls[name] for name in run.manifest.list_replica_names()]
@@ -49,4 +54,14 @@ async def start_local_run(
         ):
             observer = LedgerObserver(run, connection)
             scope.create_task(observer.run())
+            if not allows_crashes:
+                scope.create_task(_raise_on_crash(cluster))
             yield LocalRun(owner, cluster, fleet, connection, observer)
+
+
+async def _raise_on_crash(cluster: LocalCluster) -> None:
+    while True:
+        await asyncio.sleep(RESTART_INTERVAL_SECONDS)
+        for node in cluster.nodes.values():
+            if node.crash_count:
+                raise ClusterError(f"{node.name} crashed; see {node.log_path}")
