@@ -10,13 +10,6 @@ from roundledger.training.registry import build_initial_weights, build_recipe, l
 from tests.support.runs import TEST_TEXT, build_test_run
 
 EXECUTOR, CHALLENGER = 0, 1
-SMALL_DECODER = {
-    "width": 16,
-    "layer_count": 1,
-    "context_length": 16,
-    "batch_size": 1,
-    "local_steps": 2,
-}
 
 
 class GameFixture:
@@ -57,10 +50,9 @@ class GameFixture:
         )
 
     def create_game(self, executor_program, challenger_program):
-        """Return a game and its parties by index, or None if both programs give one result."""
+        """Return a game and its parties by index."""
         results = [self.compute_result(item) for item in (executor_program, challenger_program)]
-        if results[0] == results[1]:
-            return None
+        assert results[0] != results[1]
         game = Game(self.run, self.program, self.build_challenge(*results), self.public_keys)
         return game, {
             EXECUTOR: self.create_party(EXECUTOR, executor_program),

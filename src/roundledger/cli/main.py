@@ -34,7 +34,14 @@ _SECTIONS = {
         "amend": ("amendments:app", "Change the audit policy, or replace leaked keys."),
         "submit": ("orders:submit_order_file", "Submit orders that were signed offline."),
     },
-    "Use and check its checkpoints": {},
+    "Use and check its checkpoints": {
+        "fetch": ("checkpoints:download_checkpoint", "Download the latest final checkpoint."),
+        "generate": ("checkpoints:sample_text", "Sample text from a checkpoint."),
+        "verify": ("proofs:check_file", "Check a checkpoint or a proof file offline."),
+        "proof": ("proofs:download_proof", "Download the proof of a conviction or contribution."),
+        "export": ("exports:download_export", "Download the ledger and all final updates."),
+        "replay": ("exports:replay_directory", "Derive every final checkpoint from an export."),
+    },
 }
 COMMANDS = {name: command for section in _SECTIONS.values() for name, command in section.items()}
 

@@ -11,7 +11,7 @@ from roundledger.protocol.encoding import Label, Record, Unsigned
 from roundledger.protocol.signatures import Signed, Statement
 
 # Replicas log every fraud proof. A dispute about a larger operation ends in a re-execution.
-MAX_WITNESS_BYTES = 8 * 1024 * 1024
+MAX_WITNESS_BYTES = 4 * 1024 * 1024
 # A canonical `training.trace.OperationWitness`: the opening of a state, and the input values and
 # dataset chunks of the next operation. Only nodes that run the program decode it.
 EncodedWitness = Annotated[bytes, msgspec.Meta(max_length=MAX_WITNESS_BYTES)]

@@ -1,6 +1,8 @@
 """Files that users hold: settings, keys, manifests and orders. Errors name the path."""
 
 import os
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import TypeVar
 
@@ -34,21 +36,27 @@ def read_file(path: Path, max_bytes: int, *, is_secret: bool = False) -> bytes:
     return data
 
 
-def write_file(path: Path, data: Buffer, *, is_secret: bool = False) -> None:
-    """Replace `path` atomically and durably. A secret has mode 0600 from its first byte."""
+@contextmanager
+def replace_file(path: Path, *, is_secret: bool = False) -> Iterator[Path]:
+    """Yield a file to write, which replaces `path` atomically and durably if the block succeeds."""
     disk = FileDisk(path.parent)
     temporary_path = path.parent / f".{path.name}.{os.getpid()}.tmp"
     try:
         temporary_path.touch(0o600 if is_secret else 0o644, exist_ok=False)
-        with temporary_path.open("wb") as file:
-            file.write(data)
-            file.flush()
+        yield temporary_path
+        with temporary_path.open("rb") as file:
             os.fsync(file.fileno())
         disk.rename_file(temporary_path.name, path.name)
     except OSError as error:
         raise ConfigurationError(f"cannot write {path}: {error.strerror}") from error
     finally:
         temporary_path.unlink(missing_ok=True)
+
+
+def write_file(path: Path, data: Buffer, *, is_secret: bool = False) -> None:
+    """Replace `path` atomically and durably. A secret has mode 0600 from its first byte."""
+    with replace_file(path, is_secret=is_secret) as temporary_path:
+        temporary_path.write_bytes(data)
 
 
 def write_record_file(path: Path, kind: str, value: object, *, is_secret: bool = False) -> None:

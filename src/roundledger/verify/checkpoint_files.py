@@ -6,7 +6,7 @@ digests can be recomputed from the tensors that a framework loads.
 
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,21 +14,22 @@ from safetensors import SafetensorError, safe_open
 from safetensors.numpy import save_file
 
 from roundledger.protocol.checkpoints import Checkpoint
-from roundledger.protocol.encoding import Positive, Record
+from roundledger.protocol.encoding import Positive, Record, decode_canonical, encode
 from roundledger.protocol.errors import ConfigurationError, DecodingError, VerificationError
 from roundledger.protocol.manifest import Manifest, Run, verify_manifest
 from roundledger.protocol.signatures import PublicKey, Signed
 from roundledger.storage.disk import StorageError
+from roundledger.storage.local_files import replace_file
 from roundledger.training.codecs.base import Int32Array
 from roundledger.training.optimizer import WEIGHT_FRACTION_BITS
 from roundledger.training.program import Program, split_tensors
 from roundledger.training.registry import load_program
 from roundledger.training.weights import Weights
 from roundledger.verify.certificates import VerifiedCertificate, verify_certificate
-from roundledger.verify.files import decode_versioned, encode_versioned, label_errors, replace_file
 from roundledger.verify.proof_files import CertificateEvidence
+from roundledger.verify.reporting import label_errors
 
-CHECKPOINT_FORMAT = "roundledger-checkpoint"
+METADATA_KEY = "roundledger"
 WEIGHTS_NAME = "model.safetensors"
 _WEIGHT_SCALE = np.float32(2**WEIGHT_FRACTION_BITS)
 
@@ -42,6 +43,7 @@ class _NonFinalClaim(Record, frozen=True, tag="non_final"):
 
 
 class CheckpointMetadata(Record, frozen=True):
+    format_version: Literal[1]
     source: CertificateEvidence | _NonFinalClaim
 
 
@@ -78,12 +80,13 @@ def save_checkpoint(path: Path, loaded: LoadedCheckpoint) -> None:
         if not np.array_equal(values * _WEIGHT_SCALE, stripe):
             raise ConfigurationError(f"stripe {index} has weights that float32 cannot hold exactly")
     metadata = CheckpointMetadata(
+        1,
         CertificateEvidence(loaded.certificate.certificate)
         if loaded.certificate
-        else _NonFinalClaim(loaded.run.signed_manifest, loaded.round_number, loaded.checkpoint)
+        else _NonFinalClaim(loaded.run.signed_manifest, loaded.round_number, loaded.checkpoint),
     )
     tensors = split_tensors(load_program(recipe).tensor_shapes, parameters)
-    header = {CHECKPOINT_FORMAT: encode_versioned(CHECKPOINT_FORMAT, metadata).hex()}
+    header = {METADATA_KEY: encode(metadata).hex()}
     with replace_file(path) as partial_path:
         try:
             save_file(tensors, partial_path, header)
@@ -107,10 +110,10 @@ def load_checkpoint(path: Path, owner_key: PublicKey | None) -> LoadedCheckpoint
 
 def _read_checkpoint(file: Any, owner_key: PublicKey | None) -> LoadedCheckpoint:
     try:
-        metadata = bytes.fromhex((file.metadata() or {})[CHECKPOINT_FORMAT])
+        metadata = bytes.fromhex((file.metadata() or {})[METADATA_KEY])
     except (KeyError, ValueError) as error:
-        raise DecodingError(f"the file has no hexadecimal metadata {CHECKPOINT_FORMAT}") from error
-    source = decode_versioned(CHECKPOINT_FORMAT, metadata, CheckpointMetadata).source
+        raise DecodingError(f"the file has no hexadecimal metadata {METADATA_KEY}") from error
+    source = decode_canonical(metadata, CheckpointMetadata).source
     if isinstance(source, CertificateEvidence):
         owner_key = owner_key or source.certificate.manifest.body.owner_key
         certificate = verify_certificate(source.certificate, owner_key)

@@ -12,11 +12,12 @@ from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
 from roundledger.protocol.api.stripes import GET_UPDATES, UpdatesRead
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.encoding import Buffer, encode
+from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.errors import ConfigurationError, VerificationError
-from roundledger.protocol.history import ChainLink, CommittedRound
+from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.replies import Position
+from roundledger.storage.local_files import replace_file, write_file
 from roundledger.training.dataset import PartialDataset
 from roundledger.training.registry import load_program
 from roundledger.verify.certificates import VerifiedCertificate
@@ -24,22 +25,21 @@ from roundledger.verify.downloads import fetch_verified_certificate
 from roundledger.verify.export_directory import (
     MANIFEST_NAME,
     ExportDirectory,
-    LedgerSegment,
-    extend_link,
     get_update_bytes,
     open_export,
     sum_update_file,
 )
-from roundledger.verify.files import PARTIAL_SUFFIX, replace_file, write_file
 from roundledger.verify.ledger_scan import scan_ledger
-from roundledger.verify.progress import ProgressCallback, ignore_progress
 from roundledger.verify.proof_files import CertificateEvidence, write_proof_file
+from roundledger.verify.reporting import ProgressCallback, ignore_progress
 
 MAX_PARALLEL_FILES = 8
 UPDATES_RANGE_BYTES = 4 * 1024 * 1024
 # A ledger segment ends with the entry that reaches this size.
 SEGMENT_BYTES = 4 * 1024 * 1024
 
+# What reading a missing or damaged file of the export raises.
+_FILE_ERRORS = (ConfigurationError, VerificationError)
 _Job = Callable[[], Awaitable[None]]
 
 
@@ -48,7 +48,7 @@ async def export_run(
 ) -> VerifiedCertificate:
     """Export up to the latest final round, and return its certificate. Progress counts rounds."""
     directory = await asyncio.to_thread(_prepare_directory, root, run)
-    with suppress(VerificationError):
+    with suppress(*_FILE_ERRORS):
         # A replica that lags must not replace an earlier export's certificate with an older one.
         as_of = directory.read_certificate().finalization.as_of
         session.observe_position(Position(epoch=0, log_index=as_of.log_index))
@@ -72,8 +72,10 @@ def _prepare_directory(root: Path, run: Run) -> ExportDirectory:
         directory = open_export(root, owner_key=None)
         if directory.run != run:
             raise ConfigurationError(f"{root} holds an export of run {directory.run.run_id.hex()}")
+        for path in root.glob("**/.*.bin.*.tmp"):
+            path.unlink()  # An export that was killed left it.
         return directory
-    if any(path.name != MANIFEST_NAME + PARTIAL_SUFFIX for path in root.glob("*")):
+    if any(root.glob("[!.]*")):
         raise ConfigurationError(f"{root} is not empty and holds no {MANIFEST_NAME} of an export")
     directory = ExportDirectory(root, run)
     directory.write_manifest()
@@ -82,21 +84,18 @@ def _prepare_directory(root: Path, run: Run) -> ExportDirectory:
 
 async def _download_ledger(session: Session, directory: ExportDirectory, last_index: int) -> None:
     """Continue after the last segment of the stored, undamaged prefix."""
-    link = ChainLink(0, directory.run.run_id)
-    with suppress(VerificationError):
-        for _, stored_link in directory.iterate_segments(last_index):
-            if stored_link.log_index <= last_index:
-                link = stored_link
+    first_index = 1
+    with suppress(*_FILE_ERRORS):
+        while first_index <= last_index:
+            first_index += len(await asyncio.to_thread(directory.read_segment, first_index))
     entries: list[bytes] = []
     byte_count = 0
-    async for entry in Reader(session).follow_entries(link.log_index + 1, last_index):
+    async for entry in Reader(session).follow_entries(first_index, last_index):
         entries.append(entry)
         byte_count += len(entry)
-        if byte_count >= SEGMENT_BYTES or link.log_index + len(entries) == last_index:
-            path, link = directory.get_segment_path(link.log_index + 1), extend_link(link, entries)
-            segment = LedgerSegment(tuple(entries), link.chain_digest)
-            await asyncio.to_thread(write_file, path, encode(segment))
-            entries, byte_count = [], 0
+        if byte_count >= SEGMENT_BYTES or first_index + len(entries) > last_index:
+            await asyncio.to_thread(directory.write_segment, first_index, entries)
+            first_index, entries, byte_count = first_index + len(entries), [], 0
 
 
 async def _ensure_file(
@@ -104,7 +103,7 @@ async def _ensure_file(
 ) -> None:
     try:
         await asyncio.to_thread(read_verified)
-    except VerificationError:
+    except _FILE_ERRORS:
         await asyncio.to_thread(write_file, path, await fetch_data())
 
 

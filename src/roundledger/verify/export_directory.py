@@ -1,43 +1,32 @@
 """The files of an export. Every read verifies what it returns and names the file on failure.
 
-| Path                       | Content                                                         |
-|----------------------------|-----------------------------------------------------------------|
-| manifest.bin               | the format version of the directory and the signed manifest     |
-| certificate.proof          | the certificate; it is written last and completes the export    |
-| ledger/INDEX.bin           | entries from INDEX on, and the chain digest after the last one  |
-| updates/ROUND-STRIPE.bin   | one stripe of a final round's updates, in order of host index   |
-| deltas/DIGEST.bin          | a delta that leads to the base of a verdict's re-execution      |
-| initial-weights/STRIPE.bin | only for a run that continues another                           |
-| dataset.bin                | the training text                                               |
+docs/checkpoints.md describes the layout.
 """
 
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Annotated
+
+import msgspec
 
 from roundledger.protocol.digests import Digest, hash_object
-from roundledger.protocol.encoding import Record, decode_canonical
+from roundledger.protocol.encoding import Record
 from roundledger.protocol.entries import extend_chain
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.history import ChainLink
 from roundledger.protocol.manifest import Manifest, Run, verify_manifest
 from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.signatures import PublicKey, Signed
+from roundledger.storage.local_files import read_file, read_record_file, write_record_file
 from roundledger.training.aggregation import StripeSum, deserialize_weights
 from roundledger.training.codecs import create_codec
 from roundledger.training.codecs.base import Int32Array
 from roundledger.training.dataset import WholeDataset, verify_text
 from roundledger.verify.certificates import VerifiedCertificate, verify_certificate
-from roundledger.verify.files import (
-    decode_versioned,
-    encode_versioned,
-    label_errors,
-    read_file,
-    write_file,
-)
 from roundledger.verify.proof_files import CERTIFICATE_NAME, CertificateEvidence, read_proof_file
+from roundledger.verify.reporting import label_errors
 
-EXPORT_FORMAT = "roundledger-export"
 MANIFEST_NAME = "manifest.bin"
 # Updates are read, hashed, validated and summed in batches that stay in the cache.
 UPDATE_BATCH_BYTES = 2 * 1024 * 1024
@@ -49,17 +38,8 @@ class _ManifestFile(Record, frozen=True):
     manifest: Signed[Manifest]
 
 
-class LedgerSegment(Record, frozen=True):
-    entries: tuple[bytes, ...]
-    # The certificate authenticates the chain. This digest only tells which file is damaged.
-    chain_digest: Digest
-
-
-def extend_link(link: ChainLink, entries: Sequence[bytes]) -> ChainLink:
-    chain_digest = link.chain_digest
-    for entry in entries:
-        chain_digest = extend_chain(chain_digest, entry)
-    return ChainLink(link.log_index + len(entries), chain_digest)
+class _LedgerSegment(Record, frozen=True):
+    entries: Annotated[Sequence[bytes], msgspec.Meta(min_length=1)]
 
 
 def get_update_bytes(recipe: Recipe, stripe_index: int) -> int:
@@ -111,7 +91,7 @@ class ExportDirectory:
     def dataset_path(self) -> Path:
         return self.root / "dataset.bin"
 
-    def get_segment_path(self, first_index: int) -> Path:
+    def _get_segment_path(self, first_index: int) -> Path:
         return self.root / "ledger" / f"{first_index:012}.bin"
 
     def get_updates_path(self, round_number: int, stripe_index: int) -> Path:
@@ -124,8 +104,15 @@ class ExportDirectory:
         return self.root / "initial-weights" / f"{stripe_index:04}.bin"
 
     def write_manifest(self) -> None:
-        data = encode_versioned(EXPORT_FORMAT, _ManifestFile(self.run.signed_manifest))
-        write_file(self.root / MANIFEST_NAME, data)
+        record = _ManifestFile(self.run.signed_manifest)
+        write_record_file(self.root / MANIFEST_NAME, "export", record)
+
+    def write_segment(self, first_index: int, entries: Sequence[bytes]) -> None:
+        write_record_file(self._get_segment_path(first_index), "ledger", _LedgerSegment(entries))
+
+    def read_segment(self, first_index: int) -> Sequence[bytes]:
+        path = self._get_segment_path(first_index)
+        return read_record_file(path, "ledger", _LedgerSegment).entries
 
     def read_certificate(self) -> VerifiedCertificate:
         with label_errors(self.certificate_path):
@@ -154,25 +141,14 @@ class ExportDirectory:
         byte_count = 4 * len(manifest.recipe.get_stripe_range(stripe_index))
         return deserialize_weights(_read_object(path, digest, byte_count))
 
-    def iterate_segments(self, last_index: int) -> Iterator[tuple[Sequence[bytes], ChainLink]]:
-        """Yield each segment's entries with the link after them, until `last_index` is covered."""
-        link = ChainLink(0, self.run.run_id)
-        while link.log_index < last_index:
-            path = self.get_segment_path(link.log_index + 1)
-            with label_errors(path):
-                segment = decode_canonical(read_file(path), LedgerSegment)
-                link = extend_link(link, segment.entries)
-                if not segment.entries or link.chain_digest != segment.chain_digest:
-                    raise VerificationError("the entries do not match the hash chain")
-            yield segment.entries, link
-
     def iterate_entries(self, as_of: ChainLink) -> Iterator[bytes]:
         """Yield the ledger's entries. After the last, raise unless the chain ends at `as_of`."""
-        link = None
-        for entries, segment_link in self.iterate_segments(as_of.log_index):
-            link = segment_link
-            yield from entries
-        if link != as_of:
+        log_index, chain_digest = 0, self.run.run_id
+        while log_index < as_of.log_index:
+            for entry in self.read_segment(log_index + 1)[: as_of.log_index - log_index]:
+                log_index, chain_digest = log_index + 1, extend_chain(chain_digest, entry)
+                yield entry
+        if chain_digest != as_of.chain_digest:
             raise VerificationError(
                 f"{self.root / 'ledger'}: the hash chain does not end at the certified digest "
                 f"{as_of.chain_digest.hex()} at log_index={as_of.log_index}"
@@ -183,6 +159,6 @@ def open_export(root: Path, owner_key: PublicKey | None) -> ExportDirectory:
     """With `owner_key` None, the manifest is verified against the key that it names itself."""
     path = root / MANIFEST_NAME
     with label_errors(path):
-        manifest = decode_versioned(EXPORT_FORMAT, read_file(path), _ManifestFile).manifest
+        manifest = read_record_file(path, "export", _ManifestFile).manifest
         run = verify_manifest(manifest, owner_key or manifest.body.owner_key)
     return ExportDirectory(root, run)

@@ -15,13 +15,13 @@ from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport
+from roundledger.storage.local_files import write_file
 from roundledger.verify.certificates import VerifiedCertificate
 from roundledger.verify.checkpoint_files import WEIGHTS_NAME, LoadedCheckpoint, save_checkpoint
 from roundledger.verify.downloads import fetch_verified_certificate
-from roundledger.verify.files import write_file
 from roundledger.verify.model_card import format_model_card
-from roundledger.verify.progress import ProgressCallback, ignore_progress
 from roundledger.verify.proof_files import CERTIFICATE_NAME, CertificateEvidence, write_proof_file
+from roundledger.verify.reporting import ProgressCallback, ignore_progress
 
 MODEL_CARD_NAME = "README.md"
 

@@ -17,7 +17,7 @@ from roundledger.verify.certificates import (
     verify_inclusion_proof,
 )
 from roundledger.verify.checkpoint_files import is_checkpoint_path, load_checkpoint
-from roundledger.verify.files import label_errors
+from roundledger.verify.reporting import label_errors
 
 CHECK_DESCRIPTIONS = {
     "manifest": "the owner's key signed the manifest",

@@ -14,7 +14,7 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.entries import Commit, RecordVerdict
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.manifest import Run
-from roundledger.verify.files import label_errors
+from roundledger.verify.reporting import label_errors
 
 
 @dataclass(frozen=True)

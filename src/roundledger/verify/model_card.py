@@ -3,7 +3,17 @@
 import json
 
 from roundledger.protocol.certificates import Finalization
+from roundledger.protocol.history import Advisory
 from roundledger.verify.checkpoint_files import WEIGHTS_NAME, LoadedCheckpoint
+
+NON_FINAL_WARNING = "Not final: it has no certificate, and an audit can still roll it back."
+
+
+def describe_advisory(advisory: Advisory) -> str:
+    return (
+        f"Advisory: the contribution for host {advisory.slot.host_index} in round "
+        f"{advisory.slot.round_number} is a proved fake (ledger entry {advisory.log_index})."
+    )
 
 
 def describe_audits(finalization: Finalization) -> list[str]:
@@ -17,11 +27,7 @@ def describe_audits(finalization: Finalization) -> list[str]:
     sentences = [f"Audits re-executed {reexecuted:,} of {total:,} contributions ({percent:g}%)."]
     if count := finalization.unaudited_convicted_count:
         sentences.append(f"Keys that were convicted later made {count:,} unaudited contributions.")
-    return sentences + [
-        f"Advisory: the contribution for host {advisory.slot.host_index} in round "
-        f"{advisory.slot.round_number} is a proved fake (ledger entry {advisory.log_index})."
-        for advisory in finalization.advisories
-    ]
+    return [*sentences, *map(describe_advisory, finalization.advisories)]
 
 
 def _format_code(value: object) -> str:
@@ -32,7 +38,7 @@ def _format_code(value: object) -> str:
 
 def _describe_trust(loaded: LoadedCheckpoint) -> list[str]:
     if loaded.certificate is None:
-        return ["**Not final.** It has no certificate, and an audit can still roll it back."]
+        return [f"**{NON_FINAL_WARNING}**"]
     finalization, manifest = loaded.certificate.finalization, loaded.run.manifest
     return [
         f"Final: cosigned by {len(loaded.certificate.certificate.cosignatures)} of "

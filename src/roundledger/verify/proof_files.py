@@ -8,9 +8,8 @@ from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.evidence import EquivocationProof, FraudProof
 from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.signatures import Signed
-from roundledger.verify.files import decode_versioned, encode_versioned, read_file, write_file
+from roundledger.storage.local_files import read_record_file, write_record_file
 
-PROOF_FORMAT = "roundledger-proof"
 CERTIFICATE_NAME = "certificate.proof"
 
 
@@ -44,9 +43,9 @@ class ProofFile(Record, frozen=True):
 
 
 def write_proof_file(path: Path, evidence: Evidence) -> None:
-    write_file(path, encode_versioned(PROOF_FORMAT, ProofFile(evidence)))
+    write_record_file(path, "proof", ProofFile(evidence))
 
 
 def read_proof_file(path: Path) -> Evidence:
     """Return unverified evidence, for `findings.verify_evidence`."""
-    return decode_versioned(PROOF_FORMAT, read_file(path), ProofFile).evidence
+    return read_record_file(path, "proof", ProofFile).evidence

@@ -29,10 +29,9 @@ from roundledger.protocol.history import Advisory, CommittedRound, Conviction, F
 from roundledger.protocol.signatures import PublicKey, Signed, verify_signature
 from roundledger.training.registry import load_program
 from roundledger.verify.export_directory import ExportDirectory, open_export
-from roundledger.verify.files import label_errors
 from roundledger.verify.ledger_scan import ScannedEntry, scan_ledger
-from roundledger.verify.progress import ProgressCallback, ignore_progress
 from roundledger.verify.recomputation import AuditedHeader, Mismatch, Recomputation
+from roundledger.verify.reporting import ProgressCallback, ignore_progress, label_errors
 from roundledger.verify.task_window import TaskWindow
 
 SIGNATURES_PER_TASK = 256
@@ -43,11 +42,11 @@ class ReexecutionMismatchError(VerificationError):
 
     def __init__(self, mismatches: Iterable[Mismatch]) -> None:
         self.mismatches = sorted(mismatches)
-        lines = (
-            f"\n  round {item.round_number}, host {item.host_index}: {item.description}"
+        descriptions = "; ".join(
+            f"round {item.round_number}, host {item.host_index}: {item.description}"
             for item in self.mismatches
         )
-        super().__init__(f"re-execution disproves statements in final rounds:{''.join(lines)}")
+        super().__init__(f"re-execution differs in {descriptions}")
 
 
 @dataclass(frozen=True)
@@ -71,7 +70,7 @@ def replay_export(
     thread_count: int = 1,
     report_progress: ProgressCallback = ignore_progress,
 ) -> ReplayReport:
-    """Raise `VerificationError` with the cause of any mismatch. Progress counts rounds.
+    """Raise an error that names any missing file or mismatch. Progress counts rounds.
 
     Without `owner_key`, the caller must compare the report's key with one that it trusts.
     """

@@ -1,0 +1,99 @@
+"""Compare the referee's CPU time in a dispute with one full re-execution, and size the proofs."""
+
+import os
+
+# BLAS reads this when NumPy is imported. Only this thread's CPU time is measured.
+os.environ["OPENBLAS_NUM_THREADS"] = "1"
+
+import gc
+import statistics
+import time
+from random import Random
+
+from benchmarks.reporting import create_parser, print_result, summarize_samples
+from roundledger.dispute.proofs import verify_fraud_proof
+from roundledger.harness.faulty_program import corrupt_operation
+from roundledger.protocol.api.disputes import MoveRequest, PartyCredential
+from roundledger.protocol.digests import DIGEST_BYTES
+from roundledger.protocol.encoding import decode, encode
+from roundledger.protocol.manifest import Policy
+from roundledger.protocol.signatures import verify_signature
+from tests.support.games import EXECUTOR, GameFixture, play_game
+
+
+def record_dispute(fixture: GameFixture, position: tuple[int, int]) -> list[dict[int, bytes]]:
+    """Return the request bodies of each exchange, by party index."""
+    program = fixture.program
+    exchanges = []
+
+    def record_moves(question, answers):
+        exchanges.append({})
+        for index, answer in answers.items():
+            credential = PartyCredential(index, bytes(DIGEST_BYTES))
+            move = MoveRequest(fixture.keyed_run.sign_as(index, credential), question, answer)
+            exchanges[-1][index] = encode(move)
+        return answers
+
+    play_game(*fixture.create_game(corrupt_operation(program, *position), program), record_moves)
+    return exchanges
+
+
+def measure_dispute(fixture: GameFixture, position: tuple[int, int]) -> dict[str, float]:
+    """Time the referee alone on recorded moves: decoding, credentials and the game."""
+    run_id, program = fixture.run.run_id, fixture.program
+    exchanges = record_dispute(fixture, position)
+    game, _ = fixture.create_game(corrupt_operation(program, *position), program)
+    gc.collect()  # Otherwise the referee would be charged for the parties' garbage.
+    start = time.thread_time()
+    for bodies in exchanges:
+        moves = {index: decode(body, MoveRequest) for index, body in bodies.items()}
+        if game.exchange_count == 0:
+            for index, move in moves.items():
+                verify_signature(run_id, move.credential, fixture.public_keys[index])
+        game.advance({index: move.answer for index, move in moves.items()})
+    referee_seconds = time.thread_time() - start
+
+    expected = [(EXECUTOR, program.graph.get_operation(*position).name)]
+    if [(proof.party_index, proof.operation_name) for proof in game.fraud_proofs] != expected:
+        raise SystemExit(f"the game did not find {expected}: {game.abort_reason}")
+    verify_fraud_proof(run_id, program, game.fraud_proofs[0], fixture.public_keys[EXECUTOR])
+    start = time.thread_time()
+    fixture.compute_result(program)
+    reexecution_seconds = time.thread_time() - start
+    return {
+        "referee_ms": 1000 * referee_seconds,
+        "reexecution_ms": 1000 * reexecution_seconds,
+        "referee_share": referee_seconds / reexecution_seconds,
+        "exchange_count": game.exchange_count,
+        "received_bytes": sum(len(body) for bodies in exchanges for body in bodies.values()),
+        "proof_bytes": len(encode(game.fraud_proofs[0])),
+    }
+
+
+def main() -> None:
+    parser = create_parser(__doc__)
+    parser.add_argument("--local-steps", type=int, default=32, help="SGD steps per contribution")
+    parser.add_argument("--arity", type=int, default=Policy().dispute_arity, help="parts per split")
+    parser.add_argument("--faults", type=int, default=100, help="randomly chosen operations")
+    options = parser.parse_args()
+    policy = Policy(dispute_arity=options.arity)
+    fixture = GameFixture("decoder", {"local_steps": options.local_steps}, policy)
+    positions = fixture.list_positions()
+    measure_dispute(fixture, positions[0])  # Loads the kernels.
+    samples = [
+        measure_dispute(fixture, position)
+        for position in Random(0).sample(positions, min(options.faults, len(positions)))
+    ]
+    result = {
+        "step_count": fixture.program.step_count,
+        "operation_count": len(positions),
+        "mean_referee_share": statistics.mean(sample["referee_share"] for sample in samples),
+        **{name: summarize_samples([sample[name] for sample in samples]) for name in samples[0]},
+        # Encoding reads two whole parameter vectors, so it has the largest witness.
+        "encode_operation": measure_dispute(fixture, positions[-1]),
+    }
+    print_result(result, options.json)
+
+
+if __name__ == "__main__":
+    main()

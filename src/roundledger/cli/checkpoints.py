@@ -1,0 +1,73 @@
+"""`fetch` and `generate`."""
+
+import os
+from functools import partial
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from roundledger.cli.downstream import OwnerKeyOption, UrlArgument, query_run, show_progress
+from roundledger.cli.options import JsonOption
+from roundledger.cli.output import print_report
+from roundledger.verify.checkpoint_files import load_checkpoint
+from roundledger.verify.fetch import Selection, fetch_checkpoint
+from roundledger.verify.generation import generate_text
+from roundledger.verify.model_card import NON_FINAL_WARNING, describe_audits
+
+MAX_GENERATED_BYTES = 100_000
+
+
+def download_checkpoint(
+    url: UrlArgument,
+    owner_key: OwnerKeyOption,
+    output: Annotated[Path, typer.Option(help="The directory to write.")] = Path("checkpoint"),
+    round_number: Annotated[
+        int | None, typer.Option("--round", min=1, help="Default: the latest final round.")
+    ] = None,
+    fully_verified: Annotated[
+        bool, typer.Option("--fully-verified", help="Require a lineage that was all re-executed.")
+    ] = False,
+    allow_advisory: Annotated[
+        bool, typer.Option("--allow-advisory", help="Accept a lineage with a proved fake.")
+    ] = False,
+    allow_non_final: Annotated[
+        bool, typer.Option("--allow-non-final", help="Accept a round that can be rolled back.")
+    ] = False,
+    as_json: JsonOption = False,
+) -> None:
+    """Download a checkpoint as safetensors, with its certificate and a model card."""
+    selection = Selection(round_number, allow_non_final, allow_advisory, fully_verified)
+    fetch = partial(fetch_checkpoint, output_directory=output, selection=selection)
+    with show_progress("Downloading weights", counts_bytes=True) as report_progress:
+        loaded = query_run(url, owner_key, partial(fetch, report_progress=report_progress))
+    finalization = loaded.certificate.finalization if loaded.certificate else None
+    report = {
+        "directory": str(output),
+        "round_number": loaded.round_number,
+        "checkpoint_digest": loaded.checkpoint.compute_digest(),
+        "finalization": finalization,
+    }
+    print_report(
+        report,
+        f"Wrote the checkpoint of round {loaded.round_number} to {output}.",
+        *(describe_audits(finalization) if finalization else [NON_FINAL_WARNING]),
+        as_json=as_json,
+    )
+
+
+def sample_text(
+    checkpoint: Annotated[Path, typer.Argument(help="A checkpoint from `fetch`.")],
+    prompt: Annotated[str, typer.Option(help="The text to continue.")] = "",
+    length: Annotated[
+        int, typer.Option(min=1, max=MAX_GENERATED_BYTES, help="The number of bytes to sample.")
+    ] = 400,
+    temperature: Annotated[float, typer.Option(help="0 always takes the likeliest byte.")] = 0.7,
+    seed: Annotated[int, typer.Option(min=0, help="The same seed gives the same text.")] = 0,
+    as_json: JsonOption = False,
+) -> None:
+    """Sample text from a checkpoint."""
+    loaded, prompt_bytes = load_checkpoint(checkpoint, owner_key=None), os.fsencode(prompt)
+    sample = generate_text(loaded, prompt_bytes, length, temperature, seed)
+    text = (prompt_bytes + sample).decode(errors="replace")
+    print_report({"text": text}, *text.split("\n"), as_json=as_json)

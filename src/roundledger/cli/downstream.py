@@ -1,0 +1,45 @@
+"""What the commands for downstream users share: options, a connection and a progress bar."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager
+from typing import Annotated, TypeVar
+
+import typer
+from rich.console import Console
+from rich.progress import DownloadColumn, MofNCompleteColumn, Progress
+
+from roundledger.cli.options import parse_owner_key
+from roundledger.client.connection import connect_run
+from roundledger.client.session import Session
+from roundledger.protocol.manifest import Run
+from roundledger.verify.reporting import ProgressCallback
+
+T = TypeVar("T")
+
+UrlArgument = Annotated[str, typer.Argument(help="The URL of any replica.")]
+OwnerKeyOption = Annotated[str, typer.Option(help="The owner's public key, from the owner.")]
+OptionalOwnerKeyOption = Annotated[
+    str | None, typer.Option(help="Require that this owner signed the manifest.")
+]
+
+
+def query_run(url: str, owner_key: str, query: Callable[[Session, Run], Awaitable[T]]) -> T:
+    async def run_query() -> T:
+        async with connect_run(url, parse_owner_key(owner_key), system_roots=True) as connection:
+            return await query(connection.session, connection.run)
+
+    return asyncio.run(run_query())
+
+
+@contextmanager
+def show_progress(description: str, *, counts_bytes: bool = False) -> Iterator[ProgressCallback]:
+    """Draw a progress bar on standard error, if that is a terminal."""
+    console = Console(stderr=True)
+    count_column = DownloadColumn() if counts_bytes else MofNCompleteColumn()
+    columns = (*Progress.get_default_columns(), count_column)
+    with Progress(
+        *columns, console=console, transient=True, disable=not console.is_terminal
+    ) as bar:
+        task_id = bar.add_task(description, total=None)
+        yield lambda completed, total: bar.update(task_id, completed=completed, total=total)

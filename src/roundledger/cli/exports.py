@@ -1,0 +1,86 @@
+"""`export` and `replay`."""
+
+from functools import partial
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from roundledger.cli.downstream import (
+    OptionalOwnerKeyOption,
+    OwnerKeyOption,
+    query_run,
+    show_progress,
+)
+from roundledger.cli.options import JsonOption, parse_owner_key
+from roundledger.cli.output import print_report
+from roundledger.network.runtime import count_usable_cores
+from roundledger.verify.export import export_run
+from roundledger.verify.model_card import describe_advisory
+from roundledger.verify.replay import ReplayReport, replay_export
+
+ExportArgument = Annotated[Path, typer.Argument(help="The directory of the export.")]
+
+
+def download_export(
+    directory: ExportArgument,
+    url: Annotated[str, typer.Option(help="The URL of any replica.")],
+    owner_key: OwnerKeyOption,
+    as_json: JsonOption = False,
+) -> None:
+    """Download all that `replay` needs. Run it again to resume, repair or extend the export."""
+    with show_progress("Exporting rounds") as report_progress:
+        export = partial(export_run, root=directory, report_progress=report_progress)
+        finalization = query_run(url, owner_key, export).finalization
+    report = {
+        "directory": str(directory),
+        "final_rounds": finalization.round_number,
+        "final_checkpoint_digest": finalization.checkpoint.compute_digest(),
+    }
+    summary = f"Exported {finalization.round_number} final rounds to {directory}."
+    print_report(report, summary, as_json=as_json)
+
+
+def replay_directory(
+    directory: ExportArgument,
+    reexecute: Annotated[
+        bool, typer.Option("--reexecute", help="Also recompute every final contribution.")
+    ] = False,
+    owner_key: OptionalOwnerKeyOption = None,
+    threads: Annotated[
+        int | None, typer.Option(min=1, max=1024, help="Default: one per core.")
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Check an export's ledger and derive every final checkpoint from it. Needs no server."""
+    with show_progress("Replaying rounds") as report_progress:
+        report = replay_export(
+            directory,
+            None if owner_key is None else parse_owner_key(owner_key),
+            reexecute=reexecute,
+            thread_count=threads or count_usable_cores(),
+            report_progress=report_progress,
+        )
+    lines = _format_report(report)
+    if not reexecute:
+        lines.append("Not checked: that each contribution is correct (pass --reexecute).")
+    if owner_key is None:
+        lines.append(f"Not checked: that {report.owner_key.hex()} is the owner (pass --owner-key).")
+    print_report(vars(report), *lines, as_json=as_json)
+
+
+def _format_report(report: ReplayReport) -> list[str]:
+    counts = (
+        f"{name.replace('_', ' ')} {count:,}" for name, count in report.checked_counts.items()
+    )
+    return [
+        f"Reproduced {report.final_rounds} final rounds of run {report.run_id.hex()}.",
+        f"Final checkpoint: {report.final_checkpoint_digest.hex()}",
+        f"Checked: {'; '.join(counts)}.",
+        *(
+            f"Convicted: participant {item.participant_index}, for {item.offence} in round "
+            f"{item.slot.round_number}."
+            for item in report.convictions
+        ),
+        *map(describe_advisory, report.advisories),
+    ]
