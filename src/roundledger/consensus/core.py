@@ -121,6 +121,7 @@ class Consensus:
             self._tick_leader(self.role, is_expired, now_ms)
         elif is_expired and self.log.is_durable:
             self._start_campaign(is_pre_vote=True)
+            self._advance_state()
         elif is_expired and isinstance(self.role, Following):
             self.role = None  # A replica does not campaign while it waits for its disk.
 
