@@ -5,15 +5,17 @@ import os
 # BLAS reads this when NumPy is imported. Only this thread's CPU time is measured.
 os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
-import gc
 import statistics
 import time
 from random import Random
+from typing import NamedTuple
 
 from benchmarks.reporting import create_parser, print_result, summarize_samples
+from roundledger.dispute.game import Game
 from roundledger.dispute.proofs import verify_fraud_proof
 from roundledger.harness.faulty_program import corrupt_operation
 from roundledger.protocol.api.disputes import MoveRequest, PartyCredential
+from roundledger.protocol.audits import Challenge
 from roundledger.protocol.digests import DIGEST_BYTES
 from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.manifest import Policy
@@ -21,9 +23,15 @@ from roundledger.protocol.signatures import verify_signature
 from tests.support.games import EXECUTOR, GameFixture, play_game
 
 
-def record_dispute(fixture: GameFixture, position: tuple[int, int]) -> list[dict[int, bytes]]:
-    """Return the request bodies of each exchange, by party index."""
-    program = fixture.program
+class Transcript(NamedTuple):
+    operation_name: str
+    challenge: Challenge
+    # The request bodies of each exchange, by party index.
+    exchanges: list[dict[int, bytes]]
+
+
+def record_dispute(fixture: GameFixture, position: tuple[int, int]) -> Transcript:
+    programs = corrupt_operation(fixture.program, *position), fixture.program
     exchanges = []
 
     def record_moves(question, answers):
@@ -34,16 +42,16 @@ def record_dispute(fixture: GameFixture, position: tuple[int, int]) -> list[dict
             exchanges[-1][index] = encode(move)
         return answers
 
-    play_game(*fixture.create_game(corrupt_operation(program, *position), program), record_moves)
-    return exchanges
+    play_game(*fixture.create_game(*programs), record_moves)
+    challenge = fixture.build_challenge(*map(fixture.compute_result, programs))
+    return Transcript(fixture.program.graph.get_operation(*position).name, challenge, exchanges)
 
 
-def measure_dispute(fixture: GameFixture, position: tuple[int, int]) -> dict[str, float]:
+def measure_dispute(fixture: GameFixture, transcript: Transcript) -> dict[str, float]:
     """Time the referee alone on recorded moves: decoding, credentials and the game."""
     run_id, program = fixture.run.run_id, fixture.program
-    exchanges = record_dispute(fixture, position)
-    game, _ = fixture.create_game(corrupt_operation(program, *position), program)
-    gc.collect()  # Otherwise the referee would be charged for the parties' garbage.
+    exchanges = transcript.exchanges
+    game = Game(fixture.run, program, transcript.challenge, fixture.public_keys)
     start = time.thread_time()
     for bodies in exchanges:
         moves = {index: decode(body, MoveRequest) for index, body in bodies.items()}
@@ -53,7 +61,7 @@ def measure_dispute(fixture: GameFixture, position: tuple[int, int]) -> dict[str
         game.advance({index: move.answer for index, move in moves.items()})
     referee_seconds = time.thread_time() - start
 
-    expected = [(EXECUTOR, program.graph.get_operation(*position).name)]
+    expected = [(EXECUTOR, transcript.operation_name)]
     if [(proof.party_index, proof.operation_name) for proof in game.fraud_proofs] != expected:
         raise SystemExit(f"the game did not find {expected}: {game.abort_reason}")
     verify_fraud_proof(run_id, program, game.fraud_proofs[0], fixture.public_keys[EXECUTOR])
@@ -79,18 +87,18 @@ def main() -> None:
     policy = Policy(dispute_arity=options.arity)
     fixture = GameFixture("decoder", {"local_steps": options.local_steps}, policy)
     positions = fixture.list_positions()
-    measure_dispute(fixture, positions[0])  # Loads the kernels.
-    samples = [
-        measure_dispute(fixture, position)
-        for position in Random(0).sample(positions, min(options.faults, len(positions)))
-    ]
+    chosen_positions = Random(0).sample(positions, min(options.faults, len(positions)))
+    # The parties finish first, or the referee would be charged for cleaning up their heap.
+    transcripts = [record_dispute(fixture, item) for item in (*chosen_positions, positions[-1])]
+    measure_dispute(fixture, transcripts[0])  # Builds the decoders.
+    *samples, encode_sample = (measure_dispute(fixture, item) for item in transcripts)
     result = {
         "step_count": fixture.program.step_count,
         "operation_count": len(positions),
         "mean_referee_share": statistics.mean(sample["referee_share"] for sample in samples),
         **{name: summarize_samples([sample[name] for sample in samples]) for name in samples[0]},
         # Encoding reads two whole parameter vectors, so it has the largest witness.
-        "encode_operation": measure_dispute(fixture, positions[-1]),
+        "encode_operation": encode_sample,
     }
     print_result(result, options.json)
 

@@ -4,6 +4,7 @@ A Q16 weight has fewer than 24 significant bits, so float32 holds it exactly, an
 digests can be recomputed from the tensors that a framework loads.
 """
 
+from base64 import b16decode, b16encode
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Literal
@@ -86,7 +87,7 @@ def save_checkpoint(path: Path, loaded: LoadedCheckpoint) -> None:
         else _NonFinalClaim(loaded.run.signed_manifest, loaded.round_number, loaded.checkpoint),
     )
     tensors = split_tensors(load_program(recipe).tensor_shapes, parameters)
-    header = {METADATA_KEY: encode(metadata).hex()}
+    header = {METADATA_KEY: b16encode(encode(metadata)).decode()}
     with replace_file(path) as partial_path:
         try:
             save_file(tensors, partial_path, header)
@@ -110,7 +111,7 @@ def load_checkpoint(path: Path, owner_key: PublicKey | None) -> LoadedCheckpoint
 
 def _read_checkpoint(file: Any, owner_key: PublicKey | None) -> LoadedCheckpoint:
     try:
-        metadata = bytes.fromhex((file.metadata() or {})[METADATA_KEY])
+        metadata = b16decode((file.metadata() or {})[METADATA_KEY])
     except (KeyError, ValueError) as error:
         raise DecodingError(f"the file has no hexadecimal metadata {METADATA_KEY}") from error
     source = decode_canonical(metadata, CheckpointMetadata).source

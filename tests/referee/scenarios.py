@@ -1,0 +1,88 @@
+"""Auditors that a test drives by hand in a simulated cluster. They never poll for audits."""
+
+import asyncio
+from functools import partial
+
+from roundledger.client.context import RunResources
+from roundledger.client.responder import DisputeResponder
+from roundledger.client.transfers import Downloader
+from roundledger.protocol.api import participation
+from roundledger.protocol.audits import Challenge
+from roundledger.protocol.entries import RecordVerdict
+from roundledger.training.execution import execute_contribution
+
+
+class ManualAuditor:
+    def __init__(self, cluster, index):
+        self.cluster = cluster
+        self.index = index
+        self.session = cluster.create_session(f"manual-{index}")
+        self.resources = RunResources(cluster.run, cluster.node_names)
+        self.program = self.resources.program
+        downloader = Downloader(self.session, cluster.run.manifest)
+        self.load_inputs = partial(self.resources.load_inputs, downloader)
+
+    async def enroll(self):
+        keyed_run = self.cluster.keyed_run
+        enrollment = keyed_run.build_enrollment(self.index, is_host=False, is_auditor=True)
+        await self.session.call_replica(
+            participation.ENROLL, participation.EnrollRequest(enrollment)
+        )
+        return self
+
+    async def open_challenge(self, round_number, host_index):
+        """Challenge with the result of `self.program`, and return the task to respond to."""
+        task = await fetch_task(self.cluster, round_number, host_index)
+        slot = task.header.body.slot
+        inputs = await self.load_inputs(slot, task.stripe_weights)
+        execution = execute_contribution(self.program, slot, *inputs)
+        result = execution.compute_result(self.cluster.run.run_id, slot)
+        challenge = Challenge(self.index, task.header, result)
+        request = participation.ChallengeRequest(
+            self.cluster.keyed_run.sign_as(self.index, challenge)
+        )
+        await self.session.call_replica(participation.SUBMIT_CHALLENGE, request)
+        return task
+
+    def start_responding(self, task):
+        responder = DisputeResponder(
+            self.cluster.run,
+            self.session.transport,
+            self.resources.referee_names,
+            self.index,
+            self.cluster.keyed_run.get_participant_key(self.index),
+            self.program,
+            self.load_inputs,
+        )
+        self.response = asyncio.create_task(responder.respond(task))
+
+
+async def fetch_task(cluster, round_number, host_index):
+    """Return a host's header in a committed round, with the stripe digests of its base."""
+    state = await cluster.wait_for_state(lambda state: state.head_round >= round_number)
+    reader = cluster.observer.reader
+    headers = (await reader.fetch_round(round_number)).headers
+    [header] = [header for header in headers if header.body.slot.host_index == host_index]
+    parent = (
+        (await reader.fetch_round(round_number - 1)).summary.commit if round_number > 1 else None
+    )
+    return participation.DisputeTask(header, state.build_checkpoint(parent).stripe_weights)
+
+
+def record_verdicts(cluster):
+    """Return a list that receives every verdict that takes effect."""
+    verdicts = []
+
+    def record_verdict(outcome):
+        if isinstance(outcome.command, RecordVerdict) and outcome.rejection is None:
+            verdicts.append(outcome.command.verdict)
+
+    cluster.observer.listeners.append(record_verdict)
+    return verdicts
+
+
+async def wait_for_offences(cluster, conviction_count):
+    state = await cluster.wait_for_state(
+        lambda state: len(state.convictions) >= conviction_count and not state.disputes
+    )
+    return {index: conviction.offence for index, conviction in state.convictions.items()}

@@ -1,0 +1,111 @@
+"""One simulated run whose ledger holds every kind of evidence, shared by the tests of verify/."""
+
+import asyncio
+import shutil
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+
+from roundledger.harness.behaviors import CorruptOperation, Equivocate
+from roundledger.harness.faulty_program import corrupt_operation
+from roundledger.protocol.history import Offence
+from roundledger.protocol.manifest import AuditPolicy, Coverage
+from roundledger.verify.export import export_run
+from tests.client.scenarios import (
+    build_decoder_recipe,
+    create_cluster,
+    start_auditors,
+    wait_for_completion,
+)
+from tests.referee.scenarios import ManualAuditor, wait_for_offences
+from tests.simulation.cluster import SimulatedCluster
+
+HOST_COUNT, ROUND_COUNT = 7, 5
+# The single fake of LATE_CHEATER, in FAKE_ROUND, is proved only after finality.
+CHEATER, EQUIVOCATOR, LATE_CHEATER, FAKE_ROUND = 0, 1, 2, 4
+HONEST_HOST, CHALLENGER, FALSE_CHALLENGER = 3, 50, 51
+OFFENCES = {
+    EQUIVOCATOR: Offence.EQUIVOCATION,
+    CHEATER: Offence.FALSE_OPERATION,
+    FALSE_CHALLENGER: Offence.FALSE_CHALLENGE,
+    LATE_CHEATER: Offence.FALSE_HEADER,
+}
+
+
+@dataclass
+class FinishedRun:
+    cluster: SimulatedCluster
+    # The first was taken before the advisory and the second after it.
+    early_export: Path
+    export: Path
+
+    @property
+    def owner_key(self):
+        return self.cluster.run.manifest.owner_key
+
+    def query_cluster(self, query, *arguments):
+        """Return the result of `query(session, run, *arguments)`."""
+        session = self.cluster.create_session("user")
+        return self.cluster.loop.run_until_complete(query(session, self.cluster.run, *arguments))
+
+
+async def train_with_incidents(cluster):
+    behaviors = {
+        CHEATER: [CorruptOperation(0, 1, first_round=2)],
+        EQUIVOCATOR: [Equivocate()],
+        LATE_CHEATER: [CorruptOperation(1, 5, first_round=FAKE_ROUND, last_round=FAKE_ROUND)],
+    }
+    cluster.start_nodes()
+    challenger = await ManualAuditor(cluster, CHALLENGER).enroll()
+    false_challenger = await ManualAuditor(cluster, FALSE_CHALLENGER).enroll()
+    false_challenger.program = corrupt_operation(false_challenger.program, 0, 0)
+    for index in range(HOST_COUNT):
+        cluster.start_participant(index, behaviors=behaviors.get(index, ()))
+    # This dispute ends by a timeout, after the next one has abandoned its base.
+    await false_challenger.open_challenge(3, HONEST_HOST)
+    challenger.start_responding(await challenger.open_challenge(2, CHEATER))
+    await wait_for_offences(cluster, 3)
+    start_auditors(cluster)
+    await wait_for_completion(cluster)
+    await asyncio.sleep(1)  # Every replica learns of the last finalization.
+    return challenger
+
+
+async def prove_late_fake(cluster, challenger):
+    await challenger.open_challenge(FAKE_ROUND, LATE_CHEATER)
+    assert await wait_for_offences(cluster, len(OFFENCES)) == OFFENCES
+    await asyncio.sleep(1)
+
+
+def train_until_fake_escapes():
+    """The sample finds the single fake in one run of five, which is of no use to these tests."""
+    for seed in range(10):
+        cluster = create_cluster(
+            seed,
+            recipe=build_decoder_recipe(stripe_count=2),
+            start_host_count=HOST_COUNT,
+            last_round=ROUND_COUNT,
+            audit=AuditPolicy(screen_count=0, coverage=Coverage.NONE, best_effort=False),
+        )
+        challenger = cluster.loop.run_until_complete(train_with_incidents(cluster))
+        if LATE_CHEATER not in cluster.observer.state.convictions:
+            return cluster, challenger
+        cluster.loop.close()
+    raise AssertionError("the sample found the single fake in every run")
+
+
+@pytest.fixture(scope="package")
+def finished_run(tmp_path_factory):
+    cluster, challenger = train_until_fake_escapes()
+    run = FinishedRun(cluster, tmp_path_factory.mktemp("early"), tmp_path_factory.mktemp("export"))
+    run.query_cluster(export_run, run.early_export)
+    cluster.loop.run_until_complete(prove_late_fake(cluster, challenger))
+    run.query_cluster(export_run, run.export)
+    yield run
+    cluster.loop.close()
+
+
+@pytest.fixture
+def export_copy(finished_run, tmp_path):
+    return shutil.copytree(finished_run.export, tmp_path / "export")

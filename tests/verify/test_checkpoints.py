@@ -1,0 +1,130 @@
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from safetensors import safe_open
+from safetensors.numpy import load_file, save_file
+
+from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
+from roundledger.protocol.errors import ConfigurationError, VerificationError
+from roundledger.protocol.manifest import MILLION, AuditPolicy, Coverage
+from roundledger.protocol.orders import AmendAuditPolicy, Order
+from roundledger.training.program import split_tensors
+from roundledger.training.registry import load_program
+from roundledger.verify.checkpoint_files import load_checkpoint
+from roundledger.verify.fetch import CheckpointRefusedError, Selection, fetch_checkpoint
+from roundledger.verify.findings import verify_file
+from roundledger.verify.generation import generate_text
+from tests.client.scenarios import create_cluster, start_auditors
+from tests.verify.conftest import FAKE_ROUND, ROUND_COUNT
+from tests.verify.test_proofs import flip_bit
+
+
+@pytest.fixture(scope="module")
+def checkpoint_path(finished_run, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("checkpoint")
+    finished_run.query_cluster(fetch_checkpoint, directory, Selection(FAKE_ROUND - 1))
+    return directory / "model.safetensors"
+
+
+def test_fetched_tensors_are_the_certified_weights(finished_run, checkpoint_path):
+    assert "weights" in verify_file(checkpoint_path.parent, finished_run.owner_key).checks_run
+    loaded = load_checkpoint(checkpoint_path, finished_run.owner_key)
+    next_round = finished_run.cluster.observer.final_rounds[FAKE_ROUND - 1]
+    assert loaded.weights.digest == next_round.commit.base_digest
+    shapes = load_program(loaded.run.manifest.recipe).tensor_shapes
+    expected = split_tensors(shapes, loaded.weights.concatenate_stripes() / 2**16)
+    np.testing.assert_equal(load_file(checkpoint_path), expected)
+
+
+def test_fetch_refuses_an_advisory_unless_asked_and_overwrites_nothing(finished_run, tmp_path):
+    with pytest.raises(CheckpointRefusedError, match=f"round {FAKE_ROUND} holds a proved fake"):
+        finished_run.query_cluster(fetch_checkpoint, tmp_path, Selection())
+    assert not list(tmp_path.iterdir())
+    progress = []
+    selection = Selection(allow_advisory=True)
+    loaded = finished_run.query_cluster(
+        fetch_checkpoint, tmp_path, selection, lambda *amounts: progress.append(amounts)
+    )
+    assert loaded.round_number == ROUND_COUNT
+    assert progress[-1] == (4 * loaded.run.manifest.recipe.parameter_count,) * 2
+    assert f"in round {FAKE_ROUND} is a proved fake" in (tmp_path / "README.md").read_text()
+    with pytest.raises(ConfigurationError, match="exists"):
+        finished_run.query_cluster(fetch_checkpoint, tmp_path, selection)
+
+
+def test_fetch_selects_by_finality_and_audit_coverage(tmp_path):
+    cluster = create_cluster(start_host_count=3, audit=AuditPolicy(sample_ppm=MILLION))
+    sample_only = AuditPolicy(screen_count=0, coverage=Coverage.NONE, best_effort=False)
+
+    async def play_scenario():
+        session = cluster.create_session("user")
+
+        async def fetch_round(name, **selection):
+            return await fetch_checkpoint(
+                session, cluster.run, tmp_path / name, Selection(**selection)
+            )
+
+        cluster.start_nodes()
+        start_auditors(cluster)
+        for index in range(3):
+            cluster.start_participant(index)
+        await cluster.wait_for_state(lambda state: state.head_round == 2)
+        with pytest.raises(CheckpointRefusedError, match="round 2 is not final"):
+            await fetch_round("refused", round_number=2)
+        assert (await fetch_round("head", round_number=2, allow_non_final=True)).certificate is None
+
+        order = Order(1, AmendAuditPolicy(sample_only))
+        signed_order = cluster.keyed_run.owner_key.sign(cluster.run.run_id, order)
+        await session.call_replica(SUBMIT_ORDER, OrderRequest(signed_order))
+        await cluster.wait_for_state(lambda state: state.final_round == 5)
+        assert (await fetch_round("verified", fully_verified=True)).round_number == 2
+        with pytest.raises(CheckpointRefusedError, match="nobody re-executed 2 of the 9"):
+            await fetch_round("refused", round_number=3, fully_verified=True)
+
+    cluster.loop.run(play_scenario())
+    with pytest.raises(VerificationError, match="no certificate"):
+        verify_file(tmp_path / "head", cluster.run.manifest.owner_key)
+    with pytest.raises(ConfigurationError, match="generates no text"):
+        generate_text(load_checkpoint(tmp_path / "head", None), b"", 1, temperature=1, seed=0)
+
+
+@pytest.mark.parametrize(
+    ("edit_tensor", "expected"),
+    [
+        (lambda tensor: tensor + 2**-16, "not the weights of round"),
+        (lambda tensor: tensor + 2**-20, "not a Q16 number"),
+        (lambda tensor: tensor * np.nan, "not a Q16 number"),
+        (lambda tensor: tensor.reshape(1, 1, -1), "names, shapes or types"),
+        (lambda tensor: tensor.view(np.int32), "names, shapes or types"),
+    ],
+)
+def test_edited_tensor_is_rejected(checkpoint_path, tmp_path, edit_tensor, expected):
+    tensors = load_file(checkpoint_path)
+    tensors[min(tensors)] = edit_tensor(tensors[min(tensors)])
+    with safe_open(checkpoint_path, framework="numpy") as file:
+        save_file(tensors, tmp_path / "model.safetensors", file.metadata())
+    with pytest.raises(VerificationError, match=expected):
+        load_checkpoint(tmp_path, None)
+
+
+@settings(max_examples=150, deadline=None)
+@given(data=st.data())
+def test_flipped_bit_in_a_checkpoint_is_rejected(finished_run, checkpoint_path, data):
+    original = checkpoint_path.read_bytes()
+    header_bytes = 8 + int.from_bytes(original[:8], "little")
+    bit_index = data.draw(st.integers(0, 8 * header_bytes) | st.integers(0, 8 * len(original) - 1))
+    mutated_path = checkpoint_path.with_name("mutated.safetensors")
+    mutated_path.write_bytes(flip_bit(original, bit_index))
+    with pytest.raises(VerificationError):
+        verify_file(mutated_path, finished_run.owner_key)
+
+
+def test_generation_follows_the_logits_and_the_seed(checkpoint_path):
+    loaded = load_checkpoint(checkpoint_path, None)
+    logits = load_program(loaded.run.manifest.recipe).compute_logits(loaded.weights, b"line")
+    assert generate_text(loaded, b"line", 1, temperature=0, seed=0) == bytes([logits.argmax()])
+    samples = [generate_text(loaded, b"", 20, temperature=1, seed=seed) for seed in (0, 0, 1)]
+    assert samples[0] == samples[1] != samples[2]
+    with pytest.raises(ConfigurationError, match="temperature=nan"):
+        generate_text(loaded, b"", 1, temperature=float("nan"), seed=0)

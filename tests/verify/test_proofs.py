@@ -1,0 +1,210 @@
+from functools import cache
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from roundledger.dispute.proofs import verify_equivocation_proof, verify_fraud_proof
+from roundledger.protocol.api.disputes import ClaimsQuestion, WitnessQuestion
+from roundledger.protocol.certificates import Cosignature
+from roundledger.protocol.contributions import Header
+from roundledger.protocol.encoding import decode, encode
+from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.evidence import EquivocationProof, FraudProof
+from roundledger.protocol.orders import Order, Pause, ReplaceReplicaKey
+from roundledger.protocol.replies import NotFoundError
+from roundledger.verify import downloads
+from roundledger.verify.certificates import verify_certificate
+from roundledger.verify.findings import verify_evidence, verify_file
+from roundledger.verify.proof_files import ProofFile, read_proof_file, write_proof_file
+from tests.dispute.test_game import get_decoder_fixture
+from tests.support.games import EXECUTOR
+from tests.support.runs import derive_key
+from tests.verify.conftest import CHEATER, EQUIVOCATOR, FAKE_ROUND, HONEST_HOST, LATE_CHEATER
+
+STATEMENTS = {
+    "certificate": "is final in round 5",
+    "inclusion": "fills the slot of host 3 in round 2",
+    "fraud": "signed a false result of operation step0/tokens",
+    "equivocation": "signed two different headers",
+}
+
+
+@pytest.fixture(scope="module")
+def evidence_by_kind(finished_run):
+    query_cluster = finished_run.query_cluster
+    return {
+        "certificate": read_proof_file(finished_run.export / "certificate.proof"),
+        "inclusion": query_cluster(
+            lambda session, _: downloads.fetch_inclusion_evidence(session, 2, HONEST_HOST)
+        ),
+        "fraud": query_cluster(downloads.fetch_conviction_evidence, CHEATER),
+        "equivocation": query_cluster(downloads.fetch_conviction_evidence, EQUIVOCATOR),
+    }
+
+
+@pytest.mark.parametrize("kind", STATEMENTS)
+def test_proof_file_verifies_with_the_owner_key_alone(
+    finished_run, evidence_by_kind, kind, tmp_path
+):
+    write_proof_file(tmp_path / "file.proof", evidence_by_kind[kind])
+    findings = verify_file(tmp_path / "file.proof", finished_run.owner_key)
+    assert findings.kind == kind
+    assert STATEMENTS[kind] in findings.statement
+    with pytest.raises(VerificationError, match="manifest has owner key"):
+        verify_file(tmp_path / "file.proof", derive_key("stranger").public_key)
+
+
+def iterate_positions(node):
+    """Yield (container, key) for every value below `node`."""
+    for key, child in node.items() if isinstance(node, dict) else enumerate(node):
+        yield node, key
+        if isinstance(child, list | dict):
+            yield from iterate_positions(child)
+
+
+def flip_bit(data, bit_index):
+    result = bytearray(data)
+    result[bit_index // 8] ^= 1 << bit_index % 8
+    return bytes(result)
+
+
+def build_mutations(value):
+    """Return a strategy for values that resemble `value`, or that have another type."""
+    mutations = st.none() | st.integers(-1, 2**64 - 1) | st.binary(max_size=40)
+    match value:
+        case int():
+            return st.sampled_from([value - 1, value + 1, not value]) | mutations
+        case bytes() if value:
+            return st.integers(0, 8 * len(value) - 1).map(lambda index: flip_bit(value, index))
+        case str():
+            return st.text(max_size=20) | st.just(value + "1")
+        case list():
+            return st.sampled_from([value[1:], value[:-1], value[::-1], value + value[-1:]])
+    return mutations
+
+
+def remove_cosignatures(evidence):
+    """Any majority of valid cosignatures, in any order, is an equally valid certificate."""
+    tree = msgpack.decode(encode(evidence))
+    if tree[0] in ("certificate", "inclusion"):
+        (tree[1] if tree[0] == "certificate" else tree[2][0]).pop()
+    return tree
+
+
+@pytest.mark.parametrize("kind", STATEMENTS)
+@settings(max_examples=250, deadline=None)
+@given(data=st.data())
+def test_mutated_proof_is_rejected(finished_run, evidence_by_kind, kind, data):
+    original = evidence_by_kind[kind]
+    encoded = encode(ProofFile(original))
+    if data.draw(st.booleans(), label="mutates the structure"):
+        tree = msgpack.decode(encoded)
+        positions = list(iterate_positions(tree))
+        container, key = positions[data.draw(st.integers(0, len(positions) - 1))]
+        container[key] = data.draw(build_mutations(container[key]))
+        encoded = msgpack.encode(tree)
+    else:
+        encoded = data.draw(build_mutations(encoded))
+    try:
+        evidence = decode(encoded, ProofFile).evidence
+        verify_evidence(evidence, finished_run.owner_key)
+    except VerificationError:
+        return
+    assert remove_cosignatures(evidence) == remove_cosignatures(original)
+
+
+@cache
+def list_true_statements():
+    """Return one honest party's claims and witnesses at the ends of each step of two slots."""
+    fixture = get_decoder_fixture()
+    claims, witnesses = [], []
+    for round_number in (1, 2):
+        party = fixture.create_party(EXECUTOR, fixture.program)
+        party.slot = replace(fixture.slot, round_number=round_number)
+        for step_index in range(fixture.program.step_count):
+            last_count = fixture.program.count_operations(step_index)
+            counts = tuple(sorted({0, 1, 2, last_count - 1, last_count}))
+            claims += party.answer_question(ClaimsQuestion(step_index, counts)).claims
+            for index in counts[:-1]:
+                name = fixture.program.graph.get_operation(step_index, index).name
+                answer = party.answer_question(WitnessQuestion(step_index, index))
+                witnesses.append((name, answer.witness))
+    return claims, witnesses
+
+
+@settings(max_examples=60, deadline=None)
+@given(data=st.data())
+def test_no_combination_of_true_claims_is_a_fraud_proof(data):
+    fixture, (claims, witnesses) = get_decoder_fixture(), list_true_statements()
+    index = data.draw(st.integers(0, len(claims) - 1))
+    # The next state, the one after it, and the next state of the other slot.
+    distance = data.draw(st.sampled_from([1, 2, len(claims) // 2 + 1]) | st.integers())
+    for name, witness in witnesses:
+        proof = FraudProof(name, claims[index], claims[(index + distance) % len(claims)], witness)
+        with pytest.raises(VerificationError):
+            verify_fraud_proof(
+                fixture.run.run_id, fixture.program, proof, fixture.public_keys[EXECUTOR]
+            )
+
+
+def test_retry_or_recomputation_on_another_base_is_no_equivocation():
+    fixture = get_decoder_fixture()
+    header = Header(fixture.slot, EXECUTOR, bytes(32), bytes(32))
+    other_slot = replace(fixture.slot, base_digest=bytes(32))
+    for other in (header, Header(other_slot, EXECUTOR, b"1" * 32, b"1" * 32)):
+        signed = [fixture.keyed_run.sign_as(EXECUTOR, item) for item in (header, other)]
+        with pytest.raises(VerificationError, match="not two results"):
+            verify_equivocation_proof(
+                fixture.run.run_id, EquivocationProof(*signed), fixture.public_keys[EXECUTOR]
+            )
+
+
+def test_certificate_needs_a_majority_of_the_current_replica_keys(finished_run, evidence_by_kind):
+    keyed_run, certificate = (
+        finished_run.cluster.keyed_run,
+        evidence_by_kind["certificate"].certificate,
+    )
+    run_id, old_keys, new_key = keyed_run.run.run_id, keyed_run.replica_keys, derive_key("new")
+
+    def verify_cosigned(signers, *orders):
+        finalization = replace(certificate.finalization, key_replacements=orders)
+        cosignatures = [
+            Cosignature(i, key.sign(run_id, finalization).signature) for i, key in signers
+        ]
+        cosigned = replace(certificate, finalization=finalization, cosignatures=cosignatures)
+        verify_certificate(cosigned, finished_run.owner_key)
+
+    order = Order(1, ReplaceReplicaKey(0, new_key.public_key))
+    replacement = keyed_run.owner_key.sign(run_id, order)
+    new_signers = [(0, new_key), (1, old_keys[1])]
+    verify_cosigned(new_signers, replacement)
+    for expected, signers, orders in [
+        ("needs 2", new_signers[1:], ()),
+        ("repeated", new_signers[1:] * 2, ()),
+        ("finalization signature", [*enumerate(old_keys)], (replacement,)),
+        ("order signature", new_signers, (new_key.sign(run_id, order),)),
+        ("out of sequence", new_signers, (replacement, replacement)),
+        ("replaces no", new_signers, (keyed_run.owner_key.sign(run_id, Order(1, Pause())),)),
+    ]:
+        with pytest.raises(VerificationError, match=expected):
+            verify_cosigned(signers, *orders)
+
+
+def test_refresh_finds_an_advisory_that_the_file_predates(finished_run):
+    findings = verify_file(finished_run.early_export / "certificate.proof", finished_run.owner_key)
+    assert not findings.certificate.finalization.advisories
+    current = finished_run.query_cluster(
+        lambda session, _: downloads.refresh_certificate(session, findings.certificate)
+    )
+    assert [item.slot.round_number for item in current.finalization.advisories] == [FAKE_ROUND]
+
+
+@pytest.mark.parametrize(
+    ("index", "expected"), [(HONEST_HOST, "is not convicted"), (LATE_CHEATER, "no short proof")]
+)
+def test_missing_conviction_proof_is_explained(finished_run, index, expected):
+    with pytest.raises(NotFoundError, match=expected):
+        finished_run.query_cluster(downloads.fetch_conviction_evidence, index)

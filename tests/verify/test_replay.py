@@ -1,0 +1,224 @@
+import re
+import shutil
+from functools import reduce
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from roundledger.protocol import entries
+from roundledger.protocol.api.stripes import GET_UPDATES
+from roundledger.protocol.certificates import Cosignature
+from roundledger.protocol.digests import hash_bytes
+from roundledger.protocol.encoding import decode, encode
+from roundledger.protocol.errors import ConfigurationError, RoundledgerError, VerificationError
+from roundledger.protocol.history import ChainLink
+from roundledger.protocol.signatures import SigningKey
+from roundledger.verify import export as export_module
+from roundledger.verify.export import export_run
+from roundledger.verify.export_directory import ExportDirectory, open_export
+from roundledger.verify.proof_files import CertificateEvidence, write_proof_file
+from roundledger.verify.replay import ReexecutionMismatchError, replay_export
+from tests.support.runs import build_test_run, derive_key, derive_seed
+from tests.verify.conftest import FAKE_ROUND, LATE_CHEATER, OFFENCES, ROUND_COUNT
+
+
+def list_files(root):
+    return sorted(path for path in root.rglob("*") if path.is_file())
+
+
+@pytest.mark.parametrize("thread_count", [1, 4])
+def test_replay_reproduces_the_run(finished_run, thread_count):
+    report = replay_export(finished_run.export, finished_run.owner_key, thread_count=thread_count)
+    state = finished_run.cluster.observer.state
+    expected_digest = state.build_checkpoint(state.final_commit).compute_digest()
+    assert (report.final_rounds, report.final_checkpoint_digest) == (ROUND_COUNT, expected_digest)
+    assert {item.participant_index: item.offence for item in report.convictions} == OFFENCES
+    assert [advisory.slot.round_number for advisory in report.advisories] == [FAKE_ROUND]
+    expected_counts = {
+        "stored_updates": state.lineage_contribution_count,
+        "fraud_proofs": 1,
+        "equivocation_proofs": 1,
+        "referee_reexecutions": 2,
+    }
+    assert expected_counts.items() <= report.checked_counts.items()
+
+
+def test_export_holds_the_abandoned_delta_that_a_verdict_needs(finished_run):
+    abandoned = finished_run.cluster.observer.state.rollbacks[-1].abandoned[0]
+    assert open_export(finished_run.export, None).read_delta(1, abandoned.results[1].delta)
+
+
+def test_reexecution_names_the_finalized_fake(finished_run):
+    expected = f"in round {FAKE_ROUND}, host {LATE_CHEATER}: executor 2 signed a false result$"
+    with pytest.raises(ReexecutionMismatchError, match=expected):
+        replay_export(finished_run.early_export, reexecute=True, thread_count=2)
+
+
+def test_replay_refuses_another_owner(finished_run):
+    with pytest.raises(VerificationError, match="manifest has owner key"):
+        replay_export(finished_run.export, derive_key("stranger").public_key)
+
+
+def test_any_changed_or_missing_file_is_named(export_copy):
+    random = Random(0)
+    for path in list_files(export_copy):
+        original = path.read_bytes()
+        variants = [None, original[:-1], original + b"\0"]
+        for offset in (0, random.randrange(len(original)), len(original) - 1):
+            variants.append(bytearray(original))
+            variants[-1][offset] ^= 1 << random.randrange(8)
+        for variant in variants:
+            path.unlink() if variant is None else path.write_bytes(variant)
+            with pytest.raises(RoundledgerError, match=re.escape(str(path))):
+                replay_export(export_copy)
+        path.write_bytes(original)
+
+
+def test_swapped_updates_fail_although_their_sum_is_right(export_copy):
+    path = open_export(export_copy, None).get_updates_path(3, 0)
+    data = path.read_bytes()
+    update_bytes = len(data) // 5
+    path.write_bytes(data[update_bytes:] + data[:update_bytes])
+    with pytest.raises(VerificationError, match="host 2 in round 3 does not match its signed"):
+        replay_export(export_copy)
+
+
+def forge_export(keyed_run, root, edit_command=lambda command: command, **finalization_fields):
+    """Rewrite an export as replicas that all lie would: with a valid chain and certificate."""
+    directory, run_id = open_export(root, None), keyed_run.run.run_id
+    certificate = directory.read_certificate().certificate
+    ledger = list(directory.iterate_entries(certificate.finalization.as_of))
+    for index, encoded_entry in enumerate(ledger):
+        if encoded_entry:
+            entry = decode(encoded_entry, entries.Entry)
+            ledger[index] = encode(replace(entry, command=edit_command(entry.command)))
+    directory.write_segment(1, ledger)
+    link = ChainLink(len(ledger), reduce(entries.extend_chain, ledger, run_id))
+    finalization = replace(certificate.finalization, **{"as_of": link, **finalization_fields})
+    cosignatures = tuple(
+        Cosignature(index, key.sign(run_id, finalization).signature)
+        for index, key in enumerate(keyed_run.replica_keys)
+    )
+    forged = replace(certificate, finalization=finalization, cosignatures=cosignatures)
+    write_proof_file(directory.certificate_path, CertificateEvidence(forged))
+
+
+def forge_command(case, command):
+    match case, command:
+        case "header signature", entries.Accept(headers):
+            return entries.Accept(tuple(replace(item, signature=bytes(64)) for item in headers))
+        case "redemption signature", entries.Enroll(enrollment):
+            return entries.Enroll(replace(enrollment, invite_key_signature=bytes(64)))
+        case "not consecutive", entries.RecordVerdict(verdict):
+            proofs = tuple(replace(item, after=item.before) for item in verdict.fraud_proofs)
+            return entries.RecordVerdict(replace(verdict, fraud_proofs=proofs))
+        case "referee's re-execution", entries.RecordVerdict(verdict) if (
+            verdict.header.body.executor_index == LATE_CHEATER
+        ):
+            result = replace(verdict.reexecution, update_digest=bytes(32))
+            return entries.RecordVerdict(replace(verdict, reexecution=result))
+        case "final_slot", entries.OpenDispute(challenge, final_slot) if final_slot:
+            return entries.OpenDispute(challenge, replace(final_slot, auditor_indexes=(100,)))
+        case "do not give the checkpoint", entries.Commit(seal_index, (first, second)):
+            return entries.Commit(seal_index, (first, replace(second, optimizer=bytes(32))))
+    return command
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        "header signature",
+        "redemption signature",
+        "not consecutive",
+        "referee's re-execution",
+        "final_slot",
+        "do not give the checkpoint",
+    ],
+)
+def test_replay_exposes_a_false_entry_that_replicas_certified(finished_run, export_copy, case):
+    keyed_run = finished_run.cluster.keyed_run
+    forge_export(keyed_run, export_copy, lambda command: forge_command(case, command))
+    with pytest.raises(VerificationError, match=f": .*{case}"):
+        replay_export(export_copy)
+
+
+@pytest.mark.parametrize(
+    ("field", "value", "expected"),
+    [
+        ("round_number", 4, "fields checkpoint"),
+        ("round_number", 6, "no final round 6"),
+        ("as_of", ChainLink(9, bytes(32)), "hash chain does not end"),
+        ("contribution_root", bytes(32), None),
+        ("contribution_count", 99, None),
+        ("reexecuted_count", 99, None),
+        ("lineage_contribution_count", 99, None),
+        ("lineage_reexecuted_count", 99, None),
+        ("unaudited_convicted_count", 0, None),
+        ("advisories", (), None),
+    ],
+)
+def test_replay_exposes_a_false_certificate(finished_run, export_copy, field, value, expected):
+    forge_export(finished_run.cluster.keyed_run, export_copy, **{field: value})
+    with pytest.raises(VerificationError, match=expected or f"fields {field}$"):
+        replay_export(export_copy)
+
+
+def test_reexecution_exposes_a_pass_without_knowledge(finished_run, export_copy):
+    cluster = finished_run.cluster
+
+    def sign_blind_pass(signed):
+        key = SigningKey(
+            hash_bytes("harness-key", derive_seed("invite", signed.body.auditor_index))
+        )
+        return key.sign(cluster.run.run_id, replace(signed.body, knowledge_digest=bytes(32)))
+
+    def edit_command(command):
+        if isinstance(command, entries.RecordPasses):
+            return entries.RecordPasses(tuple(map(sign_blind_pass, command.passes)))
+        return command
+
+    forge_export(cluster.keyed_run, export_copy, edit_command)
+    assert replay_export(export_copy).final_rounds == ROUND_COUNT
+    with pytest.raises(ReexecutionMismatchError, match="pass without the true step digests"):
+        replay_export(export_copy, reexecute=True)
+
+
+def test_export_extends_and_repairs_and_downloads_nothing_twice(
+    finished_run, tmp_path, monkeypatch
+):
+    root = shutil.copytree(finished_run.early_export, tmp_path / "export")
+    directory = open_export(root, None)
+    directory.get_updates_path(2, 0).unlink()
+    damaged_path = directory.get_updates_path(3, 1)
+    damaged_path.write_bytes(bytes(damaged_path.stat().st_size))
+    directory.dataset_path.write_bytes(b"other text")
+    leftover_path = damaged_path.with_name(f".{damaged_path.name}.1.tmp")
+    leftover_path.touch()
+    downloads = set()
+
+    def record_download(source, target, endpoint, request, reply):
+        if endpoint is GET_UPDATES:
+            downloads.add((request.round_number, request.stripe_index))
+
+    monkeypatch.setattr(finished_run.cluster.network, "observe_call", record_download)
+    monkeypatch.setattr(export_module, "UPDATES_RANGE_BYTES", 1000)
+    monkeypatch.setattr(export_module, "SEGMENT_BYTES", 100)
+    finished_run.query_cluster(export_run, root)
+    assert downloads == {(2, 0), (3, 1)}
+    assert not leftover_path.exists()
+    assert replay_export(root) == replay_export(finished_run.export)
+
+    list_files(root / "ledger")[0].write_bytes(b"damaged")
+    finished_run.query_cluster(export_run, root)
+    assert replay_export(root) == replay_export(finished_run.export)
+
+
+def test_export_leaves_other_directories_alone(finished_run, tmp_path):
+    (tmp_path / "notes.txt").write_text("mine")
+    with pytest.raises(ConfigurationError, match="is not empty"):
+        finished_run.query_cluster(export_run, tmp_path)
+    ExportDirectory(tmp_path, build_test_run().run).write_manifest()
+    with pytest.raises(ConfigurationError, match="holds an export of run"):
+        finished_run.query_cluster(export_run, tmp_path)
+    assert [path.name for path in list_files(tmp_path)] == ["manifest.bin", "notes.txt"]
