@@ -1,1 +1,59 @@
-"""A coordinator for auditable, replayable and undoable training rounds on volunteer machines."""
+"""A coordinator for auditable, replayable and undoable training rounds on volunteer machines.
+
+docs/python-api.md describes the names below. Each is imported at its first use, so that the command
+line and the nodes load only what they need.
+"""
+
+import importlib
+from typing import TYPE_CHECKING
+
+_EXPORTS = {
+    "client.connection": ("Connection", "connect_run"),
+    "client.context": ("ParticipantSettings",),
+    "client.events": ("ParticipantEvent",),
+    "client.invitation": ("Invitation", "parse_invitation"),
+    "client.participant": ("Departure", "Participant"),
+    "client.volunteer": ("ResourceLimits", "join_run"),
+    "protocol.errors": ("ConfigurationError", "RoundledgerError", "VerificationError"),
+    "protocol.replies": ("EpochSupersededError", "RequestError", "UnavailableError"),
+    "training.program": ("Program",),
+    "verify.certificates": ("verify_certificate", "verify_inclusion_proof"),
+    "verify.checkpoint_files": ("load_checkpoint",),
+    "verify.export": ("export_run",),
+    "verify.fetch": ("Selection", "fetch_checkpoint"),
+    "verify.replay": ("replay_export",),
+}
+
+if TYPE_CHECKING:
+    from roundledger.client.connection import Connection as Connection
+    from roundledger.client.connection import connect_run as connect_run
+    from roundledger.client.context import ParticipantSettings as ParticipantSettings
+    from roundledger.client.events import ParticipantEvent as ParticipantEvent
+    from roundledger.client.invitation import Invitation as Invitation
+    from roundledger.client.invitation import parse_invitation as parse_invitation
+    from roundledger.client.participant import Departure as Departure
+    from roundledger.client.participant import Participant as Participant
+    from roundledger.client.volunteer import ResourceLimits as ResourceLimits
+    from roundledger.client.volunteer import join_run as join_run
+    from roundledger.protocol.errors import ConfigurationError as ConfigurationError
+    from roundledger.protocol.errors import RoundledgerError as RoundledgerError
+    from roundledger.protocol.errors import VerificationError as VerificationError
+    from roundledger.protocol.replies import EpochSupersededError as EpochSupersededError
+    from roundledger.protocol.replies import RequestError as RequestError
+    from roundledger.protocol.replies import UnavailableError as UnavailableError
+    from roundledger.training.program import Program as Program
+    from roundledger.verify.certificates import verify_certificate as verify_certificate
+    from roundledger.verify.certificates import verify_inclusion_proof as verify_inclusion_proof
+    from roundledger.verify.checkpoint_files import load_checkpoint as load_checkpoint
+    from roundledger.verify.export import export_run as export_run
+    from roundledger.verify.fetch import Selection as Selection
+    from roundledger.verify.fetch import fetch_checkpoint as fetch_checkpoint
+    from roundledger.verify.replay import replay_export as replay_export
+else:
+    __all__ = [name for names in _EXPORTS.values() for name in names]
+
+    def __getattr__(name: str) -> object:
+        for module_name, names in _EXPORTS.items():
+            if name in names:
+                return getattr(importlib.import_module(f"{__name__}.{module_name}"), name)
+        raise AttributeError(f"module {__name__!r} has no attribute {name!r}")

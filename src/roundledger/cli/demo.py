@@ -16,7 +16,7 @@ from roundledger.training.dataset import load_default_text
 
 def run_demo(
     hosts: Annotated[int, typer.Option(help="Volunteer hosts, cheaters included.")] = 32,
-    rounds: Annotated[int, typer.Option(help="Rounds to finalize.")] = 20,
+    rounds: Annotated[int, typer.Option(help="Rounds to finalize.")] = 16,
     cheaters: Annotated[int, typer.Option(help="Hosts that falsify an operation.")] = 1,
     text: Annotated[
         Path | None, typer.Option(help="Training text. Default: the Python language reference.")

@@ -1,25 +1,22 @@
 """Parallel, resumable, verified downloads of immutable objects from the aggregators."""
 
 import asyncio
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Any
 
 from msgspec import structs
 
 from roundledger.client.concurrency import run_concurrently
 from roundledger.client.session import Session
 from roundledger.protocol.api import stripes
-from roundledger.protocol.api.stripes import ByteRange, ObjectRead, UpdatesRead
+from roundledger.protocol.api.stripes import ByteRange, ObjectRead
 from roundledger.protocol.digests import Digest, hash_object
 from roundledger.protocol.encoding import Buffer, decode
 from roundledger.protocol.errors import VerificationError
-from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.protocol.rpc import Endpoint, NodeRole
-from roundledger.training.aggregation import StripeSum
 from roundledger.training.codecs import create_codec
 from roundledger.training.dataset import DatasetChunk, PartialDataset
 
@@ -37,11 +34,10 @@ MAX_INLINE_HASH_BYTES = 512 * 1024
 class Download:
     """The progress of one object. Pass it to `Downloader.complete_download` again to resume."""
 
-    endpoint: Endpoint[Any, ByteRange]
-    request: ObjectRead | UpdatesRead
+    endpoint: Endpoint[ObjectRead, ByteRange]
+    request: ObjectRead
     total_bytes: int
     range_bytes: int = MAX_RANGE_BYTES
-    compute_digest: Callable[[Buffer], Digest] = hash_object
     # Unverified bytes by offset.
     ranges: dict[int, memoryview] = field(default_factory=dict)
 
@@ -49,7 +45,7 @@ class Download:
         """Return the verified object."""
         parts = [self.ranges[offset] for offset in sorted(self.ranges)]
         data: Buffer = parts[0] if len(parts) == 1 else b"".join(parts)
-        if self.compute_digest(data) != self.request.digest:
+        if hash_object(data) != self.request.digest:
             raise VerificationError(
                 f"{self.endpoint.name} of stripe_index={self.request.stripe_index}, round_number="
                 f"{self.request.round_number} does not match digest {self.request.digest.hex()}"
@@ -82,24 +78,9 @@ class Downloader:
             stripes.GET_WEIGHTS, request, total_bytes, min(range_bytes, MAX_RANGE_BYTES)
         )
 
-    async def fetch_weights(self, stripe_index: int, round_number: int, digest: Digest) -> Buffer:
-        return await self.complete_download(self.plan_weights(stripe_index, round_number, digest))
-
     async def fetch_delta(self, stripe_index: int, round_number: int, digest: Digest) -> Buffer:
         request = ObjectRead(stripe_index, round_number, digest)
         download = Download(stripes.GET_DELTA, request, self.get_delta_bytes(stripe_index))
-        return await self.complete_download(download)
-
-    async def fetch_updates(self, stripe_index: int, commit: CommittedRound) -> Buffer:
-        """Return one stripe of all updates, verified by their sum against the aggregate digest."""
-        parameter_count = len(self._recipe.get_stripe_range(stripe_index))
-        payload_bytes = create_codec(self._recipe.update_codec).get_encoded_bytes(parameter_count)
-        download = Download(
-            stripes.GET_UPDATES,
-            UpdatesRead(stripe_index, commit.round_number, commit.results[stripe_index].aggregate),
-            total_bytes=payload_bytes * commit.contribution_count,
-            compute_digest=partial(self._compute_aggregate_digest, stripe_index, payload_bytes),
-        )
         return await self.complete_download(download)
 
     async def fill_dataset(self, dataset: PartialDataset, byte_ranges: Iterable[range]) -> None:
@@ -166,20 +147,9 @@ class Downloader:
 
         worker_count = min(MAX_PARALLEL_RANGES_PER_OBJECT, len(missing_offsets))
         await run_concurrently(map(fetch_ranges, range(worker_count)))
-        if download.compute_digest is hash_object and download.total_bytes <= MAX_INLINE_HASH_BYTES:
+        if download.total_bytes <= MAX_INLINE_HASH_BYTES:
             return download.assemble_ranges()
         return await asyncio.to_thread(download.assemble_ranges)
-
-    def _compute_aggregate_digest(
-        self, stripe_index: int, payload_bytes: int, data: Buffer
-    ) -> Digest:
-        view, stripe_sum = memoryview(data), StripeSum(self._recipe, stripe_index)
-        payloads = [view[i : i + payload_bytes] for i in range(0, len(view), payload_bytes)]
-        codec = create_codec(self._recipe.update_codec)
-        for payload in payloads:
-            codec.validate(payload, len(stripe_sum.totals), self._recipe.norm_cap)
-        stripe_sum.add_payloads(payloads)
-        return stripe_sum.compute_digest()
 
 
 def _verify_length(expected_bytes: int, reply: ByteRange) -> None:
