@@ -23,6 +23,8 @@ class SequentialRun:
     def __init__(self, recipe: Recipe, dataset: Dataset, map_function: MapFunction = map) -> None:
         self.program = load_program(recipe)
         self.round_count = 0
+        # The encoded delta of each stripe in the latest round.
+        self.stripe_deltas: list[bytes] = []
         self._dataset = dataset
         self._map_function = map_function
         self._set_states(
@@ -52,6 +54,7 @@ class SequentialRun:
         ]
         self._set_states(state for state, _, _ in outcomes)
         self.round_count += 1
+        self.stripe_deltas = [delta for _, delta, _ in outcomes]
         return [result for _, _, result in outcomes]
 
     def _set_states(self, states: Iterable[StripeState]) -> None:
