@@ -222,3 +222,25 @@ def test_export_leaves_other_directories_alone(finished_run, tmp_path):
     with pytest.raises(ConfigurationError, match="holds an export of run"):
         finished_run.query_cluster(export_run, tmp_path)
     assert [path.name for path in list_files(tmp_path)] == ["manifest.bin", "notes.txt"]
+
+
+@pytest.mark.parametrize("faulty_count", [2, 3])
+def test_export_keeps_no_wrong_bytes_from_an_aggregator(finished_run, tmp_path, faulty_count):
+    async def export_through_faulty_links(session, run):
+        call_node = session.transport.call
+
+        async def corrupt_updates(node_name, endpoint, request, *, timeout_ms):
+            reply = await call_node(node_name, endpoint, request, timeout_ms=timeout_ms)
+            is_faulty = endpoint is GET_UPDATES and int(node_name[-1]) < faulty_count
+            return replace(reply, data=memoryview(bytes(len(reply.data)))) if is_faulty else reply
+
+        session.transport.call = corrupt_updates
+        await export_run(session, run, tmp_path)
+
+    if faulty_count < 3:
+        finished_run.query_cluster(export_through_faulty_links)
+        assert replay_export(tmp_path).final_rounds == ROUND_COUNT
+    else:
+        with pytest.raises(VerificationError, match="no aggregator sent the committed updates"):
+            finished_run.query_cluster(export_through_faulty_links)
+        assert not list_files(tmp_path / "updates")

@@ -1,0 +1,78 @@
+"""A downstream user's commands against real processes."""
+
+import asyncio
+
+from roundledger.harness.behaviors import CorruptOperation
+from roundledger.harness.local_run import start_local_run
+from roundledger.harness.scripted import ParticipantSpec
+from roundledger.owner.creation import create_run
+from roundledger.owner.directory import RunDirectory
+from roundledger.owner.settings import (
+    AuditSettings,
+    ClusterSettings,
+    RoundSettings,
+    RunSettings,
+    TrainingSettings,
+)
+from tests.client.scenarios import SMALL_DECODER
+from tests.support.commands import run_command, run_failing, run_json, start_cluster
+from tests.support.runs import TEST_TEXT
+
+SETTINGS = RunSettings(
+    training=TrainingSettings(program_settings=SMALL_DECODER),
+    rounds=RoundSettings(
+        window_seconds=0.1, seal_when_complete=True, start_host_count=2, last_round=2
+    ),
+    audits=AuditSettings(audit_rate=1),
+    cluster=ClusterSettings(beacon_length=4096, replica_count=1),
+)
+
+
+async def train_and_download(owner, download_files):
+    async with start_local_run(owner, process_count=1, on_event=lambda event: None) as local_run:
+        cheater, host = owner.create_invitations(2, is_host=True, is_auditor=False)
+        [auditor] = owner.create_invitations(1, is_host=False, is_auditor=True)
+        await local_run.fleet.start_participants([ParticipantSpec(auditor)])
+        await local_run.observer.wait_for_state(lambda state: state.active_auditors)
+        await local_run.fleet.start_participants(
+            [ParticipantSpec(cheater, (CorruptOperation(),)), ParticipantSpec(host)]
+        )
+        await local_run.observer.wait_for_state(lambda state: state.is_run_complete)
+        return await asyncio.to_thread(download_files, local_run.cluster.node_urls["replica-0"])
+
+
+def check_continued_run(tmp_path, key):
+    path, export = tmp_path / "continued", tmp_path / "continued-export"
+    options = ("--replicas", 1, "--rounds", 1, "--round-seconds", 0.2)
+    run_json("init", path, "--from", tmp_path / "model", *key, *options)
+    owner_key = RunDirectory(path).read_run().manifest.owner_key.hex()
+    with start_cluster(path) as cluster:
+        run_json("join", run_command("invite", path).stdout, "--state-directory", tmp_path / "host")
+        url = cluster["node_urls"]["replica-0"]
+        run_json("export", export, "--url", url, "--owner-key", owner_key)
+    assert run_json("replay", export, "--reexecute")["final_rounds"] == 1
+    (export / "initial-weights/0000.bin").unlink()
+    assert "initial-weights/0000.bin: No such file" in run_failing("replay", export)
+
+
+def test_download_everything_and_check_it_offline(tmp_path):
+    owner = create_run(tmp_path / "run", SETTINGS, text=TEST_TEXT)
+    key = ("--owner-key", owner.key.public_key.hex())
+    model, proof, export = tmp_path / "model", tmp_path / "fraud.proof", tmp_path / "export"
+
+    def download_files(url):
+        fetched = run_json("fetch", url, *key, "--fully-verified", "--output", model)
+        assert "newer_advisories" in run_json("verify", model, *key, "--url", url)["checks_run"]
+        run_json("proof", url, *key, "--participant", 0, "--output", proof)
+        run_json("export", export, "--url", url, *key)
+        return fetched["checkpoint_digest"]
+
+    checkpoint_digest = asyncio.run(train_and_download(owner, download_files))
+    findings = run_command("verify", proof, *key).stdout
+    assert "false result of operation load_weights" in findings
+    assert "Not checked: the ledger convicted" in findings
+    replay = run_json("replay", export, *key, "--reexecute")
+    assert (replay["final_rounds"], replay["final_checkpoint_digest"]) == (2, checkpoint_digest)
+    text = run_json("generate", model, "--prompt", "line", "--length", 8)["text"]
+    assert text.startswith("line") and len(text) > len("line")
+    check_continued_run(tmp_path, key)
