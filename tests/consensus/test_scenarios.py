@@ -1,0 +1,245 @@
+"""The core, one message and one write at a time. Replicas are named A to E."""
+
+import pytest
+
+from roundledger.consensus.log import LogDivergedError
+from roundledger.consensus.messages import VoteReply
+from roundledger.consensus.settings import LogSettings
+from roundledger.protocol.replies import UnavailableError
+from tests.consensus.cores import EMPTY_DISK, Group
+
+
+def start_group(replica_count=3, **settings):
+    """Return a group whose replicas are all active and follow A."""
+    group = Group(replica_count, **settings)
+    group.elect(group.nodes[0])
+    return group, *group.nodes
+
+
+def test_first_start_needs_every_replica():
+    group = Group(3)
+    a, b, c = group.nodes
+    c.stop()
+    group.run_for(5000)
+    assert (a.core.term, b.core.term, group.committed) == (0, 0, [])
+
+    c.restart()
+    group.elect(a)
+    assert group.format_committed() == "term(1) rejoin(A) rejoin(B) rejoin(C)"
+    assert a.is_active and b.is_active and c.is_active
+
+
+def test_commit_waits_for_a_majority_of_disks_and_for_no_tick():
+    group, a, b, c = start_group()
+    a.propose("x")
+    group.deliver_all()
+    b.finish_write()
+    group.deliver_all()
+    assert group.take_transcript() == [
+        "A->B term=1 after=4 [x] commit=4",
+        "A->C term=1 after=4 [x] commit=4",
+        "B->A term=1 matched=5 durable=4",
+        "C->A term=1 matched=5 durable=4",
+        "B->A term=1 matched=5 durable=5",
+    ]
+
+    c.finish_write()  # The leader's own write is still outstanding.
+    group.deliver_all()
+    assert group.take_transcript() == [
+        "C->A term=1 matched=5 durable=5",
+        "A->B term=1 after=5 [] commit=5",
+        "A->C term=1 after=5 [] commit=5",
+        "B->A term=1 matched=5 durable=5",
+        "C->A term=1 matched=5 durable=5",
+    ]
+
+
+def test_proposals_during_a_write_share_the_next_write():
+    _, a, _, _ = start_group()
+    for text in "xyz":
+        a.propose(text)
+    a.finish_write()
+    assert [entry.payload for entry in a.write.entries] == [b"y", b"z"]
+
+
+def test_votes_count_only_once_durable():
+    group, a, b, c = start_group()
+    a.stop()
+    b.expire_election_timeout()
+    group.deliver_all()
+    assert group.take_transcript() == [
+        "B->C term=1 pre-vote?",
+        "C->B term=1 granted",
+        "B->C term=2 vote?",
+    ]
+
+    c.finish_write()
+    group.deliver_all()
+    assert group.take_transcript() == ["C->B term=2 granted"]
+    assert not b.is_leader
+    b.finish_write()
+    assert b.is_leader
+
+
+def test_pre_vote_protects_a_live_leader():
+    group, a, _, c = start_group()
+    c.expire_election_timeout()
+    pre_votes, group.envelopes = group.envelopes, []
+    a.tick()
+    group.deliver(group.envelopes[0])
+    group.envelopes = pre_votes
+    group.settle()
+    assert group.take_transcript() == [
+        "A->B term=1 after=4 [] commit=4",
+        "C->A term=1 pre-vote?",
+        "C->B term=1 pre-vote?",
+        "A->C term=1 refused",
+        "B->C term=1 refused",
+    ]
+
+
+def test_new_leader_replaces_an_uncommitted_suffix():
+    group, a, b, c = start_group()
+    a.propose("lost")
+    group.envelopes.clear()
+    a.finish_write()
+    a.stop()
+    group.elect(b)
+    b.propose("x")
+    group.settle()
+    b.core.yield_leadership()
+    group.elect(c)
+
+    a.is_up = True
+    c.tick()
+    group.deliver_all()
+    assert [line for line in group.take_transcript() if "A" in line] == [
+        "C->A term=3 after=0 [] commit=7",
+        "A->C term=3 matched=0 durable=0",
+        "C->A term=3 after=6 [term(3)] commit=7",
+        "A->C term=3 conflict, try after=5",
+        "C->A term=3 after=4 [term(2) x term(3)] commit=7",
+        "A->C term=3 matched=7 durable=4",
+        "C->A term=3 after=7 [] commit=7",
+        "A->C term=3 matched=7 durable=4",
+    ]
+
+
+def test_restored_disk_forms_no_quorum_with_a_lagging_replica():
+    group, a, b, c = start_group()
+    old_disk = b.disk
+    c.stop()
+    a.propose("x")
+    group.settle()
+    a.stop()
+    b.restart(old_disk)
+    c.is_up = True
+    group.run_for(10_000)
+    assert (b.core.term, c.core.term) == (1, 1)
+
+    a.restart()
+    group.elect(a)
+    assert group.format_committed().endswith("x term(2) rejoin(A) rejoin(B)")
+
+
+def test_restarted_replica_cannot_commit_its_own_rejoin():
+    group, a, b, c = start_group()
+    c.stop()
+    b.restart(EMPTY_DISK)
+    a.tick()
+    group.settle()
+    assert (b.core.log.durable_index, b.core.log.commit_index, b.is_active) == (5, 4, False)
+
+    c.is_up = True
+    a.tick()
+    group.settle()
+    assert b.is_active
+
+
+def test_new_nonce_voids_earlier_acknowledgements():
+    group, a, b, c = start_group()
+    old_disk = b.disk
+    c.stop()
+    a.propose("x")
+    group.deliver_all()
+    b.finish_write()
+    group.deliver_all()
+    acknowledgement = group.transcript[-1]
+
+    b.restart(old_disk)
+    a.tick()
+    group.deliver_all()
+    group.deliver(acknowledgement)  # A delayed duplicate changes nothing either.
+    a.finish_write()
+    assert a.core.log.commit_index == 4
+
+
+def test_vote_of_a_replaced_incarnation_does_not_count():
+    group, a, b, c = start_group()
+    old_incarnation = c.core.own
+    c.restart()
+    group.run_for(100)
+    a.stop()
+    b.expire_election_timeout()
+    group.deliver_all()
+    b.finish_write()
+
+    for voter in old_incarnation, c.core.own:
+        assert not b.is_leader
+        vote = VoteReply(voter, 2, b.core.own.nonce, is_pre_vote=False, is_granted=True)
+        b.core.receive(vote, group.now_ms)
+    assert b.is_leader
+
+
+def test_cold_start_does_not_wait_for_a_suspended_replica():
+    group, a, b, c = start_group(suspend_timeout_ms=1000)
+    c.stop()
+    group.run_for(1000)
+    assert group.format_committed().endswith("suspend(C) confirm_suspend(C)")
+
+    a.restart()
+    b.restart(EMPTY_DISK)
+    group.elect(a)
+    assert group.format_committed().endswith("term(2) rejoin(A) rejoin(B)")
+
+    old_nonce = c.core.own.nonce
+    c.is_up = True
+    group.run_for(200)
+    assert group.format_committed().endswith("rejoin(B) rejoin(C)")
+    assert c.is_active and c.core.own.nonce != old_nonce
+
+
+def test_suspension_leaves_a_majority():
+    group, a, b, c = start_group(suspend_timeout_ms=100)
+    b.stop()
+    c.stop()
+    group.run_for(2000)
+    assert a.core.log.last_index == 5
+    assert not a.is_leader
+
+
+def test_memory_is_bounded_while_a_disk_stalls():
+    group, a, b, c = start_group(max_unsaved_bytes=1000, max_tail_bytes=1000, max_batch_bytes=1)
+    for _ in range(100):
+        a.propose("x")
+        group.deliver_all()
+        a.finish_write()
+        b.finish_write()
+    assert all(node.core.log.last_index - node.core.log.first_tail_index < 20 for node in (a, c))
+    with pytest.raises(UnavailableError, match="disk has not caught up"):
+        for _ in range(10):
+            a.propose("y")
+
+    group.run_for(100)
+    assert c.core.log.commit_index == a.core.log.last_index
+
+
+def test_committed_entry_is_never_truncated():
+    _, a, _, _ = start_group()
+    with pytest.raises(LogDivergedError, match="committed entry 4"):
+        a.core.log.truncate(3)
+
+
+def test_election_timeout_must_span_several_heartbeats():
+    with pytest.raises(ValueError, match="must be at least 400"):
+        LogSettings(heartbeat_interval_ms=100)
