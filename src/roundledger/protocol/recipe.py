@@ -56,12 +56,21 @@ class OptimizerSpec(Record, frozen=True):
     """The outer optimizer: Adam with a learning rate of 2 ** -rate_shift."""
 
     rate_shift: Unsigned = 7
-    # Keep what the delta codec drops in the checkpoint, and add it to the next delta.
+    # Keep what the delta codec drops in the checkpoint, and add it to the next delta. That lets
+    # top_k deltas train at the rate that suits dense ones. It is off because it costs 2 bytes per
+    # parameter and a higher rate does as well; turn it on if the rate cannot be tuned.
+    # See journal/large-model-codecs.md.
     error_feedback: bool = False
 
     def __post_init__(self) -> None:
         if not 0 <= self.rate_shift <= MAX_RATE_SHIFT:
             raise ValueError(f"rate_shift={self.rate_shift} is not in 0..{MAX_RATE_SHIFT}")
+
+
+# For updates and deltas of models whose dense payloads are too large: 19.6 MB per 1.2e9 parameters.
+LARGE_MODEL_CODEC = CodecSpec(CodecName.TOP_K, entries_per_chunk=57, value_bits=1)
+# A sparse delta moves few weights per round, so its best learning rate is higher.
+LARGE_MODEL_OPTIMIZER = OptimizerSpec(rate_shift=5)
 
 
 class Recipe(Record, frozen=True):
