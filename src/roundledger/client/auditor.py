@@ -32,6 +32,8 @@ from roundledger.training.execution import Execution
 
 # How long a pass may wait for others to share its request and its ledger entry.
 PASS_BATCH_DELAY_MS = 50
+# A capped auditor makes up for this much lateness, so that late timers do not lower its rate.
+PACING_SLACK_MS = 50
 
 
 class NondeterminismError(RoundledgerError):
@@ -122,7 +124,8 @@ class Auditor:
                 break
         if max_count := self._context.settings.max_audits_per_round:
             interval_ms = self._context.run.manifest.policy.round_ms / max_count
-            self._next_start_ms = max(self._next_start_ms + interval_ms, get_time_ms())
+            start_ms = max(self._next_start_ms, get_time_ms() - PACING_SLACK_MS)
+            self._next_start_ms = start_ms + interval_ms
         return self._queue.pop(0)
 
     async def _run_audits(self) -> None:

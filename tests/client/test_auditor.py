@@ -1,0 +1,158 @@
+"""Auditors against real nodes in the simulator."""
+
+import asyncio
+from dataclasses import replace
+from itertools import pairwise
+
+import pytest
+
+from roundledger.client.auditor import NondeterminismError
+from roundledger.client.context import ParticipantSettings
+from roundledger.client.events import AuditPassed, HeaderSigned, SlotStarted
+from roundledger.client.executor import ComputePool, Priority
+from roundledger.harness.behaviors import CorruptOperation, Straggle
+from roundledger.harness.behaviors.base import Behavior, ExecutorWrapper
+from roundledger.protocol.audits import AuditReason
+from roundledger.protocol.manifest import AuditPolicy, Coverage
+from roundledger.protocol.replies import NotFoundError
+from tests.client.scenarios import (
+    AUDITOR_INDEXES,
+    create_cluster,
+    start_auditors,
+    wait_for_completion,
+)
+from tests.simulation.loop import SimulatedLoop
+
+
+def list_event_times(cluster, event_type, participant_index):
+    return [
+        recorded.time_seconds
+        for recorded in cluster.events
+        if isinstance(recorded.event, event_type)
+        and recorded.participant_index == participant_index
+    ]
+
+
+def test_auditor_runs_required_audits_first_and_batches_passes():
+    cluster = create_cluster(last_round=1, start_host_count=8, audit=AuditPolicy(screen_count=2))
+    batch_sizes = []
+
+    def record_batch(source, target, endpoint, request, reply):
+        if endpoint.name == "submit_passes" and source.startswith("participant"):
+            batch_sizes.append(len(request.passes))
+
+    async def run_scenario():
+        cluster.network.observe_call = record_batch
+        cluster.start_nodes()
+        cluster.start_participant(100, is_host=False, is_auditor=True)
+        for index in range(8):
+            cluster.start_participant(index)
+        await wait_for_completion(cluster)
+
+    cluster.loop.run(run_scenario())
+    passes = cluster.list_events(AuditPassed)
+    assert sorted(event.slot.host_index for event in passes) == list(range(8))
+    assert passes[0].reason is AuditReason.SAMPLE
+    assert sum(batch_sizes) == 8
+    assert len(batch_sizes) <= 4
+
+
+def test_capped_auditor_keeps_its_pace():
+    cluster = create_cluster(last_round=3, start_host_count=6)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        start_auditors(cluster, ParticipantSettings(max_audits_per_round=2))
+        for index in range(6):
+            cluster.start_participant(index)
+        await wait_for_completion(cluster)
+
+    cluster.loop.run(run_scenario())
+    times = list_event_times(cluster, AuditPassed, AUDITOR_INDEXES[0])
+    assert len(times) >= 4
+    assert all(later - earlier > 1.4 for earlier, later in pairwise(times))
+
+
+def test_volunteer_audits_only_while_its_own_slot_is_done():
+    cluster = create_cluster(last_round=4, start_host_count=3)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        for index in range(3):
+            cluster.start_participant(index, is_auditor=True, behaviors=[Straggle(1_000)])
+        await wait_for_completion(cluster)
+
+    cluster.loop.run(run_scenario())
+    audit_times = list_event_times(cluster, AuditPassed, 0)
+    starts, ends = (list_event_times(cluster, kind, 0) for kind in (SlotStarted, HeaderSigned))
+    assert len(audit_times) >= 3
+    for start, end in zip(starts, ends, strict=True):
+        assert not any(start + 0.01 < time < end for time in audit_times)
+
+
+def test_challenge_of_choice_against_a_final_round_appends_an_advisory():
+    audit_policy = AuditPolicy(screen_count=0, coverage=Coverage.NONE, best_effort=False)
+    cluster = create_cluster(start_host_count=12, audit=audit_policy)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        auditor = cluster.start_participant(100, is_host=False, is_auditor=True).participant
+        for index in range(11):
+            cluster.start_participant(index)
+        cluster.start_participant(11, behaviors=[CorruptOperation(first_round=2, last_round=2)])
+        state = await cluster.wait_for_state(lambda state: state.final_round == 2)
+        assert not state.convictions
+        assert await auditor.audit_contribution(2, 0)
+        with pytest.raises(NotFoundError, match="no contribution of host 50"):
+            await auditor.audit_contribution(2, 50)
+        assert not await auditor.audit_contribution(2, 11)
+        return await cluster.wait_for_state(lambda state: state.advisories)
+
+    state = cluster.loop.run(run_scenario())
+    assert list(state.convictions) == [11]
+    assert [advisory.slot.round_number for advisory in state.advisories] == [2]
+
+
+class TransientlyFaultyExecutor(ExecutorWrapper):
+    has_failed = False
+
+    async def reexecute_header(self, header, weights, dataset):
+        execution = await self.inner.reexecute_header(header, weights, dataset)
+        if self.has_failed:
+            return execution
+        self.has_failed = True
+        return replace(execution, update_digest=bytes(32))
+
+
+class TransientFault(Behavior, frozen=True):
+    def install_wrappers(self, context):
+        context.executor = TransientlyFaultyExecutor(context)
+
+
+def test_auditor_with_a_transient_fault_stops_instead_of_challenging():
+    cluster = create_cluster(last_round=1)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        cluster.start_participant(100, is_host=False, is_auditor=True, behaviors=[TransientFault()])
+        cluster.start_participant(0)
+        await wait_for_completion(cluster)
+
+    with pytest.raises(NondeterminismError, match="round 1, host 0"):
+        cluster.loop.run(run_scenario())
+
+
+def test_compute_pool_serves_slots_first_at_its_duty_cycle():
+    loop = SimulatedLoop()
+    process = loop.create_process("volunteer")
+    process.thread_delay_ms = (100, 100)
+    pool = ComputePool(thread_count=1, duty_cycle=0.25)
+
+    async def run_computations():
+        priorities = [Priority.AUDIT, Priority.AUDIT, Priority.SLOT, Priority.SLOT]
+        tasks = [asyncio.create_task(pool.run_computation(item, loop.time)) for item in priorities]
+        await asyncio.sleep(0.01)
+        tasks.pop(2).cancel()
+        return await asyncio.gather(*tasks)
+
+    assert loop.run(process.create_task(run_computations())) == pytest.approx([0.1, 0.9, 0.5], 0.01)

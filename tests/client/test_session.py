@@ -1,0 +1,135 @@
+"""Failover, hedging and backoff against scripted nodes."""
+
+import asyncio
+from collections import Counter
+from random import Random
+
+import pytest
+
+from roundledger.client.session import Session
+from roundledger.protocol.api.common import Read, Reply
+from roundledger.protocol.api.reads import GET_STATUS, READ_ENTRIES, EntriesRead
+from roundledger.protocol.api.stripes import GET_DELTA, ObjectRead
+from roundledger.protocol.replies import (
+    InvalidRequestError,
+    NotFoundError,
+    Position,
+    UnavailableError,
+)
+from tests.simulation.loop import SimulatedLoop
+
+NAMES = ["a", "b", "c", "d", "e"]
+SILENT_MS = 10**9
+
+
+class ScriptedTransport:
+    def __init__(self):
+        self.latencies_ms = dict.fromkeys(NAMES, 1)
+        self.errors = {}
+        self.log_index = 0
+        self.called_names = []
+        self.requests = []
+
+    async def call(self, node_name, endpoint, request, *, timeout_ms):
+        self.called_names.append(node_name)
+        self.requests.append(request)
+        await asyncio.sleep(min(timeout_ms, self.latencies_ms[node_name]) / 1000)
+        if timeout_ms < self.latencies_ms[node_name]:
+            raise UnavailableError("timeout")
+        if node_name in self.errors:
+            raise self.errors[node_name]
+        return Reply(Position(0, self.log_index))
+
+
+@pytest.fixture
+def loop():
+    loop = SimulatedLoop()
+    yield loop
+    loop.close()
+
+
+@pytest.fixture
+def transport():
+    return ScriptedTransport()
+
+
+@pytest.fixture
+def session(transport):
+    session = Session(transport, NAMES, Random(0), affinity=0)
+    session.min_hedge_ms = 100
+    return session
+
+
+def read_status(loop, session):
+    return loop.run_until_complete(session.call_replica(GET_STATUS, Read()))
+
+
+def test_clients_spread_evenly_also_after_a_failure(loop, transport):
+    transport.errors["a"] = UnavailableError("refused")
+    for affinity in range(100):
+        read_status(loop, Session(transport, NAMES, Random(0), affinity=affinity))
+    assert Counter(transport.called_names) == {"a": 20, "b": 25, "c": 25, "d": 25, "e": 25}
+
+
+def test_silent_nodes_are_hedged_avoided_and_tried_again_later(loop, transport, session):
+    transport.latencies_ms |= {"a": SILENT_MS, "b": SILENT_MS}
+    read_status(loop, session)
+    assert loop.time() == pytest.approx(0.301)
+    transport.latencies_ms["a"] = 1
+    read_status(loop, session)
+    loop.run_until_complete(asyncio.sleep(60))
+    read_status(loop, session)
+    assert transport.called_names == ["a", "b", "c", "c", "a"]
+
+
+def test_long_poll_is_hedged_only_when_overdue_and_does_not_wait_again(loop, transport, session):
+    transport.latencies_ms["a"] = SILENT_MS
+    loop.run_until_complete(session.call_replica(READ_ENTRIES, EntriesRead(1, wait_ms=2_000)))
+    assert [request.wait_ms for request in transport.requests] == [2_000, 0]
+    assert loop.time() == pytest.approx(2.101)
+
+
+def test_hedging_stops_when_every_node_is_slow(loop, transport, session):
+    transport.latencies_ms = dict.fromkeys(NAMES, 1_000)
+    read_status(loop, session)
+    transport.called_names.clear()
+    for _ in range(10):
+        read_status(loop, session)
+    assert transport.called_names == ["a"] * 10
+
+
+def test_retries_back_off_and_end_at_the_retry_timeout(loop, transport, session):
+    transport.errors = dict.fromkeys(NAMES, UnavailableError("no quorum"))
+    session.retry_timeout_ms = 30_000
+    with pytest.raises(UnavailableError, match=r"get_status failed for 3\d\.\d s: no quorum"):
+        read_status(loop, session)
+    assert len(transport.called_names) < 45
+
+
+def test_retry_after_delays_the_next_attempt_at_that_node(loop, transport, session):
+    transport.errors["a"] = UnavailableError("busy", retry_after_ms=5_000)
+    loop.call_later(1, transport.errors.clear)
+    loop.run_until_complete(session.call(["a"], GET_STATUS, Read()))
+    assert transport.called_names == ["a", "a"]
+    assert loop.time() >= 5
+
+
+def test_invalid_request_is_not_retried(loop, transport, session):
+    transport.errors["a"] = InvalidRequestError("malformed")
+    with pytest.raises(InvalidRequestError):
+        read_status(loop, session)
+    assert transport.called_names == ["a"]
+
+
+def test_immutable_object_is_missing_only_after_every_node_was_asked(loop, transport, session):
+    transport.errors = dict.fromkeys(NAMES, NotFoundError("missing")) | {"c": UnavailableError("")}
+    with pytest.raises(NotFoundError):
+        loop.run_until_complete(session.call(NAMES, GET_DELTA, ObjectRead(0, 1, bytes(32))))
+    assert transport.called_names == NAMES
+
+
+def test_requests_carry_the_highest_log_index_seen(loop, transport, session):
+    for log_index in (7, 3, 9, 9):
+        transport.log_index = log_index
+        read_status(loop, session)
+    assert [request.min_log_index for request in transport.requests] == [0, 7, 7, 9]
