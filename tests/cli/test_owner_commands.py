@@ -1,0 +1,145 @@
+"""An owner's commands, from a draft run file to a run that continues from the last checkpoint."""
+
+import csv
+import importlib
+import json
+import shutil
+import subprocess
+import sys
+import tomllib
+
+import pytest
+
+from roundledger.cli.main import COMMANDS
+from roundledger.cli.orders import parse_indexes
+from roundledger.cli.output import escape_text
+from roundledger.client.invitation import parse_invitation
+from roundledger.owner.directory import RunDirectory
+from roundledger.protocol.errors import ConfigurationError
+from roundledger.verify.checkpoint_files import load_checkpoint
+from tests.support.commands import (
+    create_small_run,
+    run_command,
+    run_failing,
+    run_json,
+    start_cluster,
+    start_command,
+    wait_for_status,
+)
+from tests.support.runs import TEST_TEXT
+
+
+def test_help_lists_every_command_and_imports_no_library():
+    command = [sys.executable, "-X", "importtime", "-m", "roundledger", "--help"]
+    result = subprocess.run(command, capture_output=True, text=True, check=True)
+    assert not {"typer", "numpy", "aiohttp", "msgspec"} & set(result.stderr.split())
+    for name, (target, _) in COMMANDS.items():
+        assert f"\n  {name} " in result.stdout
+        module_name, attribute = target.split(":")
+        assert callable(
+            getattr(importlib.import_module(f"roundledger.cli.{module_name}"), attribute)
+        )
+
+
+def test_text_cannot_control_the_terminal():
+    assert escape_text("caf\u00e9 \x1b[2J\n\u202e") == "caf\u00e9 \\x1b[2J\\n\\u202e"
+
+
+def test_participant_indexes():
+    assert parse_indexes(["7", "1-3, 2", "9,"]) == (1, 2, 3, 7, 9)
+    for text in ("", "x", "3-1", "0-999999999999"):
+        with pytest.raises(ConfigurationError):
+            parse_indexes([text])
+
+
+def test_draft_init_and_bulk_invites(tmp_path):
+    path = tmp_path / "my run"
+    run_json("init", path, "--draft", "--machine", "A.invalid", "--round-seconds", 2.5)
+    (path / "corpus.txt").write_bytes(TEST_TEXT)
+    text = (path / "run.toml").read_text().replace("#text_file =", "text_file = 'corpus.txt'")
+    (path / "run.toml").write_text(text + "# The owner's own comment.\n")
+    assert "already exists" in run_failing("init", path, "--replicas", 5)
+    manifest = run_json("init", path)["manifest"]
+    assert manifest["policy"]["round_ms"] == 2500
+    assert manifest["recipe"]["dataset"]["byte_count"] == len(TEST_TEXT)
+    assert "own comment" in (path / "run.toml").read_text()
+
+    output = tmp_path / "invites.csv"
+    run_json("invite", path, "--count", 600, "--role", "Both", "--output", output)
+    assert "already exists" in run_failing("invite", path, "--output", output)
+    rows = list(csv.DictReader(output.read_text().splitlines()))
+    invitation = parse_invitation(rows[599]["invite"])
+    assert invitation.replica_urls[1] == "https://a.invalid:7402"
+    assert invitation.invite.body.participant_index == int(rows[599]["participant_index"]) == 599
+    assert output.stat().st_mode & 0o777 == 0o600
+    assert "600 was never invited" in run_failing("revoke", path, 600, "--output", tmp_path / "x")
+
+
+def check_orders(path, tmp_path):
+    run_json("revoke", path, 0)
+    wait_for_status(path, lambda status: status["host_count"] == 0)
+    run_json("reinstate", path, 0)
+    wait_for_status(path, lambda status: status["host_count"] == 1)
+
+    public_path = tmp_path / "public"
+    shutil.copytree(path, public_path, ignore=shutil.ignore_patterns("owner", "nodes", "logs"))
+    run_json("pause", path, "--output", tmp_path / "pause.order")
+    for _ in range(2):
+        run_json("submit", public_path, tmp_path / "pause.order")
+    wait_for_status(
+        public_path, lambda status: (status["waiting_for"] or {}).get("code") == "paused"
+    )
+    assert "paused" in run_command("status", public_path).stdout
+    assert "owner.key" in run_failing("resume", public_path)
+    run_json("resume", path)
+
+    run_file = path / "run.toml"
+    run_file.write_text(run_file.read_text().replace("audit_rate = 0.05", "audit_rate = 1"))
+    (order,) = run_json("amend", "audit-policy", path)["orders"]
+    assert order["action"]["policy"]["sample_ppm"] == 1_000_000
+
+
+def test_orders_key_rotation_and_continuation(tmp_path):
+    path, rotation_path = tmp_path / "run", tmp_path / "rotation.order"
+    owner = create_small_run(path, replica_count=1, tls_on_loopback=True)
+    owner_key = owner.key.public_key.hex()
+    rotation = run_json("amend", "keys", path, "replica-0", "--output", rotation_path)
+    with start_cluster(path) as cluster:
+        url = cluster["node_urls"]["replica-0"]
+        join = ("join", run_command("invite", path).stdout, "--state-directory", tmp_path / "host")
+        with start_command(tmp_path / "join.log", *join, "--json"):
+            wait_for_status(path, lambda status: status["final_round"])
+            check_orders(path, tmp_path)
+            assert "is already applied" in run_failing("submit", path, rotation_path)
+            run_json("submit", path, rotation_path, "--sign-again")
+            head_round = run_json("status", url, "--owner-key", owner_key.upper())["head_round"]
+            wait_for_status(path, lambda status: status["final_round"] > head_round + 1)
+            run_json("end", path)
+            status = wait_for_status(path, lambda status: status["is_run_complete"])
+        run_json("fetch", url, "--owner-key", owner_key, "--output", tmp_path / "checkpoint")
+
+    checkpoint = load_checkpoint(tmp_path / "checkpoint", owner.key.public_key)
+    (replacement,) = checkpoint.get_certificate().finalization.key_replacements
+    assert replacement.body.action.public_key.hex() == rotation["orders"][0]["action"]["public_key"]
+    for log_path in (path / "logs").iterdir():
+        records = [json.loads(line) for line in log_path.read_text().splitlines()]
+        assert (records[-1]["node"], records[-1]["message"]) == (log_path.stem, "stopped")
+
+    child_path = tmp_path / "child"
+    run_json("init", child_path, "--from", tmp_path / "checkpoint", "--owner-key", owner_key,
+             "--replicas", 1, "--rounds", 1, "--round-seconds", 0.2)  # fmt: skip
+    manifest = RunDirectory(child_path).read_run().manifest
+    assert manifest.parent.checkpoint_digest.hex() == status["final_checkpoint_digest"]
+    assert manifest.initial_checkpoint.stripe_weights == checkpoint.weights.stripe_digests
+    assert tomllib.loads((child_path / "run.toml").read_text())["training"]["seed"] == 1
+    with start_cluster(child_path):
+        invite = run_command("invite", child_path).stdout
+        run_json("join", invite, "--state-directory", tmp_path / "child-host")
+        assert run_json("status", child_path)["final_round"] == 1
+
+
+def test_node_refuses_the_data_of_another_run(tmp_path):
+    create_small_run(tmp_path / "run", replica_count=1)
+    (tmp_path / "identity.replica-0.0123456789abcdef").touch()
+    error = run_failing("node", tmp_path / "run/nodes/replica-0", "--data-directory", tmp_path)
+    assert "belongs to another node or run" in error

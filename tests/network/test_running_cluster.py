@@ -1,0 +1,201 @@
+"""The HTTP interface of real node processes, after one round has become final."""
+
+import asyncio
+import json
+import sys
+import time
+from urllib.parse import urlencode, urlsplit
+
+import jsonschema
+import msgspec
+import psutil
+from msgspec.structs import replace
+from prometheus_client.parser import text_string_to_metric_families
+
+from roundledger.network.http_mapping import MESSAGEPACK_TYPE
+from roundledger.network.openapi import OPENAPI_PATH, list_public_endpoints
+from roundledger.protocol.api import participation, stripes
+from roundledger.protocol.contributions import Header, Slot
+from roundledger.protocol.encoding import encode
+from roundledger.protocol.enrollment import build_enrollment
+from roundledger.protocol.merkle import MerkleTree
+from roundledger.protocol.orders import EndRun, Order
+from roundledger.protocol.signatures import Signed, SigningKey
+from roundledger.training.dataset import WholeDataset
+from roundledger.training.execution import execute_contribution
+from roundledger.training.registry import build_initial_weights, load_program
+from tests.network.support import build_request, send_raw_request
+from tests.support.commands import create_small_run, start_cluster, wait_for_status
+from tests.support.runs import TEST_TEXT, derive_key
+
+HOST_KEY = derive_key("host")
+
+
+class RunningCluster:
+    def __init__(self, owner, report):
+        self.owner, self.run = owner, owner.run
+        self.node_urls, self.pids = report["node_urls"], report["pids"]
+        (invitation,) = owner.create_invitations(1)
+        invite_key = SigningKey(invitation.invite_key_seed)
+        self.enrollment = build_enrollment(self.run, invitation.invite, invite_key, HOST_KEY)
+        program = load_program(self.run.manifest.recipe)
+        weights = build_initial_weights(program)
+        slot = Slot(1, weights.digest, 0)
+        execution = execute_contribution(program, slot, weights, WholeDataset(TEST_TEXT))
+        result = execution.compute_result(self.run.run_id, slot)
+        header = Header(slot, 0, result.update_digest, result.trace_commitment)
+        self.upload = stripes.StripeUpload(
+            HOST_KEY.sign(self.run.run_id, header),
+            MerkleTree(execution.stripe_digests).build_proof(0),
+            memoryview(execution.stripe_payloads[0]),
+            wait_ms=30_000,
+        )
+        self.document = self.get_json("replica", OPENAPI_PATH)
+
+    def send_request(self, role, *request):
+        port = urlsplit(self.node_urls[f"{role}-0"]).port
+        for _ in range(60):
+            response = asyncio.run(send_raw_request(port, build_request(*request)))
+            if response.status != 503:
+                break
+            time.sleep(int(response.headers["Retry-After"]))
+        return response
+
+    def get_json(self, role, target):
+        return json.loads(self.send_request(role, "GET", target).body)
+
+    def post_body(self, endpoint, body, headers=None):
+        response = self.send_request(
+            endpoint.route.role, "POST", endpoint.route.path, headers, body
+        )
+        self.check_response(endpoint, response)
+        return json.loads(response.body)
+
+    def post_request(self, endpoint, request):
+        content = self.get_operation(endpoint)["requestBody"]["content"]
+        self.check_content(content, MESSAGEPACK_TYPE, encode(request))
+        return self.post_body(endpoint, encode(request))
+
+    def get_operation(self, endpoint):
+        return self.document["paths"][endpoint.route.path][endpoint.route.method.lower()]
+
+    def check_response(self, endpoint, response):
+        content = self.get_operation(endpoint)["responses"][str(response.status)]["content"]
+        self.check_content(content, response.headers["Content-Type"], response.body)
+
+    def check_content(self, content, media_type, body):
+        if schema := content[media_type].get("schema"):
+            is_packed = media_type == MESSAGEPACK_TYPE
+            value = convert_bytes(msgspec.msgpack.decode(body)) if is_packed else json.loads(body)
+            schema = {**schema, "components": self.document["components"]}
+            jsonschema.Draft202012Validator(schema).validate(value)
+
+
+def convert_bytes(value):
+    """Replace bytes with strings of the same length, which is how the schemas describe them."""
+    if isinstance(value, dict):
+        return {key: convert_bytes(item) for key, item in value.items()}
+    if isinstance(value, list):
+        return [convert_bytes(item) for item in value]
+    return value.decode("latin-1") if isinstance(value, bytes) else value
+
+
+def build_unauthorized_requests(cluster):
+    run_id, upload, enrollment = cluster.run.run_id, cluster.upload, cluster.enrollment
+
+    def sign_wrongly(key, statement):
+        yield Signed(statement, bytes(64))
+        yield derive_key("stranger").sign(run_id, statement)
+        yield key.sign(bytes(32), statement)
+
+    for header in sign_wrongly(HOST_KEY, upload.header.body):
+        yield stripes.UPLOAD_STRIPE, replace(upload, header=header)
+    body = upload.header.body
+    unenrolled = replace(body, slot=replace(body.slot, host_index=5), executor_index=5)
+    yield stripes.UPLOAD_STRIPE, replace(upload, header=HOST_KEY.sign(run_id, unenrolled))
+    yield stripes.UPLOAD_STRIPE, replace(upload, payload=upload.payload[:-1])
+    presences = list(sign_wrongly(HOST_KEY, participation.Presence(0, 0, False)))
+    for presence in (*presences, HOST_KEY.sign(run_id, participation.Presence(5, 0, False))):
+        yield participation.POLL_DUTIES, participation.PollRequest(presence)
+    for order in sign_wrongly(cluster.owner.key, Order(1, EndRun())):
+        yield participation.SUBMIT_ORDER, participation.OrderRequest(order)
+    invite_key, new_key = derive_key("invite"), derive_key("second host")
+    invite = replace(enrollment.invite.body, participant_index=1, invite_key=invite_key.public_key)
+    for signed_invite in sign_wrongly(cluster.owner.key, invite):
+        enrollment = build_enrollment(cluster.run, signed_invite, invite_key, new_key)
+        yield participation.ENROLL, participation.EnrollRequest(enrollment)
+
+
+def check_bad_requests_change_nothing(cluster):
+    def read_state():
+        status = cluster.get_json("replica", "/v1/status")
+        counts = {name: status[name] for name in status if name.endswith(("_count", "_number"))}
+        return counts, cluster.get_json("replica", "/v1/rounds")["rounds"]
+
+    expected_state = read_state()
+    for endpoint in list_public_endpoints():
+        if endpoint.route.method == "POST":
+            for body in (b"", b"\xc1", b'{"json": 1}', encode({})):
+                assert cluster.post_body(endpoint, body)["code"] == "invalid"
+            reply = cluster.post_body(endpoint, None, {"Content-Length": 2**40})
+            assert reply["code"] == "too_large"
+    for endpoint, request in build_unauthorized_requests(cluster):
+        reply = cluster.post_request(endpoint, request)
+        assert reply.get("code") == "invalid", (request, reply)
+    assert read_state() == expected_state
+
+
+def check_reads_match_the_description(cluster):
+    (result,) = cluster.get_json("replica", "/v1/rounds/1")["summary"]["commit"]["results"]
+    digests = {
+        "get_weights": result["weights"],
+        "get_delta": result["delta"],
+        "get_updates": result["aggregate"],
+        "get_dataset_chunk": cluster.run.manifest.recipe.dataset.root.hex(),
+    }
+    answered = set()
+    for endpoint in list_public_endpoints():
+        if endpoint.route.method != "GET":
+            continue
+        values = {"round_number": 1, "first_index": 1, "digest": digests.get(endpoint.name)}
+        parameters = {"path": {}, "query": {}}
+        for item in cluster.get_operation(endpoint)["parameters"]:
+            if item.get("required"):
+                parameters[item["in"]][item["name"]] = values.get(item["name"], 0)
+        target = (
+            endpoint.route.path.format(**parameters["path"]) + "?" + urlencode(parameters["query"])
+        )
+        for media_type in ("application/json", MESSAGEPACK_TYPE):
+            role = endpoint.route.role or "referee"
+            response = cluster.send_request(role, "GET", target, {"Accept": media_type})
+            cluster.check_response(endpoint, response)
+            if response.status == 200:
+                answered.add(endpoint.name)
+    reads = "get_run get_status get_round list_rounds get_participant get_incidents read_entries"
+    assert answered >= {*digests, *reads.split(), "get_certificate", "get_inclusion_proof"}
+
+
+def check_metrics(cluster):
+    for role in ("replica", "aggregator", "referee"):
+        text = cluster.send_request(role, "GET", "/metrics").body.decode()
+        families = {family.name: family for family in text_string_to_metric_families(text)}
+        assert families["roundledger_node_ready"].type == "gauge"
+        assert families["roundledger_http_requests"].type == "counter"
+        assert families["roundledger_http_invalid_errors"].samples[0].value >= 4
+
+
+def test_http_interface(tmp_path):
+    owner = create_small_run(tmp_path, last_round=1, replica_count=1)
+    with start_cluster(tmp_path) as report:
+        cluster = RunningCluster(owner, report)
+        cluster.post_request(participation.ENROLL, participation.EnrollRequest(cluster.enrollment))
+        wait_for_status(tmp_path, lambda status: status["open_round"] == 1)
+        check_bad_requests_change_nothing(cluster)
+        assert "status" in cluster.post_request(stripes.UPLOAD_STRIPE, cluster.upload)
+        status = wait_for_status(tmp_path, lambda status: status["is_run_complete"])
+        assert status["conviction_count"] == 0
+        check_reads_match_the_description(cluster)
+        check_metrics(cluster)
+        if sys.platform == "linux":
+            maps = psutil.Process(cluster.pids["replica-0"]).memory_maps()
+            assert not [item.path for item in maps if "numpy" in item.path or "llvm" in item.path]
