@@ -23,7 +23,7 @@ ADOPTION_INTERVAL_MS = 500
 @dataclass(slots=True)
 class PendingUpdate:
     header: SignedHeader
-    # A ledger state before this index cannot judge the header.
+    # The header is judged next when the ledger state reaches this index.
     log_index: int
     is_stored_locally: bool = False
     # Whether this node knows that a majority stores it.
@@ -96,6 +96,7 @@ class PendingUpdates:
         for key, pending in list(self.updates.items()):
             if pending.log_index <= state.log_index:
                 admission = judge_header(state, pending.header.body)
+                pending.log_index = state.log_index + 1
                 if admission is not Admission.ADMISSIBLE:
                     del self.updates[key]
                     pending.resolution.set()

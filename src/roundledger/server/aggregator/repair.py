@@ -21,6 +21,7 @@ from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS
 from roundledger.server.node import NodeContext
 
 # An update is accepted once a majority has it, so its relay to this member may still be in flight.
+# Repair therefore waits until a round has received nothing for this long.
 RELAY_GRACE_MS = 100
 MAX_CONCURRENT_REEXECUTIONS = 8
 
@@ -44,17 +45,23 @@ class Repairer:
     async def reconcile(self) -> None:
         """Repair one batch of each round, newest first. Storing it causes the next pass."""
         ledger = self._stripe.ledger
-        log_index = ledger.state.log_index
+        log_index, file_sizes = ledger.state.log_index, self._get_file_sizes()
         await asyncio.sleep(RELAY_GRACE_MS / 1000)
+        growing_rounds = dict(self._get_file_sizes().items() - file_sizes.items())
         failures = []
         for round_ in reversed(list(ledger.state.rounds.values())):
             try:
-                await self._repair_updates(round_, log_index)
+                if round_.round_number not in growing_rounds:
+                    await self._repair_updates(round_, log_index)
                 await self._repair_deltas(round_, log_index)
             except RECOVERABLE_ERRORS as error:
                 failures.append(f"round {round_.round_number}: {error}")
         if failures:
             raise UnavailableError(f"stripe {self._stripe.index} is incomplete in {failures[0]}")
+
+    def _get_file_sizes(self) -> dict[int, int]:
+        rounds = self._stripe.rounds
+        return {number: rounds.get_file_bytes(number) for number in rounds.list_rounds()}
 
     async def _repair_updates(self, round_: Round, log_index: int) -> None:
         stripe, round_number = self._stripe, round_.round_number
@@ -95,7 +102,11 @@ class Repairer:
         request = FetchRequest(stripe.index, round_number, digests)
         reply = await stripe.peers.call(name, FETCH_UPDATES, request)
         pairs = list(zip(headers, reply.payloads, strict=True))
-        if found := [StoredObject(round_number, header, data) for header, data in pairs if data]:
+        if found := [
+            StoredObject(round_number, header, data)
+            for header, data in pairs
+            if data and not stripe.rounds.holds(round_number, header.body.update_digest)
+        ]:
             await stripe.rounds.store(found)
             self.fetched_count += len(found)
         return [header for header, data in pairs if not data]

@@ -240,14 +240,16 @@ class RoundStore:
         if round_number not in self._files:
             self._files[round_number] = await asyncio.to_thread(self._open_file, round_number, [])
         file = self._files[round_number]
-        offsets = await asyncio.to_thread(_append_objects, file.segment, objects)
+        try:
+            offsets = await asyncio.to_thread(_append_objects, file.segment, objects)
+        finally:
+            self._changes.notify()
         for (_, identity, data), offset in zip(objects, offsets, strict=True):
             file.add_record(identity, Extent(offset, len(data)))
             if not isinstance(identity, bytes):
                 self._recent_payloads[identity.body.update_digest] = data
         while len(self._recent_payloads) > self._max_recent_count:
             del self._recent_payloads[next(iter(self._recent_payloads))]
-        self._changes.notify()
 
 
 def _append_objects(segment: SegmentFile, objects: Sequence[StoredObject]) -> list[int]:

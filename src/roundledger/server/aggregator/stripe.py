@@ -152,32 +152,44 @@ class Stripe:
                 return deltas[digest]
         raise MissingFileError(f"delta {digest.hex()} of round {round_number} is not stored")
 
-    async def read_updates(self, commit: StripeCommit, start: int, stop: int) -> bytes:
+    async def read_updates(self, commit: StripeCommit, start: int, stop: int) -> Buffer:
         """Return bytes `start` to `stop` of a round's payloads in order of host index."""
-        round_number, size = commit.round_number, self.payload_bytes
-        if round_number in self.rounds.list_rounds():
-            content = await self.ledger.fetch_round(round_number)
-            if content.commit.seal_index != commit.seal_index:
-                raise NotFoundError(f"seal_index={commit.seal_index} was abandoned")
-            headers = content.headers[start // size : -(-stop // size)]
-            digests = [header.body.update_digest for header in headers]
-            with suppress(DamagedRecordError):
-                data = b"".join(await self.rounds.read(round_number, digests))
-                return data[start % size : start % size + stop - start]
-        if round_number > self.ledger.state.final_round:
-            raise MissingFileError(f"updates of round {round_number} are not stored")
-        index = await self.history.read_index(round_number)
-        if index.commit != commit:
-            raise NotFoundError(f"seal_index={commit.seal_index} was abandoned")
-        return await self.history.read_updates(index, start, stop)
+        if (payloads := await self._read_uploads(commit, start, stop)) is None:
+            return await self._read_history(commit, start, stop)
+        data, offset = await asyncio.to_thread(b"".join, payloads), start % self.payload_bytes
+        return memoryview(data)[offset : offset + stop - start]
 
     async def iterate_payloads(self, commit: StripeCommit) -> AsyncIterator[list[memoryview]]:
         """Yield a committed round's payloads in batches, in order of host index."""
         for start, stop in self.list_batch_ranges(commit):
-            yield split_buffer(await self.read_updates(commit, start, stop), self.payload_bytes)
+            yield await self._read_uploads(commit, start, stop) or split_buffer(
+                await self._read_history(commit, start, stop), self.payload_bytes
+            )
 
     async def sum_round(self, commit: StripeCommit) -> StripeSum:
         stripe_sum = StripeSum(self.recipe, self.index)
         async for payloads in self.iterate_payloads(commit):
             await asyncio.to_thread(stripe_sum.add_payloads, payloads)
         return stripe_sum
+
+    async def _read_uploads(
+        self, commit: StripeCommit, start: int, stop: int
+    ) -> list[memoryview] | None:
+        """Return the payloads that overlap a range, if the round's upload segment has them."""
+        if commit.round_number in self.rounds.list_rounds():
+            content = await self.ledger.fetch_round(commit.round_number)
+            if content.commit.seal_index != commit.seal_index:
+                raise NotFoundError(f"seal_index={commit.seal_index} was abandoned")
+            headers = content.headers[start // self.payload_bytes : -(-stop // self.payload_bytes)]
+            digests = [header.body.update_digest for header in headers]
+            with suppress(DamagedRecordError):
+                return await self.rounds.read(commit.round_number, digests)
+        return None
+
+    async def _read_history(self, commit: StripeCommit, start: int, stop: int) -> bytes:
+        if commit.round_number > self.ledger.state.final_round:
+            raise MissingFileError(f"updates of round {commit.round_number} are not stored")
+        index = await self.history.read_index(commit.round_number)
+        if index.commit != commit:
+            raise NotFoundError(f"seal_index={commit.seal_index} was abandoned")
+        return await self.history.read_updates(index, start, stop)
