@@ -32,7 +32,7 @@ MAX_LAG_ENTRIES = 2_000
 class LedgerFollower:
     """Listeners run synchronously. A reset replaces `state`, so do not keep it across an await."""
 
-    def __init__(self, context: NodeContext, role: NodeRole = NodeRole.AGGREGATOR) -> None:
+    def __init__(self, context: NodeContext, role: NodeRole) -> None:
         self.state = create_state(context.run)
         # Called after each applied entry.
         self.entry_listeners: list[Callable[[Outcome], None]] = []

@@ -13,6 +13,7 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.entries import Commit
 from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.replies import Assignment, NotFoundError, UnavailableError
+from roundledger.protocol.rpc import NodeRole
 from roundledger.server.caching import LruCache, SingleFlight
 from roundledger.server.follower import LedgerFollower
 from roundledger.server.node import NodeContext
@@ -57,7 +58,7 @@ class RoundContent(NamedTuple):
 
 class LedgerView(LedgerFollower):
     def __init__(self, context: NodeContext) -> None:
-        super().__init__(context)
+        super().__init__(context, NodeRole.AGGREGATOR)
         # Both by round number. An entry of the first is stale if its commit was abandoned.
         self._non_final_rounds: dict[int, RoundContent] = {}
         self._final_rounds: LruCache[int, RoundContent] = LruCache(MAX_CACHED_FINAL_ROUNDS)

@@ -31,7 +31,7 @@ export function getLastOpenedRound(status) {
 /** Return the summaries from `firstRound` to `lastRound`. A replica may shorten each reply. */
 export async function fetchRounds(read, firstRound, lastRound, stride = 1) {
   const rounds = [];
-  for (let next = Math.max(1, firstRound); next <= lastRound; ) {
+  for (let next = Math.max(1, firstRound); next <= lastRound;) {
     const maxCount = Math.floor((lastRound - next) / stride) + 1;
     const reply = await read("rounds", { first_round: next, max_count: maxCount, stride });
     if (reply.rounds.length === 0) break;

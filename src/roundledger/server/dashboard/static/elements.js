@@ -47,13 +47,21 @@ export function createSection(title, { aside = null, width = "" }, ...content) {
 export function createTable(rows, emptyText, columns) {
   if (rows.length === 0) return createNote(emptyText);
   const createRow = (tag, cells) =>
-    createElement("tr", {}, cells.map((cell) => createElement(tag, {}, cell)));
+    createElement(
+      "tr",
+      {},
+      cells.map((cell) => createElement(tag, {}, cell)),
+    );
   const createCells = (row) => Object.values(columns).map((createCell) => createCell(row));
   return createElement(
     "table",
     {},
     createElement("thead", {}, createRow("th", Object.keys(columns))),
-    createElement("tbody", {}, rows.map((row) => createRow("td", createCells(row)))),
+    createElement(
+      "tbody",
+      {},
+      rows.map((row) => createRow("td", createCells(row))),
+    ),
   );
 }
 

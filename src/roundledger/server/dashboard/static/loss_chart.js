@@ -40,7 +40,10 @@ export function createLossChart(rounds) {
   const getY = (loss) => PLOT.bottom - ((PLOT.bottom - PLOT.top) * (loss - low)) / (high - low);
 
   const lossTicks = listTicks(low, high, lossStep).map((loss) => [
-    createSvgElement("path", { class: "grid-line", d: `M${PLOT.left} ${getY(loss)}H${PLOT.right}` }),
+    createSvgElement("path", {
+      class: "grid-line",
+      d: `M${PLOT.left} ${getY(loss)}H${PLOT.right}`,
+    }),
     createSvgElement(
       "text",
       { class: "align-end", x: PLOT.left - 8, y: getY(loss) + 4 },

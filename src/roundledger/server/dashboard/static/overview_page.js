@@ -41,7 +41,13 @@ function createFigures(status, measured) {
     ["Convictions", status.conviction_count, `lineage epoch ${status.position.epoch}`],
   ];
   const createFigure = ([label, value, note]) =>
-    createElement("div", {}, createNote(label), createElement("strong", {}, value), createNote(note));
+    createElement(
+      "div",
+      {},
+      createNote(label),
+      createElement("strong", {}, value),
+      createNote(note),
+    );
   return createElement("div", { class: "figures" }, figures.map(createFigure));
 }
 
