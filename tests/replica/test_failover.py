@@ -29,7 +29,7 @@ def test_leader_death_just_before_the_deadline_loses_no_update(seed, is_black_ho
         cluster.durable_headers.append(headers[1])
         await wait_until(cluster.get_leader_name)
         # This host has had to move from the dead machine.
-        await asyncio.sleep(0.15)
+        await asyncio.sleep(0.3)
         await cluster.upload_headers(headers[2:])
         await wait_until(lambda: cluster.state.head_round == 1)
         assert cluster.state.head_commit.contribution_count == len(HOSTS)
