@@ -26,6 +26,7 @@ test: install
 	$(BIN)/pytest --numprocesses auto --ignore tests/integration
 
 test-integration: install
+	$(BIN)/pip install --quiet --constraint requirements.lock --editable '.[integration]'
 	$(BIN)/pytest tests/integration
 
 lint: install
