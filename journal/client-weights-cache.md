@@ -1,0 +1,41 @@
+# How a client obtains the weights of any round
+
+## Problem
+
+At 1.2 billion parameters, the weights are 4.8 GB and a sparse delta is about 20 MB. At 100 Mbit/s, a
+snapshot takes 384 s, or more than four rounds, and a delta 1.6 s. A host abandons its work whenever the
+round changes, an auditor needs bases that are several rounds old, and a rollback moves the head back by
+up to 16 rounds. The figures below are computed from these sizes.
+
+## Options
+
+| Option | Memory | Transfer after a four-round rollback | Late joiner |
+|---|---|---|---|
+| Fetch a snapshot unless the parent is cached | 4.8 GB | 4.8 GB | Never finishes |
+| Keep every non-final version | 82 GB | None | Never finishes |
+| **Move between versions by adding and subtracting deltas** | 4.8 GB | 80 MB | One snapshot, then deltas |
+
+## Decision
+
+Applying a delta is an exact integer addition, and aggregators keep the deltas of abandoned rounds. The
+versions therefore form a tree whose edges can be followed both ways. The cache takes the shortest path
+from any cached version, or a snapshot if that is fewer bytes, and checks the digest of the result.
+Each stripe moves on its own.
+
+A cancelled load leaves its ranges in the cache, and the next load completes that snapshot before it
+looks at its own target. A background task that outlives the cancelled caller was the other candidate.
+It would have kept using the transport of whichever host started it, and in a shared cache that host may
+have stopped or been cut off.
+
+## Wrong guesses
+
+- The first version fell back to the latest final snapshot when an aggregator lacked old weights.
+  Aggregators rebuild any version from deltas, so that path could never run and was removed.
+- The late-joiner test first expected one snapshot and five int8 deltas, and observed two snapshots. The
+  cache was right: five int8 deltas are 1.25 snapshots. With a dense delta codec, a link that needs more
+  than four rounds for a snapshot cannot keep up with the deltas either. The test now uses ternary deltas.
+
+## Limits
+
+The cache is in memory only, so a restarted volunteer downloads a snapshot again. Deltas of one stripe
+are fetched one after another; only stripes and ranges run in parallel.
