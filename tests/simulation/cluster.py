@@ -55,6 +55,7 @@ class SimulatedCluster:
         self.replica_settings = ReplicaSettings()
         self.aggregator_settings = AggregatorSettings()
         self.referee_settings = RefereeSettings()
+        self.archive = None
         manifest = self.run.manifest
         node_counts = {
             NodeRole.REPLICA: len(manifest.replica_keys),
@@ -87,6 +88,9 @@ class SimulatedCluster:
     def start_node(self, name):
         process = self.processes[name] = self.loop.create_process(name)
         node = self.nodes[name] = process.call(self._create_node, name)
+        self.serve_node(name, node, process)
+
+    def serve_node(self, name, node, process):
         self.network.attach(name, node.service, process)
         process.start(node.run())
 
@@ -105,13 +109,13 @@ class SimulatedCluster:
             keys = [keyed_run.replica_keys[index]]
             return Replica(context, self.replica_settings, keys, [keyed_run.beacon])
         if role == NodeRole.AGGREGATOR:
-            return Aggregator(context, self.aggregator_settings, keyed_run.text, None)
+            return Aggregator(context, self.aggregator_settings, keyed_run.text, None, self.archive)
         return Referee(context, self.referee_settings)
 
-    def kill_process(self, name):
-        """Kill a node or a participant. A node also loses its unsynced writes."""
+    def kill_process(self, name, *, loses_power=True):
+        """Kill a node or a participant. With `loses_power`, a node loses its unsynced writes."""
         process = self.processes.pop(name)
-        if self.nodes.pop(name, None):
+        if self.nodes.pop(name, None) and loses_power:
             self.disks[name].crash()
         process.kill()
 

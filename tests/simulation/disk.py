@@ -56,10 +56,12 @@ class _MemoryFile:
         self._require_open()
         self._disk.begin_write("truncate", self._name)
         inode = self._inode
-        inode.truncated_bytes = bytes(inode.data[size : inode.synced_size]) + inode.truncated_bytes
+        removed = bytes(inode.data[size : inode.synced_size])
+        inode.truncated_bytes = removed + inode.truncated_bytes
         inode.synced_size = min(size, inode.synced_size)
         del inode.data[size:]
         self._size = size
+        self._disk.report_removal(removed)
 
     def close(self):
         self._boot_count = None
@@ -79,6 +81,8 @@ class MemoryDisk:
         self.failure_rate = 0.0
         # Called with (operation, name) before each of those; it may kill the process or raise.
         self.before_write = None
+        # Called with the durable bytes that a truncation, rename or deletion has just removed.
+        self.after_removal = None
         self.write_count = 0
         self.boot_count = 0
         self._inodes = {}
@@ -92,12 +96,15 @@ class MemoryDisk:
         inode = self._get_inode(source)
         self.begin_write("rename", target)
         del self._inodes[source]
+        replaced = self._inodes.get(target, _Inode())
         self._inodes[target] = inode
         inode.is_name_durable = True
+        self.report_removal(replaced.data[: replaced.synced_size])
 
     def delete_file(self, name):
         self.begin_write("delete", name)
-        self._inodes.pop(name, None)
+        deleted = self._inodes.pop(name, _Inode())
+        self.report_removal(deleted.data[: deleted.synced_size])
 
     def list_files(self, directory=""):
         paths = map(posixpath.split, self._inodes)
@@ -118,6 +125,17 @@ class MemoryDisk:
             self.before_write(operation, name)
         if self.failure_rate and self.random.random() < self.failure_rate:
             raise StorageError(f"cannot {operation} {name}: Input/output error")
+
+    def report_removal(self, data):
+        if data and self.after_removal:
+            self.after_removal(data)
+
+    def is_durable(self, data):
+        """Return whether some file would contain `data` after any power loss."""
+        for inode in reversed(self._inodes.values()):
+            if inode.is_name_durable and inode.data.rfind(data, 0, inode.synced_size) >= 0:
+                return True
+        return False
 
     def crash(self):
         """Lose power: each file's unsynced changes are kept, dropped or torn."""

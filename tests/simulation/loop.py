@@ -17,6 +17,7 @@ from contextlib import suppress
 DEFAULT_THREAD_DELAY_MS = (0.05, 2.0)
 MAX_CALLBACKS_PER_INSTANT = 2_000_000
 MAX_CLOSE_ATTEMPTS = 10
+WALL_START_SECONDS = 1_800_000_000
 
 CURRENT_PROCESS = contextvars.ContextVar("current_process", default=None)
 
@@ -44,6 +45,17 @@ class _Handle:
         return self.callback is None
 
 
+class _NumberedTask(asyncio.Task):
+    """`TaskGroup` cancels its tasks in set order, which must not depend on their addresses."""
+
+    def __init__(self, number, coroutine, **options):
+        self._number = number
+        super().__init__(coroutine, **options)
+
+    def __hash__(self):
+        return self._number
+
+
 class SimulatedProcess:
     """Owns every task and callback that its code creates. A restart is a new process."""
 
@@ -55,6 +67,8 @@ class SimulatedProcess:
         # The range of the delay before `to_thread` work runs. Raise it to model a slow disk.
         self.thread_delay_ms = DEFAULT_THREAD_DELAY_MS
         self.deferred_handles = []
+        # What `loop.time()` and `loop.get_wall_time()` add to the true time in this process.
+        self.monotonic_offset_seconds = self.wall_offset_seconds = 0.0
 
     def create_context(self):
         context = contextvars.Context()
@@ -108,6 +122,7 @@ class SimulatedLoop(asyncio.AbstractEventLoop):
         self._now = 0.0
         self._timers = []
         self._timer_ids = itertools.count()
+        self._task_numbers = itertools.count()
         # Strong references: collecting a killed process's task would run its `finally` blocks.
         self._tasks = {}
         self._unowned_context = contextvars.Context()
@@ -180,7 +195,24 @@ class SimulatedLoop(asyncio.AbstractEventLoop):
             asyncio._set_running_loop(None)
 
     def time(self):
+        process = CURRENT_PROCESS.get()
+        return self._now + process.monotonic_offset_seconds if process else self._now
+
+    def get_true_time(self):
         return self._now
+
+    def get_wall_time(self):
+        """A replacement for `time.time`."""
+        process = CURRENT_PROCESS.get()
+        return WALL_START_SECONDS + self._now + (process.wall_offset_seconds if process else 0)
+
+    def step_monotonic_clock(self, process, step_seconds):
+        """Advance one process's clock, which fires its timers early."""
+        process.monotonic_offset_seconds += step_seconds
+        for index, (deadline, timer_id, handle) in enumerate(self._timers):
+            if handle.context.get(CURRENT_PROCESS) is process:
+                self._timers[index] = (deadline - step_seconds, timer_id, handle)
+        heapq.heapify(self._timers)
 
     def call_soon(self, callback, *arguments, context=None):
         handle = _Handle(callback, arguments, context)
@@ -190,18 +222,18 @@ class SimulatedLoop(asyncio.AbstractEventLoop):
     call_soon_threadsafe = call_soon
 
     def call_at(self, when, callback, *arguments, context=None):
-        handle = _Handle(callback, arguments, context)
-        heapq.heappush(self._timers, (when, next(self._timer_ids), handle))
-        return handle
+        return self.call_later(when - self.time(), callback, *arguments, context=context)
 
     def call_later(self, delay, callback, *arguments, context=None):
-        return self.call_at(self._now + delay, callback, *arguments, context=context)
+        handle = _Handle(callback, arguments, context)
+        heapq.heappush(self._timers, (self._now + delay, next(self._timer_ids), handle))
+        return handle
 
     def create_future(self):
         return asyncio.Future(loop=self)
 
     def create_task(self, coro, *, name=None, context=None):
-        task = asyncio.Task(coro, loop=self, name=name, context=context)
+        task = _NumberedTask(next(self._task_numbers), coro, loop=self, name=name, context=context)
         self._tasks[task] = None
         task.add_done_callback(self._tasks.pop, context=self._unowned_context)
         return task

@@ -29,6 +29,11 @@ class SimulatedNetwork:
         self.delay_ms = (0.1, 2.0)
         self.loss_rate = 0.0
         self.duplication_rate = 0.0
+        # The share of messages whose delay comes from `long_delay_ms` instead.
+        self.long_delay_rate = 0.0
+        self.long_delay_ms = (100.0, 3000.0)
+        # The range of the delay after which a call that lost a message fails. None: it times out.
+        self.reset_delay_ms = None
         self.blocked_links = set()  # (source name, target name)
         # Called with (source, target, endpoint, request, reply or error) when a handler ends.
         self.observe_call = None
@@ -55,17 +60,25 @@ class SimulatedNetwork:
     def heal(self):
         self.blocked_links.clear()
 
-    def transmit(self, source, target, receive, *arguments):
-        """Call `receive` when the message arrives: never, once or twice."""
+    def transmit(self, source, target, receive, future, *arguments):
+        """Call `receive` when a message of the call `future` arrives: never, once or twice."""
         self.message_count += 1
         if (source, target) in self.blocked_links or self.random.random() < self.loss_rate:
+            if self.reset_delay_ms:
+                error = UnavailableError(f"the connection from {source} to {target} was reset")
+                self._schedule_arrival(self.reset_delay_ms, _resolve_call, future, error)
             return
         for _ in range(1 + (self.random.random() < self.duplication_rate)):
-            # A message in flight outlives the process that sent it.
-            delay_seconds = self.random.uniform(*self.delay_ms) / 1000
-            self.loop.call_later(delay_seconds, receive, *arguments, context=self._unowned_context)
+            is_slow = self.long_delay_rate and self.random.random() < self.long_delay_rate
+            delay_range_ms = self.long_delay_ms if is_slow else self.delay_ms
+            self._schedule_arrival(delay_range_ms, receive, future, *arguments)
 
-    def receive_request(self, source, target, endpoint, data, future):
+    def _schedule_arrival(self, delay_range_ms, receive, *arguments):
+        # A message in flight outlives the process that sent it.
+        delay_seconds = self.random.uniform(*delay_range_ms) / 1000
+        self.loop.call_later(delay_seconds, receive, *arguments, context=self._unowned_context)
+
+    def receive_request(self, future, source, target, endpoint, data):
         service, process = self._nodes.get(target, (None, None))
         if process and process.is_alive:
             process.start(self._serve_request(service, source, target, endpoint, data, future))
@@ -105,7 +118,7 @@ class SimulatedTransport:
     async def call(self, node_name, endpoint, request, *, timeout_ms):
         network, link = self._network, (self._source_name, node_name)
         future = network.loop.create_future()
-        network.transmit(*link, network.receive_request, *link, endpoint, encode(request), future)
+        network.transmit(*link, network.receive_request, future, *link, endpoint, encode(request))
         timer = network.loop.call_later(timeout_ms / 1000, _resolve_call, future, None)
         try:
             outcome = await future

@@ -1,0 +1,104 @@
+"""P1: whatever was acknowledged is on the disks of a majority, and stays there.
+
+It searches the synced bytes of each disk for the acknowledged bytes, so it trusts neither a node's
+report nor a file format.
+"""
+
+from collections import defaultdict
+from functools import partial
+from typing import NamedTuple
+
+from tests.simulation.checkers import require_condition
+
+
+class Obligation(NamedTuple):
+    description: str
+    data: bytes
+    group_names: list
+
+
+class DurabilityChecker:
+    def __init__(self, cluster, guard_check):
+        self._cluster = cluster
+        manifest = cluster.run.manifest
+        stripe_groups = map(manifest.list_group_names, range(manifest.recipe.stripe_count))
+        self._groups = [manifest.list_replica_names(), *stripe_groups]
+        # By any key under which `release_obligation` can end one.
+        self._obligations = {}
+        # By node name: the contents that faults destroyed, and those that the node removed.
+        self._lost_contents = defaultdict(list)
+        self._removed_contents = defaultdict(list)
+        # By node name: the bytes around each flipped bit.
+        self._damage_markers = defaultdict(list)
+        # The nodes that lost data and had not recovered when that was last examined.
+        self._degraded_names = set()
+        for name, disk in cluster.disks.items():
+            disk.after_removal = partial(guard_check, self._check_removal, name)
+
+    def add_obligation(self, key, description, data, group_names):
+        self._obligations[key] = obligation = Obligation(description, data, group_names)
+        self._require_majority(obligation, self._has_kept)
+
+    def release_obligation(self, key):
+        del self._obligations[key]
+
+    def check_stored(self, description, data, group_names):
+        """Check bytes that the nodes may delete again later."""
+        self._require_majority(Obligation(description, data, group_names), self.has_stored)
+
+    def has_stored(self, name, data):
+        removed_contents = self._removed_contents[name]
+        return self._has_kept(name, data) or any(data in content for content in removed_contents)
+
+    def has_lost_data(self, name):
+        return bool(self._lost_contents[name])
+
+    def can_lose_data(self, name):
+        """Return whether the fault model allows the disk of `name` to lose data now."""
+        self._degraded_names = set(filter(self.find_missing_data, self._degraded_names))
+        degraded_names = self._degraded_names | {name}
+        return all(2 * len(degraded_names & set(group)) < len(group) for group in self._groups)
+
+    def record_data_loss(self, name):
+        """Call this before a fault destroys data. The copies still count as having been made."""
+        self._lost_contents[name] += self._cluster.disks[name].copy_image().values()
+        self._degraded_names.add(name)
+
+    def record_damage(self, name, damaged_bytes):
+        self._damage_markers[name].append(damaged_bytes)
+
+    def find_missing_data(self, name, *, ignores_damage=False):
+        """Return why `name` has not recovered, or None. Damage may be in bytes nobody needs."""
+        node, disk = self._cluster.nodes.get(name), self._cluster.disks[name]
+        if node is None or not self._cluster.processes[name].call(node.is_ready):
+            return f"{name} is not ready"
+        if not ignores_damage and any(map(disk.is_durable, self._damage_markers[name])):
+            return f"{name} has a flipped bit"
+        for description, data, group_names in reversed(self._obligations.values()):
+            if name in group_names and not (disk.is_durable(data) or self._is_archived(data)):
+                return f"{name} lacks {description}"
+        return None
+
+    def _has_kept(self, name, data):
+        is_durable = self._cluster.disks[name].is_durable(data)
+        return is_durable or any(data in content for content in self._lost_contents[name])
+
+    def _is_archived(self, data):
+        archive = self._cluster.archive
+        return archive is not None and any(data in block for block in archive.objects.values())
+
+    def _require_majority(self, obligation, has_copy):
+        description, data, group_names = obligation
+        holders = [name for name in group_names if has_copy(name, data)]
+        is_safe = 2 * len(holders) > len(group_names) or self._is_archived(data)
+        require_condition(is_safe, "P1", "%s is durable only on %s", description, holders)
+
+    def _check_removal(self, name, removed_content):
+        if name in self._degraded_names and self._damage_markers[name]:
+            # Recovery cannot find the records that follow a damaged header.
+            self._lost_contents[name].append(removed_content)
+            return
+        self._removed_contents[name].append(removed_content)
+        for obligation in self._obligations.values():
+            if name in obligation.group_names and obligation.data in removed_content:
+                self._require_majority(obligation, self._has_kept)

@@ -1,0 +1,180 @@
+"""Connects the checkers to the steps that can change their outcome.
+
+Those are an entry that a replica applies, a reply of any node, and a removal of durable bytes.
+"""
+
+import logging
+from collections import Counter
+
+from roundledger.ledger.conditions import find_open_blocker
+from roundledger.ledger.state import create_state
+from roundledger.ledger.transition import apply_entry
+from roundledger.protocol import entries
+from roundledger.protocol.api.nodes import GET_COMMIT_POSITION
+from roundledger.protocol.api.stripes import UPLOAD_STRIPE
+from roundledger.protocol.replies import RequestError, build_error
+from roundledger.protocol.rpc import NodeRole
+from roundledger.server.waiting import ChangeNotifier
+from tests.simulation.checkers import require_condition
+from tests.simulation.checkers.audits import AuditChecker
+from tests.simulation.checkers.durability import DurabilityChecker
+from tests.simulation.checkers.lineage import LineageModel
+from tests.simulation.checkers.oracle import Oracle
+from tests.simulation.checkers.replies import ReplyChecker
+
+# The ledger time that a leader may count before it notices a pause or a step of its clock.
+MAX_CLOCK_ERROR_MS = 250
+
+logger = logging.getLogger(__name__)
+
+
+class Monitor:
+    def __init__(self, cluster, honest_indexes):
+        self._loop = cluster.loop
+        self._manifest = cluster.run.manifest
+        # How often the run reached each notable situation.
+        self.counts = Counter()
+        # The entries that any replica has applied, and the state after them.
+        self.log = []
+        self.state = create_state(cluster.run)
+        # Both are notified after each new entry, the listeners with its command.
+        self.changes = ChangeNotifier()
+        self.entry_listeners = []
+        # Ledger time must be at least this far behind the true time.
+        self.min_clock_lag_ms = 0
+        self.oracle = oracle = Oracle(cluster.keyed_run)
+        self.lineage = lineage = LineageModel(oracle, honest_indexes, self.counts)
+        self.durability = DurabilityChecker(cluster, self.guard_check)
+        self.replies = ReplyChecker(cluster.run, self.log, lineage, oracle, self.durability)
+        self.replies.eligible_indexes.update(honest_indexes)
+        self._audits = AuditChecker(cluster.run, lineage, oracle, honest_indexes, self.counts)
+        # An ordered set.
+        self._lineage_headers = {}
+        self._outage_start_seconds = None
+
+    def observe_replicas(self, is_any_running):
+        """Ledger time must stand still while every replica is dead or paused."""
+        now_seconds, start_seconds = self._loop.get_true_time(), self._outage_start_seconds
+        if is_any_running and start_seconds is not None:
+            self.min_clock_lag_ms += max(
+                0, 1000 * (now_seconds - start_seconds) - MAX_CLOCK_ERROR_MS
+            )
+            self._outage_start_seconds = None
+        elif not is_any_running and start_seconds is None:
+            self._outage_start_seconds = now_seconds
+
+    def guard_check(self, check, *arguments):
+        """Run `check` from within a node, which must not be able to handle its failure."""
+        try:
+            check(*arguments)
+        except Exception as error:
+            self._loop.call_exception_handler({"exception": error})
+
+    def watch_node(self, name, node):
+        """Return the service to attach in place of `node.service`."""
+        if name.startswith(NodeRole.REPLICA):
+            follow_log = node.log.follow
+
+            async def follow_checked():
+                async for batch in follow_log():
+                    for log_index, encoded_entry in batch:
+                        self.guard_check(self._check_applied, name, log_index, bytes(encoded_entry))
+                    yield batch
+
+            node.log.follow = follow_checked
+        # A referee's replies carry no ledger data.
+        start_index = 0 if name.startswith(NodeRole.REFEREE) else len(self.log)
+        return _CheckedService(self, name, node.service, start_index)
+
+    def _check_applied(self, name, log_index, encoded_entry):
+        if log_index <= len(self.log):
+            is_equal = encoded_entry == self.log[log_index - 1]
+            require_condition(is_equal, "P1", "%s applies another entry %d", name, log_index)
+            return
+        self.log.append(encoded_entry)
+        if encoded_entry:
+            replica_names = self._manifest.list_replica_names()
+            description = f"entry {log_index}"
+            self.durability.add_obligation(log_index, description, encoded_entry, replica_names)
+        state = self.state
+        oldest_round = state.rounds.get(state.final_round + 1)
+        outcome = apply_entry(state, encoded_entry)
+        logger.info("entry %d: %.300r %s", log_index, outcome.command, outcome.rejection or "")
+        command = outcome.command if outcome.rejection is None else None
+        self.lineage.check_entry(command, state)
+        self._audits.check_entry(command, state)
+        if outcome.final_round:
+            self._audits.check_finalization(oldest_round, state.time_ms)
+        max_time_ms = 1000 * self._loop.get_true_time() - self.min_clock_lag_ms
+        is_plausible = state.time_ms <= max_time_ms
+        require_condition(is_plausible, "P6", "time_ms=%d exceeds %d", state.time_ms, max_time_ms)
+        self._update_obligations(command)
+        self._count_situations(command)
+        for listener in list(self.entry_listeners):
+            listener(command)
+        self.changes.notify()
+
+    def _update_obligations(self, command):
+        """Aggregators must keep the updates of the current lineage, and every committed delta."""
+        list_group_names = self._manifest.list_group_names
+        if isinstance(command, entries.Commit):
+            description = f"the delta of seal_index={command.seal_index}"
+            for stripe_index, delta in enumerate(self.oracle.lineage[-1].stripe_deltas):
+                key = command.seal_index, stripe_index
+                group_names = list_group_names(stripe_index)
+                self.durability.add_obligation(key, description, delta, group_names)
+        previous_view, view = self.lineage.views[-2:]
+        if view.rounds == previous_view.rounds:
+            return
+        headers = {
+            item: None for round_ in view.rounds.values() for item in round_.headers.values()
+        }
+        for header in self._lineage_headers.keys() - headers.keys():
+            for stripe_index in range(self._manifest.recipe.stripe_count):
+                self.durability.release_obligation((header, stripe_index))
+        for header in headers:
+            if header not in self._lineage_headers:
+                slot = header.slot
+                description = f"the update of host {slot.host_index} in round {slot.round_number}"
+                for stripe_index, payload in enumerate(self.oracle.list_payloads(header)):
+                    key, group_names = (header, stripe_index), list_group_names(stripe_index)
+                    self.durability.add_obligation(key, description, payload, group_names)
+        self._lineage_headers = headers
+
+    def _count_situations(self, command):
+        state, counts = self.state, self.counts
+        counts["dispute"] += isinstance(command, entries.OpenDispute)
+        counts["advisory"] = len(state.advisories)
+        for conviction in state.convictions.values():
+            counts[f"conviction_for_{conviction.offence}"] += (
+                conviction.log_index == state.log_index
+            )
+        blocker = find_open_blocker(state) if isinstance(command, entries.Commit) else None
+        if blocker and blocker.code.endswith("_bound"):
+            counts[f"{blocker.code}_reached"] += 1
+
+
+class _CheckedService:
+    def __init__(self, monitor, node_name, service, start_index):
+        self._monitor = monitor
+        self._node_name = node_name
+        self._service = service
+        # A node catches up with what was committed before its start, and only then answers.
+        self._start_index = start_index
+        self.get_position = service.get_position
+
+    async def dispatch(self, endpoint, request):
+        monitor = self._monitor
+        if endpoint is UPLOAD_STRIPE:
+            monitor.oracle.observe_upload(request)
+        min_log_index = len(monitor.log) if endpoint is GET_COMMIT_POSITION else self._start_index
+        check = monitor.replies.check_reply, self._node_name, endpoint, request
+        try:
+            reply = await self._service.dispatch(endpoint, request)
+        except RequestError as error:
+            logger.debug("%s failed: %r", endpoint.name, error)
+            sent_error = build_error(error.build_reply(self.get_position()))
+            monitor.guard_check(*check, sent_error, min_log_index)
+            raise
+        monitor.guard_check(*check, reply, min_log_index)
+        return reply

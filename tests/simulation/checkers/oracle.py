@@ -1,0 +1,54 @@
+"""The true result of every slot and round, in every lineage, computed in one process."""
+
+import copy
+
+from roundledger.protocol.audits import get_claimed_result
+from roundledger.protocol.digests import hash_object
+from roundledger.training.dataset import WholeDataset
+from roundledger.training.execution import Execution
+from roundledger.training.sequential import SequentialRun
+from tests.simulation.checkers import require_condition
+
+
+class Oracle:
+    def __init__(self, keyed_run):
+        self._run = keyed_run.run
+        # The current lineage, by round number.
+        self.lineage = [SequentialRun(self._run.manifest.recipe, WholeDataset(keyed_run.text))]
+        # By the number of the following round and the weights digest.
+        self._bases = {(1, self.lineage[0].weights.digest): self.lineage[0]}
+        self._results = {}
+        # What clients uploaded, true or not, by header and stripe index.
+        self.uploads = {}
+
+    def observe_upload(self, upload):
+        self.uploads.setdefault((upload.header.body, upload.proof.leaf_index), upload)
+
+    def list_payloads(self, header):
+        stripe_indexes = range(self._run.manifest.recipe.stripe_count)
+        uploads = [self.uploads.get((header, index)) for index in stripe_indexes]
+        require_condition(all(uploads), "P1", "a stripe of %s was never uploaded", header)
+        return tuple(bytes(upload.payload) for upload in uploads)
+
+    def compute_result(self, slot):
+        if slot not in self._results:
+            base = self._bases[slot.round_number, slot.base_digest]
+            execution = base.execute_slot(slot.host_index)
+            self._results[slot] = execution.compute_result(self._run.run_id, slot)
+        return self._results[slot]
+
+    def is_fake(self, header):
+        return get_claimed_result(header) != self.compute_result(header.slot)
+
+    def commit_round(self, round_number, headers):
+        """Make the round the head of the lineage, and return its stripe results."""
+        del self.lineage[round_number:]
+        head = copy.copy(self.lineage[-1])
+        results = head.apply_executions(map(self._build_execution, headers))
+        self.lineage.append(head)
+        self._bases[round_number + 1, head.weights.digest] = head
+        return tuple(results)
+
+    def _build_execution(self, header):
+        payloads = self.list_payloads(header)
+        return Execution(payloads, tuple(map(hash_object, payloads)), header.update_digest, ())

@@ -1,0 +1,175 @@
+"""Draws a cluster, a policy and participants from a seed.
+
+This is swarm testing: each seed enables only some features, because a few of them in quantity
+reach states that a little of everything does not.
+"""
+
+from dataclasses import dataclass, field
+
+from roundledger.consensus.settings import LogSettings
+from roundledger.harness.behaviors import CorruptOperation, Equivocate, Leave, Straggle
+from roundledger.protocol.manifest import MILLION, AuditPolicy, Coverage, Policy
+from roundledger.server.aggregator.settings import AggregatorSettings
+from roundledger.server.replica.settings import ReplicaSettings
+from roundledger.training.layout import compute_stripe_groups
+from tests.simulation.adversaries import ChallengeFalsely, IgnoreAudits, PassFakes, SendSecondUpdate
+
+# Hosts below this index are honest, fast and stay to the end.
+RELIABLE_HOST_COUNT = 2
+HONEST_BEHAVIORS = (IgnoreAudits, Leave, Straggle)
+
+
+@dataclass(frozen=True)
+class ParticipantPlan:
+    is_host: bool = True
+    is_auditor: bool = False
+    behaviors: tuple = ()
+    start_ms: int = 0
+    # Each further process is a clone with the same key.
+    process_count: int = 1
+
+    @property
+    def is_honest(self):
+        return all(isinstance(behavior, HONEST_BEHAVIORS) for behavior in self.behaviors)
+
+    @property
+    def is_reliable(self):
+        return not self.behaviors
+
+    @property
+    def stops_auditing(self):
+        stops = any(isinstance(behavior, IgnoreAudits | Leave) for behavior in self.behaviors)
+        return self.is_auditor and stops
+
+
+@dataclass(frozen=True)
+class Configuration:
+    policy: Policy
+    # By participant index.
+    participants: tuple
+    replica_count: int = 3
+    stripe_groups: tuple = ((0, 1, 2),)
+    referee_count: int = 1
+    # Unlike the synthetic program, the decoder makes auditors download weights and data.
+    uses_decoder: bool = False
+    has_archive: bool = False
+    replica_settings: ReplicaSettings = field(default_factory=ReplicaSettings)
+    aggregator_settings: AggregatorSettings = field(default_factory=AggregatorSettings)
+
+
+def draw_configuration(random):
+    replica_count = random.choice([3, 3, 5])
+    stripe_count = random.choice([1, 1, 1, 1, 2, 3])
+    copy_count = random.choice([1, 3, 3, 3, 3, 3, 3, replica_count, replica_count])
+    aggregator_count = random.randint(copy_count, min(5, stripe_count * copy_count))
+    policy = _draw_policy(random)
+    return Configuration(
+        policy=policy,
+        participants=_draw_participants(random, policy.round_ms),
+        replica_count=replica_count,
+        stripe_groups=compute_stripe_groups(stripe_count, aggregator_count, copy_count),
+        referee_count=random.choice([1, 1, 1, 2]),
+        uses_decoder=random.random() < 0.12,
+        has_archive=random.random() < 0.12,
+        replica_settings=_draw_replica_settings(random),
+        aggregator_settings=AggregatorSettings(
+            report_interval_ms=random.choice([200, 500, 500]),
+            peer_timeout_ms=random.choice([300, 2_000]),
+            cache_bytes=random.choice([1, AggregatorSettings().cache_bytes]),
+            min_free_bytes=random.choice([0, AggregatorSettings().min_free_bytes]),
+            scrub_interval_ms=random.choice([1_000, 3_000]),
+        ),
+    )
+
+
+def draw_audit_policy(random):
+    return AuditPolicy(
+        sample_ppm=random.choice([0, 50_000, 400_000, MILLION]),
+        screen_count=random.choice([0, 0, 1, 10]),
+        coverage=random.choice(list(Coverage)),
+        coverage_rounds=random.choice([1, 2, 3, 5]),
+        repeat_ppm=random.choice([0, 100_000, 500_000, MILLION]),
+        best_effort=random.random() < 0.3,
+    )
+
+
+def _draw_policy(random):
+    round_ms = random.choice([400, 600, 1_000])
+    # Without a deadline to wait for, only the window and the history bound limit the round rate.
+    seal_when_complete = random.random() < 0.15
+    return Policy(
+        round_ms=round_ms,
+        window_ms=2_000 if seal_when_complete else random.choice([0, 1, 2, 4]) * round_ms,
+        history_bound=random.choice([1, 2, 4] if seal_when_complete else [1, 2, 4, 6, 16, 16]),
+        backlog_bound=random.choice([1, 2, 4, 8, 8]),
+        min_contributions=random.randint(1, RELIABLE_HOST_COUNT),
+        start_host_count=random.randint(1, RELIABLE_HOST_COUNT),
+        seal_when_complete=seal_when_complete,
+        substitute_timeout_ms=random.choice([1, 100, 400]),
+        audit_timeout_ms=random.choice([200, 600]),
+        move_timeout_ms=random.choice([10, 600]),
+        dispute_arity=random.choice([2, 8]),
+        audit=draw_audit_policy(random),
+    )
+
+
+def _draw_replica_settings(random):
+    defaults = LogSettings()
+    heartbeat_interval_ms, election_timeout_ms = random.choice(
+        [(defaults.heartbeat_interval_ms, defaults.election_timeout_ms), (100, 400)]
+    )
+    log = LogSettings(
+        heartbeat_interval_ms=heartbeat_interval_ms,
+        election_timeout_ms=election_timeout_ms,
+        suspend_timeout_ms=random.choice([300, 1_000, defaults.suspend_timeout_ms]),
+        slow_disk_timeout_ms=random.choice([200, defaults.slow_disk_timeout_ms]),
+        peer_timeout_ms=random.choice([300, defaults.peer_timeout_ms]),
+        scrub_interval_ms=random.choice([500, 1_000]),
+        max_batch_bytes=random.choice([4_096, defaults.max_batch_bytes]),
+        max_tail_bytes=random.choice([1, 2_048, defaults.max_tail_bytes, defaults.max_tail_bytes]),
+        max_unsaved_bytes=random.choice([1_024, defaults.max_unsaved_bytes]),
+    )
+    return ReplicaSettings(
+        snapshot_interval_entries=random.choice([7, 30, 1_000]),
+        failover_grace_ms=random.choice([0, ReplicaSettings().failover_grace_ms]),
+        log=log,
+    )
+
+
+def _draw_participants(random, round_ms):
+    def draw_rounds():
+        first_round = random.randint(1, 4)
+        return {"first_round": first_round, "last_round": random.choice([first_round, None])}
+
+    def draw_plan(*behaviors, **roles):
+        roles = {"is_host": random.random() < 0.3, "is_auditor": random.random() < 0.3} | roles
+        return ParticipantPlan(
+            behaviors=behaviors,
+            start_ms=random.choice([0, 0, 0, random.randint(0, 4 * round_ms)]),
+            process_count=1 + (random.random() < 0.12),
+            **roles,
+        )
+
+    def draw_departure():
+        return Leave(round_number=random.randint(2, 5))
+
+    delay_ms = random.choice([0, round_ms, 4 * round_ms])
+    optional_plans = [
+        draw_plan(draw_departure(), is_host=True),
+        draw_plan(Straggle(int(random.uniform(0.8, 1.2) * round_ms)), is_host=True),
+        draw_plan(CorruptOperation(**draw_rounds()), is_host=True),
+        draw_plan(CorruptOperation(step_index=1, **draw_rounds()), is_host=True),
+        draw_plan(CorruptOperation(**draw_rounds()), draw_departure(), is_host=True),
+        draw_plan(Equivocate(**draw_rounds()), is_host=True),
+        draw_plan(SendSecondUpdate(delay_ms, **draw_rounds()), is_host=True),
+        # Unless it also hosts, it cheats only as a substitute.
+        draw_plan(CorruptOperation(), is_auditor=True),
+        draw_plan(ChallengeFalsely(**draw_rounds()), is_auditor=True),
+        draw_plan(PassFakes(), is_auditor=True),
+        draw_plan(IgnoreAudits(**draw_rounds()), is_auditor=True),
+    ]
+    return (
+        *(draw_plan(is_host=True) for _ in range(RELIABLE_HOST_COUNT)),
+        *(draw_plan(is_auditor=True) for _ in range(random.randint(0, 2))),
+        *random.sample(optional_plans, random.randint(0, 5)),
+    )

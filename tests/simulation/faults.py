@@ -1,0 +1,416 @@
+"""Faults within the fault model of docs/promises.md. They overlap freely.
+
+Each fault is a coroutine that causes it, waits in `hold_fault`, and removes its cause.
+"""
+
+import asyncio
+import itertools
+import logging
+from contextlib import contextmanager, suppress
+
+from roundledger.consensus.status import ReplicaState
+from roundledger.protocol import entries
+from roundledger.protocol.rpc import NodeRole
+from tests.simulation.checkers.monitor import MAX_CLOCK_ERROR_MS
+from tests.simulation.disk import DEFAULT_CAPACITY_BYTES
+from tests.simulation.loop import DEFAULT_THREAD_DELAY_MS
+from tests.simulation.simulation import POLL_INTERVAL_MS
+
+DURATIONS_MS = (5, 50, 300, 700, 1_200, 2_500)
+TRIGGER_COMMANDS = (
+    entries.OpenRound,
+    entries.Accept,
+    entries.Seal,
+    entries.Commit,
+    entries.Finalize,
+    entries.OpenDispute,
+    entries.RecordVerdict | entries.RecordEquivocation,
+)
+CLOCK_STEP_SECONDS = 3_600
+DAMAGE_MARKER_BYTES = 12
+# Long enough for a restarted replica to read its log.
+STARTUP_MS = 50
+
+logger = logging.getLogger(__name__)
+
+
+class FaultInjector:
+    def __init__(self, simulation, random):
+        self.simulation = simulation
+        self.random = random
+        self.durability = simulation.monitor.durability
+        self.healed = asyncio.Event()
+        self._partitions = []
+
+    async def hold_fault(self, duration_ms=None):
+        """Wait for `duration_ms`, by default a random one, or until the faults end."""
+        duration_ms = duration_ms or self.random.choice(DURATIONS_MS) * self.random.uniform(
+            0.7, 1.3
+        )
+        with suppress(TimeoutError):
+            async with asyncio.timeout(duration_ms / 1000):
+                await self.healed.wait()
+
+    async def wait_for_command(self, command_type):
+        """Return True just after the next entry of `command_type`, or False if the faults end."""
+        listeners, applied = self.simulation.monitor.entry_listeners, asyncio.Event()
+        listeners.append(lambda command: isinstance(command, command_type) and applied.set())
+        waiters = [asyncio.create_task(event.wait()) for event in (applied, self.healed)]
+        await asyncio.wait(waiters, return_when=asyncio.FIRST_COMPLETED)
+        await asyncio.sleep(self.random.choice([0, self.random.uniform(0, 10)]) / 1000)
+        return not self.healed.is_set()
+
+    def record_fault(self, kind, *details):
+        logger.info("fault %s %s", kind, details)
+        self.simulation.monitor.counts[kind] += 1
+
+    def list_machine(self, node_name):
+        """Nodes with equal indexes share a machine."""
+        suffix = node_name[node_name.rindex("-") :]
+        return [name for name in self.simulation.node_names if name.endswith(suffix)]
+
+    def draw_nodes(self):
+        """Return one node, one machine or any subset. The leader is preferred."""
+        simulation, random = self.simulation, self.random
+        names = [name for name in simulation.node_names if name not in simulation.destroyed_names]
+        if random.random() < 0.15:
+            return random.sample(names, random.randint(2, len(names)))
+        name = (random.random() < 0.3 and simulation.find_leader()) or random.choice(names)
+        return random.choice([[name], self.list_machine(name)])
+
+    def draw_participants(self):
+        names = list(self.simulation.participant_indexes)
+        return self.random.sample(names, self.random.choice([1, 1, 2, len(names)]))
+
+    def kill_processes(self, names, *, loses_power):
+        simulation = self.simulation
+        for name in names:
+            if name in simulation.processes:
+                simulation.kill_process(name, loses_power=loses_power)
+            elif loses_power and name in simulation.disks:
+                simulation.disks[name].crash()
+
+    def start_processes(self, names):
+        for name in names:
+            self.simulation.start_process(name)
+
+    def add_partition(self, links):
+        self._partitions.append(links)
+        self.simulation.network.blocked_links.update(links)
+
+    def remove_partition(self, links):
+        self._partitions.remove(links)
+        self.simulation.network.blocked_links = set().union(*self._partitions)
+
+    @contextmanager
+    def block_links(self, links):
+        self.add_partition(links)
+        yield
+        self.remove_partition(links)
+
+    def list_links(self, names, other_names=None, *, is_two_way=True):
+        """Return the links from `names` to `other_names`, by default to every other process."""
+        simulation = self.simulation
+        if other_names is None:
+            other_names = [*simulation.node_names, *simulation.participant_indexes]
+        links = list(itertools.product(names, set(other_names).difference(names)))
+        return links + [link[::-1] for link in links if is_two_way]
+
+    def replace_disk(self, name, kind, image):
+        """Kill a node and give it the disk content `image`, if the fault model allows that."""
+        if name not in self.simulation.destroyed_names and self.durability.can_lose_data(name):
+            self.record_fault(kind, name)
+            self.kill_processes([name], loses_power=True)
+            self.durability.record_data_loss(name)
+            self.simulation.disks[name].restore_image(image)
+
+
+async def crash_nodes(injector):
+    names, loses_power = injector.draw_nodes(), injector.random.random() < 0.6
+    injector.record_fault("power_loss" if loses_power else "kill", names)
+    injector.kill_processes(names, loses_power=loses_power)
+    # A machine that is off does not even refuse connections.
+    is_silent = injector.random.random() < 0.3
+    with injector.block_links(injector.list_links(names) if is_silent else ()):
+        await injector.hold_fault()
+    injector.start_processes(names)
+
+
+async def crash_during_write(injector):
+    """Cut the power of one node, or of all, between two operations of a write."""
+    simulation, random = injector.simulation, injector.random
+    name = injector.draw_nodes()[0]
+    disk, remaining_count = simulation.disks[name], random.randint(1, 8)
+    other_names = [other for other in simulation.node_names if other != name]
+    # The writer comes last, because killing it unwinds the hook.
+    names = [*(other_names if random.random() < 0.3 else ()), name]
+
+    def count_write(operation, file_name):
+        nonlocal remaining_count
+        remaining_count -= simulation.loop.is_in_thread
+        if remaining_count == 0:
+            disk.before_write = None
+            injector.record_fault("crash_during_write", names, operation, file_name)
+            injector.kill_processes(names, loses_power=random.random() < 0.8)
+
+    disk.before_write = count_write
+    while disk.before_write is count_write and not injector.healed.is_set():
+        await injector.hold_fault(POLL_INTERVAL_MS)
+    if disk.before_write is count_write:
+        disk.before_write = None
+    await injector.hold_fault()
+    injector.start_processes(names)
+
+
+async def cut_all_power(injector):
+    names = list(injector.simulation.node_names)
+    injector.record_fault("power_loss_of_all")
+    injector.kill_processes(names, loses_power=True)
+    await injector.hold_fault()
+    for name in injector.random.sample(names, len(names)):
+        injector.start_processes([name])
+        await injector.hold_fault(injector.random.choice([1, 100]))
+
+
+async def _pause_processes(injector, kind, names):
+    simulation = injector.simulation
+    injector.record_fault(kind, names)
+    processes = [simulation.processes[name] for name in names if name in simulation.processes]
+    for process in processes:
+        process.pause()
+    await injector.hold_fault()
+    for process in processes:
+        process.resume()
+
+
+async def pause_nodes(injector):
+    await _pause_processes(injector, "pause", injector.draw_nodes())
+
+
+async def pause_replicas(injector):
+    await _pause_processes(injector, "pause_of_all_replicas", injector.simulation.replica_names)
+
+
+async def pause_auditors(injector):
+    plans = injector.simulation.configuration.participants
+    indexes = injector.simulation.participant_indexes
+    if names := [name for name, index in indexes.items() if plans[index].is_auditor]:
+        await _pause_processes(injector, "pause_of_auditors", names)
+
+
+async def kill_participants(injector):
+    names = injector.draw_participants()
+    injector.record_fault("participant_kill", names)
+    injector.kill_processes(names, loses_power=False)
+    await injector.hold_fault()
+    injector.start_processes(names)
+
+
+async def kill_referees(injector):
+    simulation = injector.simulation
+    if await injector.wait_for_command(entries.OpenDispute):
+        await asyncio.sleep(injector.random.uniform(0, 40) / 1000)
+        names = [name for name in simulation.node_names if name.startswith(NodeRole.REFEREE)]
+        injector.record_fault(
+            "referee_kill_in_dispute" if simulation.monitor.state.disputes else "kill"
+        )
+        injector.kill_processes(names, loses_power=False)
+        await injector.hold_fault()
+        injector.start_processes(names)
+
+
+async def partition_network(injector):
+    simulation, random = injector.simulation, injector.random
+    names, is_two_way = injector.draw_nodes(), random.random() < 0.6
+    if random.random() < 0.3:
+        names = names + injector.draw_participants()
+    # In the second case, clients reach both sides. In the third, so do some nodes.
+    other_names = random.choice([None, simulation.node_names, injector.draw_nodes()])
+    links = injector.list_links(names, other_names, is_two_way=is_two_way)
+    if is_reversed := random.random() < 0.5:
+        links = [link[::-1] for link in links]
+    kind = "partition" if is_two_way else "one_way_partition"
+    injector.record_fault(kind, names, other_names, is_reversed)
+    with injector.block_links(links):
+        await injector.hold_fault()
+
+
+async def degrade_network(injector):
+    network = injector.simulation.network
+    kind, attribute, values = injector.random.choice(
+        [
+            ("message_loss", "loss_rate", [0.02, 0.1, 0.3]),
+            ("message_duplication", "duplication_rate", [0.05, 0.3]),
+            ("message_delay", "long_delay_rate", [0.02, 0.1, 0.3]),
+        ]
+    )
+    value = injector.random.choice(values)
+    injector.record_fault(kind, value)
+    setattr(network, attribute, value)
+    await injector.hold_fault(DURATIONS_MS[-1])
+    setattr(network, attribute, 0.0)
+
+
+async def step_clocks(injector):
+    simulation, random = injector.simulation, injector.random
+    for name in [*injector.draw_nodes(), *injector.draw_participants()[:1]]:
+        if process := simulation.processes.get(name):
+            injector.record_fault("clock_step", name)
+            process.wall_offset_seconds += random.choice([-1, 1]) * CLOCK_STEP_SECONDS
+            if random.random() < 0.5:
+                simulation.monitor.min_clock_lag_ms -= MAX_CLOCK_ERROR_MS
+                simulation.loop.step_monotonic_clock(
+                    process, random.choice([1, CLOCK_STEP_SECONDS])
+                )
+
+
+async def slow_down_disks(injector):
+    names, delay_ms = injector.draw_nodes(), injector.random.choice([20, 100, 600])
+    injector.record_fault("slow_disk", names, delay_ms)
+    processes = [item for name in names if (item := injector.simulation.processes.get(name))]
+    for process in processes:
+        process.thread_delay_ms = (0, delay_ms)
+    await injector.hold_fault(DURATIONS_MS[-1])
+    for process in processes:
+        process.thread_delay_ms = DEFAULT_THREAD_DELAY_MS
+
+
+async def fail_writes(injector):
+    simulation, random = injector.simulation, injector.random
+    names, is_full = injector.draw_nodes(), random.random() < 0.6
+    injector.record_fault("full_disk" if is_full else "write_errors", names)
+    simulation.monitor.replies.failing_disk_names.update(names)
+    disks = [simulation.disks[name] for name in names]
+    for disk in disks:
+        if is_full:
+            disk.capacity_bytes = disk.get_used_bytes() + random.choice([0, 300, 5_000])
+        else:
+            disk.failure_rate = random.choice([0.05, 0.3, 1.0])
+    await injector.hold_fault()
+    for disk in disks:
+        disk.capacity_bytes, disk.failure_rate = DEFAULT_CAPACITY_BYTES, 0.0
+
+
+def _draw_disk_owners(injector):
+    return [name for name in injector.draw_nodes() if not name.startswith(NodeRole.REFEREE)]
+
+
+async def _replace_disks(injector, kind, images):
+    for name, image in images.items():
+        injector.replace_disk(name, kind, image)
+    await injector.hold_fault()
+    injector.start_processes(images)
+
+
+async def wipe_disks(injector):
+    await _replace_disks(injector, "empty_disk", {name: {} for name in _draw_disk_owners(injector)})
+
+
+async def restore_old_disks(injector):
+    disks = injector.simulation.disks
+    images = {name: disks[name].copy_image() for name in _draw_disk_owners(injector)}
+    await injector.hold_fault()
+    await _replace_disks(injector, "old_disk", images)
+
+
+async def delete_files(injector):
+    disks = injector.simulation.disks
+    images = {name: disks[name].copy_image() for name in _draw_disk_owners(injector)}
+    for image in filter(None, images.values()):
+        del image[injector.random.choice(sorted(image))]
+    await _replace_disks(injector, "missing_file", images)
+
+
+async def flip_bits(injector):
+    for name in _draw_disk_owners(injector):
+        disk = injector.simulation.disks[name]
+        sizes = {file_name: len(data) for file_name, data in disk.copy_image().items() if data}
+        if sizes and injector.durability.can_lose_data(name):
+            file_name = injector.random.choice(sorted(sizes))
+            offset = injector.random.randrange(sizes[file_name])
+            injector.record_fault("bit_flip", name, file_name, offset)
+            injector.durability.record_data_loss(name)
+            disk.flip_bit(file_name, offset)
+            window = slice(max(0, offset - DAMAGE_MARKER_BYTES), offset + DAMAGE_MARKER_BYTES)
+            injector.durability.record_damage(name, disk.copy_image()[file_name][window])
+
+
+async def wipe_quorum_intersection(injector):
+    """Commit on a bare majority, then connect a majority in which only a wiped disk had that."""
+    simulation, random = injector.simulation, injector.random
+    if not await injector.wait_for_command(entries.OpenRound):
+        return
+    names = random.sample(simulation.replica_names, len(simulation.replica_names))
+    names.sort(key=lambda name: name == simulation.find_leader())
+    minority_count = len(names) // 2
+    lagging_names, [wiped_name, *holder_names] = names[:minority_count], names[minority_count:]
+    image = random.choice([{}, simulation.disks[wiped_name].copy_image()])
+    with injector.block_links(injector.list_links(lagging_names, names)):
+        await injector.hold_fault(random.choice([100, 500]))
+    with injector.block_links(injector.list_links(holder_names, names)):
+        injector.replace_disk(wiped_name, "loss_in_quorum_intersection", image)
+        injector.start_processes([wiped_name])
+        await injector.hold_fault(DURATIONS_MS[-2])
+
+
+async def destroy_machine(injector):
+    """A machine is gone for good, and once it is suspended, all others may lose power."""
+    simulation = injector.simulation
+    machine_names = injector.list_machine(injector.random.choice(simulation.replica_names))
+    names = [name for name in machine_names if not name.startswith(NodeRole.REFEREE)]
+    if simulation.destroyed_names or not all(map(injector.durability.can_lose_data, names)):
+        return
+    for name in names:
+        injector.replace_disk(name, "destroyed_machine", {})
+    simulation.destroyed_names = names
+    is_silent = injector.random.random() < 0.5
+    links = injector.list_links(names) if is_silent else ()
+    injector.add_partition(links)
+    while not (injector.healed.is_set() or _is_suspended(simulation, names[0])):
+        await injector.hold_fault(POLL_INTERVAL_MS)
+    if not injector.healed.is_set() and injector.random.random() < 0.7:
+        await injector.hold_fault(POLL_INTERVAL_MS)
+        injector.record_fault("power_loss_after_destruction")
+        await cut_all_power(injector)
+    await injector.healed.wait()
+    await asyncio.sleep(STARTUP_MS / 1000)
+    if _is_suspended(simulation, names[0]):
+        simulation.monitor.counts["run_ended_without_a_machine"] += 1
+    else:
+        # This is the one wait of docs/promises.md that needs an operator.
+        simulation.destroyed_names = []
+        injector.remove_partition(links)
+        injector.start_processes(names)
+
+
+def _is_suspended(simulation, replica_name):
+    index = simulation.replica_names.index(replica_name)
+    return all(
+        name in simulation.nodes
+        and simulation.nodes[name].log.get_status().replicas[index].state is ReplicaState.SUSPENDED
+        for name in simulation.replica_names
+        if name not in simulation.destroyed_names
+    )
+
+
+FAULTS = (
+    crash_nodes,
+    crash_during_write,
+    cut_all_power,
+    pause_nodes,
+    pause_replicas,
+    pause_auditors,
+    kill_participants,
+    kill_referees,
+    partition_network,
+    degrade_network,
+    step_clocks,
+    slow_down_disks,
+    fail_writes,
+    wipe_disks,
+    restore_old_disks,
+    delete_files,
+    flip_bits,
+    wipe_quorum_intersection,
+    destroy_machine,
+)

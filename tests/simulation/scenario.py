@@ -1,0 +1,70 @@
+"""The run of one seed: random faults, then healing, progress, repair and replay."""
+
+import asyncio
+import logging
+from random import Random
+
+from tests.simulation.configuration import draw_configuration
+from tests.simulation.faults import FAULTS, TRIGGER_COMMANDS, FaultInjector
+from tests.simulation.simulation import Simulation
+from tests.simulation.workload import INTERVENTIONS, RandomClient, read_every_copy, replay_offline
+
+logger = logging.getLogger(__name__)
+
+
+class Scenario:
+    def __init__(self, seed, *, faults=None, adjust_configuration=None):
+        """The keyword arguments narrow what the seed draws, to aim at one kind of bug."""
+        self._random = random = Random(f"scenario-{seed}")
+        configuration = draw_configuration(random)
+        if adjust_configuration:
+            configuration = adjust_configuration(configuration)
+        self.simulation = Simulation(seed, configuration)
+        all_faults = FAULTS + INTERVENTIONS
+        fault_count = random.choice([1, 2, 3, 5, 8, len(all_faults)])
+        self._faults = faults or random.sample(all_faults, fault_count)
+        self._injector = FaultInjector(self.simulation, random)
+
+    def run(self):
+        self.simulation.run_scenario(self._run_phases())
+
+    async def _run_phases(self):
+        simulation, random = self.simulation, self._random
+        logger.info("%s", simulation.configuration)
+        simulation.network.delay_ms = random.choice([(0.1, 0.5), (0.1, 2.0), (0.1, 15.0)])
+        simulation.network.reset_delay_ms = None if random.random() < 0.2 else (100, 2_000)
+        simulation.start_processes()
+        client = asyncio.create_task(RandomClient(simulation, simulation.create_random()).run())
+        await self._inject_faults()
+        client.cancel()
+        await simulation.check_progress()
+        if random.random() < 0.2:
+            logger.info("restarting every node, so that reads come from the disks")
+            self._injector.kill_processes(simulation.node_names, loses_power=True)
+            self._injector.start_processes(simulation.node_names)
+            await simulation.wait_for_repair()
+            await read_every_copy(simulation)
+            simulation.monitor.counts["read_of_every_copy"] += 1
+        if random.random() < 0.2:
+            await replay_offline(simulation)
+            simulation.monitor.counts["offline_replay"] += 1
+
+    async def _inject_faults(self):
+        random, loop = self._random, self.simulation.loop
+        end_seconds, mean_interval_seconds = random.uniform(3, 8), random.choice([0.25, 0.5, 1.0])
+        tasks = []
+        # Most seeds let the run start first, so that there is data to lose.
+        await asyncio.sleep(random.uniform(0, 2))
+        while loop.time() < end_seconds:
+            tasks.append(loop.create_process("faults").start(self._inject_fault()))
+            await asyncio.sleep(min(1.5, random.expovariate(1 / mean_interval_seconds)))
+        logger.info("healing")
+        self._injector.healed.set()
+        await self.simulation.limit_duration(asyncio.gather(*tasks), "the owner's orders")
+
+    async def _inject_fault(self):
+        random, injector = self._random, self._injector
+        if random.random() < 0.6 or await injector.wait_for_command(
+            random.choice(TRIGGER_COMMANDS)
+        ):
+            await random.choice(self._faults)(injector)

@@ -1,0 +1,228 @@
+"""A monitored cluster with its participants, and the checks that follow the last fault."""
+
+import asyncio
+import gc
+import logging
+from functools import cache
+from unittest.mock import patch
+
+from roundledger.client.reader import Reader
+from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
+from roundledger.protocol.digests import hash_values
+from roundledger.protocol.orders import EndRun, Order, Revoke
+from roundledger.protocol.recipe import CHUNK_PARAMETERS
+from roundledger.server.referee.settings import RefereeSettings
+from roundledger.storage.disk import StorageError
+from roundledger.training.registry import build_recipe
+from tests.aggregator.cluster import MemoryArchive
+from tests.client.scenarios import build_decoder_recipe
+from tests.simulation.checkers import ViolationError, require_condition
+from tests.simulation.checkers.monitor import Monitor
+from tests.simulation.cluster import SimulatedCluster, format_participant_name
+from tests.simulation.loop import SimulatedLoop
+from tests.support.runs import TEST_TEXT, build_test_run
+
+# In virtual time. It covers a few of the clients' 20 s stall timeouts in sequence.
+PROGRESS_TIMEOUT_MS = 90_000
+POLL_INTERVAL_MS = 100
+RESTART_DELAY_MS = 200
+
+logger = logging.getLogger(__name__)
+
+
+@cache
+def _build_recipe(uses_decoder, stripe_count):
+    if uses_decoder:
+        return build_decoder_recipe(stripe_count)
+    settings = {"parameter_count": (stripe_count - 1) * CHUNK_PARAMETERS + 64, "local_steps": 2}
+    return build_recipe("synthetic", settings, TEST_TEXT, stripe_count=stripe_count)
+
+
+def _find_first_error(error):
+    return _find_first_error(error.exceptions[0]) if isinstance(error, ExceptionGroup) else error
+
+
+class Simulation(SimulatedCluster):
+    def __init__(self, seed, configuration):
+        keyed_run = build_test_run(
+            configuration.policy,
+            recipe=_build_recipe(configuration.uses_decoder, len(configuration.stripe_groups)),
+            replica_count=configuration.replica_count,
+            stripe_groups=configuration.stripe_groups,
+            seed=seed,
+        )
+        super().__init__(SimulatedLoop(seed), keyed_run, configuration.referee_count)
+        self.configuration = configuration
+        self.replica_names = self.run.manifest.list_replica_names()
+        self.replica_settings = configuration.replica_settings
+        self.aggregator_settings = configuration.aggregator_settings
+        self.referee_settings = RefereeSettings(standby_delay_ms=20, records_loss=False)
+        self.archive = MemoryArchive() if configuration.has_archive else None
+        plans = list(enumerate(configuration.participants))
+        self.monitor = Monitor(self, {index for index, plan in plans if plan.is_honest})
+        # Both by process name.
+        self.participants_by_name = {}
+        self.participant_indexes = {
+            f"{format_participant_name(index)}.{process_index}": index
+            for index, plan in plans
+            for process_index in range(plan.process_count)
+        }
+        # The nodes of a machine that is gone for good.
+        self.destroyed_names = []
+        self._owner_session = self.create_session("owner")
+        self._order_lock = asyncio.Lock()
+        self._order_count = 0
+        self.loop.after_step = self._observe_replicas
+
+    def _observe_replicas(self):
+        for name in self.replica_names:
+            if (process := self.processes.get(name)) and process.is_running:
+                return self.monitor.observe_replicas(is_any_running=True)
+        return self.monitor.observe_replicas(is_any_running=False)
+
+    def run_scenario(self, scenario):
+        """Run the coroutine `scenario`. Raise the first violation or unexpected exception."""
+
+        async def run_to_end():
+            await scenario
+            gc.collect()  # Reports the exceptions of tasks that only a reference cycle keeps.
+
+        was_enabled = gc.isenabled()
+        # Automatic collections would run finalizers at times that depend on earlier runs.
+        gc.disable()
+        try:
+            with patch("time.time", self.loop.get_wall_time):
+                self.loop.run(run_to_end())
+        except ExceptionGroup as errors:
+            raise _find_first_error(errors) from None
+        finally:
+            if was_enabled:
+                gc.enable()
+
+    def compute_trace_digest(self):
+        """Return a digest that any difference in the order of events is likely to change."""
+        images = [sorted(disk.copy_image().items()) for disk in self.disks.values()]
+        totals = self.network.message_count, self.loop.get_true_time(), self.loop.random.random()
+        return hash_values("trace", self.monitor.log, images, totals).hex()
+
+    def start_processes(self):
+        for name in self.node_names:
+            self.start_process(name)
+        for name, index in self.participant_indexes.items():
+            start_ms = self.configuration.participants[index].start_ms
+            self.loop.call_later(start_ms / 1000, self.start_process, name)
+
+    def start_process(self, name):
+        """Start a node or a participant, unless it is running or destroyed."""
+        if name in self.processes or name in self.destroyed_names:
+            return
+        logger.info("starting %s", name)
+        if (index := self.participant_indexes.get(name)) is not None:
+            plan = self.configuration.participants[index]
+            roles = {"is_host": plan.is_host, "is_auditor": plan.is_auditor}
+            self.participants_by_name[name] = self.start_participant(
+                index, behaviors=plan.behaviors, name=name, **roles
+            )
+            return
+        try:
+            self.start_node(name)
+        except StorageError as error:
+            self._restart_after_error(name, error)
+
+    def serve_node(self, name, node, process):
+        async def run_node():
+            try:
+                await node.run()
+            except* StorageError as error:
+                self._restart_after_error(name, error)
+
+        self.network.attach(name, self.monitor.watch_node(name, node), process)
+        process.start(run_node())
+
+    def _restart_after_error(self, name, error):
+        """Act as the supervisor of a node that cannot open its files on a failing disk."""
+        if name not in self.monitor.replies.failing_disk_names:
+            raise error
+        logger.info("%s exits: %r", name, error)
+        self.monitor.counts["exit_on_failing_disk"] += 1
+        self.kill_process(name, loses_power=False)
+        supervisor = self.loop.create_process("supervisor")
+        supervisor.call(self.loop.call_later, RESTART_DELAY_MS / 1000, self.start_process, name)
+
+    def find_leader(self):
+        """Return the name of the live replica that leads the highest term, or None."""
+        logs = {name: self.nodes[name].log for name in self.replica_names if name in self.nodes}
+        leader_names = [name for name, log in logs.items() if log.is_leader]
+        return max(leader_names, key=lambda name: logs[name].term, default=None)
+
+    async def submit_order(self, action):
+        if isinstance(action, Revoke):
+            self.monitor.replies.eligible_indexes.difference_update(action.participant_indexes)
+        async with self._order_lock:
+            self._order_count += 1
+            order = self.keyed_run.owner_key.sign(self.run.run_id, Order(self._order_count, action))
+            await self._owner_session.call_replica(SUBMIT_ORDER, OrderRequest(order))
+
+    async def limit_duration(self, awaitable, description):
+        """Raise a violation of progress unless `awaitable` ends within the timeout."""
+        done, _ = await asyncio.wait(
+            [asyncio.ensure_future(awaitable)], timeout=PROGRESS_TIMEOUT_MS / 1000
+        )
+        if done:
+            return done.pop().result()
+        status = await Reader(self.create_session("owner")).fetch_status()
+        blockers = status.waiting_for, status.finality_waiting_for
+        raise ViolationError("progress", f"timeout while waiting for {description}: {blockers}")
+
+    async def wait_for_ledger(self, condition, description):
+        await self.limit_duration(self.monitor.changes.wait_until(condition, None), description)
+
+    async def check_progress(self):
+        """With no fault left, every reliable host contributes again, and the run ends cleanly."""
+        lineage, plans = self.monitor.lineage, list(enumerate(self.configuration.participants))
+        enrolled = self.monitor.state.participants
+        await self.wait_for_ledger(lambda: len(enrolled) == len(plans), "every enrollment")
+        # An audit that only silent auditors may run waits until the owner revokes them.
+        if silent_indexes := tuple(index for index, plan in plans if plan.stops_auditing):
+            await self.limit_duration(self.submit_order(Revoke(silent_indexes)), "a revocation")
+        host_indexes = {index for index, plan in plans if plan.is_host and plan.is_reliable}
+        first_round = len(lineage.rounds) + 1
+
+        def have_all_contributed():
+            new_rounds = list(lineage.rounds.values())[first_round - 1 :]
+            return not host_indexes.difference(*(round_.accepted_hosts for round_ in new_rounds))
+
+        await self.wait_for_ledger(have_all_contributed, f"updates of hosts {host_indexes}")
+        await self.limit_duration(self.submit_order(EndRun()), "the order to end the run")
+        await self.check_completion()
+
+    async def check_completion(self):
+        """The last round becomes final, equivocators are convicted, and copies are repaired."""
+        monitor = self.monitor
+        await self.wait_for_ledger(lambda: monitor.state.is_run_complete, "the end of the run")
+        for (slot, index), witnesses in list(monitor.replies.witnesses.items()):
+            has_lost_data = monitor.durability.has_lost_data
+            if sum(not all(map(has_lost_data, names)) for names in witnesses.values()) > 1:
+                await self.wait_for_ledger(
+                    lambda index=index: index in monitor.state.convictions,
+                    f"the conviction of {index} for two headers of {slot}",
+                )
+        await self.wait_for_repair()
+
+    async def wait_for_repair(self):
+        for _ in range(PROGRESS_TIMEOUT_MS // POLL_INTERVAL_MS):
+            if not (defect := self._find_defect()):
+                return
+            await asyncio.sleep(POLL_INTERVAL_MS / 1000)
+        raise ViolationError("repair", defect)
+
+    def _find_defect(self):
+        expected = self.monitor.state
+        for name, node in self.nodes.items():
+            if node.service.get_position() != expected.position:
+                return f"{name} is behind {expected.position}"
+            if name in self.replica_names:
+                require_condition(node.state == expected, "P5", "%s has another state", name)
+            if defect := self.monitor.durability.find_missing_data(name, ignores_damage=True):
+                return defect
+        return None

@@ -1,0 +1,193 @@
+"""Requests besides those of the participants. The monitor checks every reply."""
+
+import asyncio
+import tempfile
+from contextlib import suppress
+from pathlib import Path
+
+from msgspec import structs
+
+from roundledger.protocol import entries
+from roundledger.protocol.api import reads, stripes
+from roundledger.protocol.api.common import Read
+from roundledger.protocol.orders import AmendAuditPolicy, Pause, Reinstate, Resume, Revoke
+from roundledger.protocol.replies import RequestError
+from roundledger.verify.export import export_run
+from roundledger.verify.replay import replay_export
+from tests.simulation.checkers import ViolationError, require_equal
+from tests.simulation.configuration import draw_audit_policy
+from tests.simulation.simulation import POLL_INTERVAL_MS, PROGRESS_TIMEOUT_MS
+
+MEAN_REQUEST_INTERVAL_MS = 80
+REQUEST_TIMEOUT_MS = 2_000
+# The requests that race with each conviction and finalization, and the time that they spread over.
+BURST_REQUEST_COUNT = 4
+BURST_DURATION_MS = 30
+
+
+class RandomClient:
+    """Sends random reads, and repeats of any earlier upload, to random nodes."""
+
+    def __init__(self, simulation, random):
+        self._simulation = simulation
+        self._random = random
+        self._lineage = simulation.monitor.lineage
+        self._transport = simulation.network.create_transport("reader")
+
+    async def run(self):
+        self._simulation.monitor.entry_listeners.append(self._start_burst)
+        while True:
+            await asyncio.sleep(self._random.expovariate(1000 / MEAN_REQUEST_INTERVAL_MS))
+            self._simulation.loop.create_task(self._send_request(delay_ms=0))
+
+    def _start_burst(self, command):
+        if isinstance(
+            command, entries.RecordVerdict | entries.RecordEquivocation | entries.Finalize
+        ):
+            process = self._simulation.loop.create_process("reader")
+            for _ in range(BURST_REQUEST_COUNT):
+                process.create_task(self._send_request(self._random.uniform(0, BURST_DURATION_MS)))
+
+    async def _send_request(self, delay_ms):
+        await asyncio.sleep(delay_ms / 1000)
+        requests = self._random.choice(
+            [self._list_reads, self._list_downloads, self._list_repeats]
+        )()
+        if requests:
+            names, endpoint, request = self._random.choice(requests)
+            with suppress(RequestError):
+                name = self._random.choice(names)
+                await self._transport.call(name, endpoint, request, timeout_ms=REQUEST_TIMEOUT_MS)
+
+    def _list_reads(self):
+        random, lineage = self._random, self._lineage
+        log_index = len(lineage.views) - 1
+        round_number = random.randint(1, len(lineage.rounds) + 1)
+        conditions = {
+            "min_log_index": random.choice([0, log_index]),
+            "epoch": random.choice([None, lineage.epoch, random.randint(0, lineage.epoch)]),
+        }
+        requests = [
+            (reads.GET_STATUS, Read(**conditions)),
+            (reads.GET_INCIDENTS, Read(**conditions)),
+            (reads.LIST_ROUNDS, reads.RoundsRead(**conditions)),
+            (reads.READ_ENTRIES, reads.EntriesRead(max(1, log_index - 2), **conditions)),
+            (reads.GET_ROUND, reads.RoundRead(round_number, **conditions)),
+            (reads.GET_CERTIFICATE, reads.CertificateRead(**conditions)),
+            (reads.GET_INCLUSION_PROOF, reads.InclusionRead(round_number, 0, **conditions)),
+        ]
+        return [(self._simulation.replica_names, *request) for request in requests]
+
+    def _list_downloads(self):
+        view = self._random.choice(self._lineage.views[-30:])
+        return list(iterate_downloads(self._simulation.run.manifest, view))
+
+    def _list_repeats(self):
+        uploads = list(self._simulation.monitor.oracle.uploads.values())
+        return [
+            (
+                self._simulation.run.manifest.list_group_names(upload.proof.leaf_index),
+                stripes.UPLOAD_STRIPE,
+                structs.replace(upload, min_log_index=0, wait_ms=0),
+            )
+            for upload in self._random.choice([uploads, uploads[-3:]])
+        ]
+
+
+def iterate_downloads(manifest, view):
+    """Yield (group, endpoint, request) for each object of each committed round of `view`."""
+    for number, round_ in view.rounds.items():
+        for index, result in enumerate(round_.results or ()):
+            names = manifest.list_group_names(index)
+            yield names, stripes.GET_WEIGHTS, stripes.ObjectRead(index, number, result.weights)
+            yield names, stripes.GET_DELTA, stripes.ObjectRead(index, number, result.delta)
+            yield names, stripes.GET_UPDATES, stripes.UpdatesRead(index, number, result.aggregate)
+
+
+async def read_every_copy(simulation):
+    """Require each live node to serve everything that it stores about the final rounds."""
+    view = simulation.monitor.lineage.views[-1]
+    transport = simulation.network.create_transport("reader")
+
+    async def read_copy(name, endpoint, request):
+        for _ in range(PROGRESS_TIMEOUT_MS // POLL_INTERVAL_MS):
+            try:
+                return await transport.call(name, endpoint, request, timeout_ms=REQUEST_TIMEOUT_MS)
+            except RequestError as error:
+                message = f"{name} does not serve {endpoint.name}: {error}"
+            await asyncio.sleep(POLL_INTERVAL_MS / 1000)
+        raise ViolationError("repair", message)
+
+    requests = [
+        *iterate_downloads(simulation.run.manifest, view),
+        *((simulation.replica_names, reads.GET_ROUND, reads.RoundRead(n)) for n in view.rounds),
+        (simulation.replica_names, reads.GET_CERTIFICATE, reads.CertificateRead()),
+    ]
+    await asyncio.gather(
+        *(
+            read_copy(name, endpoint, request)
+            for names, endpoint, request in requests
+            for name in names
+            if name in simulation.nodes
+        )
+    )
+
+
+async def replay_offline(simulation):
+    with tempfile.TemporaryDirectory() as directory:
+        root = Path(directory) / "export"
+        async with asyncio.timeout(PROGRESS_TIMEOUT_MS / 1000):
+            await export_run(simulation.create_session("reader"), simulation.run, root)
+        report = replay_export(root, simulation.run.manifest.owner_key)
+    final_run = simulation.monitor.oracle.lineage[simulation.monitor.lineage.final_round]
+    expected_digest = final_run.checkpoint.compute_digest()
+    require_equal(report.final_checkpoint_digest, expected_digest, "P3", "the replayed checkpoint")
+
+
+async def pause_run(injector):
+    injector.record_fault("paused_run")
+    await injector.simulation.submit_order(Pause())
+    await injector.hold_fault()
+    await injector.simulation.submit_order(Resume())
+
+
+async def revoke_participant(injector):
+    simulation = injector.simulation
+    if enrolled_indexes := list(simulation.monitor.state.participants):
+        indexes = (injector.random.choice(enrolled_indexes),)
+        injector.record_fault("revocation", indexes)
+        await simulation.submit_order(Revoke(indexes))
+        await injector.hold_fault()
+        await simulation.submit_order(Reinstate(indexes))
+
+
+async def amend_audit_policy(injector):
+    injector.record_fault("amendment")
+    await injector.simulation.submit_order(AmendAuditPolicy(draw_audit_policy(injector.random)))
+
+
+async def audit_unassigned(injector):
+    """An auditor re-executes a contribution of its choice, final or not. It prefers fakes."""
+    simulation, monitor = injector.simulation, injector.simulation.monitor
+    rounds = monitor.lineage.views[-1].rounds.values()
+    headers = [header for round_ in rounds for header in round_.headers.values()]
+    headers = list(filter(monitor.oracle.is_fake, headers)) or headers
+    auditor_names = [
+        name
+        for name, index in simulation.participant_indexes.items()
+        if name in simulation.processes and index in monitor.state.active_auditors
+    ]
+    if headers and auditor_names:
+        name, slot = injector.random.choice(auditor_names), injector.random.choice(headers).slot
+        participant = simulation.participants_by_name[name].participant
+        injector.record_fault("unassigned_audit", name, slot.round_number, slot.host_index)
+
+        async def audit_slot():
+            with suppress(RequestError):
+                await participant.audit_contribution(slot.round_number, slot.host_index)
+
+        simulation.processes[name].start(audit_slot())
+
+
+# They have the signature of a fault, and are scheduled like one.
+INTERVENTIONS = (pause_run, revoke_participant, amend_audit_policy, audit_unassigned)
