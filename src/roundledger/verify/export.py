@@ -146,10 +146,11 @@ class _Exporter:
 
     async def _ensure_initial_weights(self, stripe_index: int) -> None:
         digest = self._manifest.initial_checkpoint.stripe_weights[stripe_index]
+        download = self._downloader.plan_weights(stripe_index, 0, digest)
         await _ensure_file(
             self._directory.get_initial_weights_path(stripe_index),
             partial(self._directory.read_initial_weights, stripe_index),
-            partial(self._downloader.fetch_weights, stripe_index, 0, digest),
+            partial(self._downloader.complete_download, download),
         )
 
     async def _ensure_delta(self, stripe_index: int, round_number: int, digest: Digest) -> None:
