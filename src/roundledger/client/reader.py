@@ -12,7 +12,7 @@ from roundledger.protocol.replies import NotFoundError
 from roundledger.protocol.signatures import PublicKey
 
 ROUNDS_PER_PAGE = 100
-FOLLOW_WAIT_MS = 2_000
+DEFAULT_FOLLOW_WAIT_MS = 2_000
 
 
 class Reader:
@@ -23,6 +23,8 @@ class Reader:
 
     def __init__(self, session: Session) -> None:
         self.session = session
+        # The longest time for which `follow_entries` does not notice a silent replica.
+        self.follow_wait_ms = DEFAULT_FOLLOW_WAIT_MS
 
     async def fetch_run(self, owner_key: PublicKey) -> tuple[Run, dict[str, str]]:
         """Return the run, verified against `owner_key`, and the URL of each node by name."""
@@ -86,7 +88,7 @@ class Reader:
     ) -> AsyncIterator[bytes]:
         """Yield encoded entries, for `apply_entry`, as they commit, up to `last_index` if given."""
         while last_index is None or first_index <= last_index:
-            request = reads.EntriesRead(first_index, wait_ms=FOLLOW_WAIT_MS)
+            request = reads.EntriesRead(first_index, wait_ms=self.follow_wait_ms)
             entries = (await self.session.call_replica(reads.READ_ENTRIES, request)).entries
             for entry in entries[: None if last_index is None else last_index - first_index + 1]:
                 yield entry

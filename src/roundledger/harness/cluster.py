@@ -25,6 +25,7 @@ from roundledger.protocol.replies import RequestError
 from roundledger.server.config import Addresses
 from roundledger.storage.disk import lock_directory
 
+NODE_MODULE = "roundledger.server.process"
 DEFAULT_TIMEOUT_SECONDS = 180.0
 RESTART_INTERVAL_SECONDS = 1.0
 _POLL_INTERVAL_SECONDS = 0.05
@@ -63,10 +64,16 @@ class LocalCluster:
 
     A node that crashes is restarted. With `ephemeral_ports`, create invitations after entering,
     because they hold the URLs. With `use_proxies`, all traffic passes through `links`.
+    `node_module` takes the arguments of `roundledger.server.process`.
     """
 
     def __init__(
-        self, path: Path, *, ephemeral_ports: bool = True, use_proxies: bool = False
+        self,
+        path: Path,
+        *,
+        ephemeral_ports: bool = True,
+        use_proxies: bool = False,
+        node_module: str = NODE_MODULE,
     ) -> None:
         if use_proxies and not ephemeral_ports:
             raise ConfigurationError("use_proxies=True needs ephemeral_ports=True")
@@ -78,6 +85,7 @@ class LocalCluster:
         self.nodes = {name: self._load_node(name) for name in self.node_urls}
         # Reaches every node without a proxy, so faults on links do not affect it.
         self.transport = HttpTransport({}, self.trust)
+        self._node_module = node_module
         self._uses_ephemeral_ports = ephemeral_ports
         self._links = ClusterLinks(self.directory.logs_path / "proxy.log") if use_proxies else None
         self._exit_stack = AsyncExitStack()
@@ -115,8 +123,7 @@ class LocalCluster:
                 arguments = [str(node.directory.absolute())]
                 if self._uses_ephemeral_ports:
                     arguments += ["--addresses", msgspec.json.encode(node.addresses).decode()]
-                module = "roundledger.server.process"
-                node.process = start_child(module, arguments, log_path=node.log_path)
+                node.process = start_child(self._node_module, arguments, log_path=node.log_path)
 
     def kill_nodes(self, *node_names: str) -> None:
         """Send SIGKILL to all of `node_names` at once. They stay down until `start_nodes`."""

@@ -6,7 +6,7 @@ async with Fleet(run, node_urls, log_directory, process_count=4, on_event=events
 
 import asyncio
 import socket
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import AsyncExitStack
 from pathlib import Path
 from typing import Any, Self
@@ -78,6 +78,7 @@ class Fleet:
     """An async context manager. If a worker exits, the block is cancelled and raises `FleetError`.
 
     Each method returns once all workers have carried it out and their earlier events are delivered.
+    `worker_command` is a module that calls `serve_fleet`, followed by further arguments for it.
     """
 
     def __init__(
@@ -89,7 +90,9 @@ class Fleet:
         process_count: int,
         on_event: Callable[[FleetEvent], None],
         settings: FleetSettings | None = None,
+        worker_command: Sequence[str] = ("roundledger.harness.fleet_worker",),
     ) -> None:
+        self._worker_command = worker_command
         self._setup = WorkerSetup(run.signed_manifest, node_urls, settings or FleetSettings())
         self._log_directory = log_directory
         self._process_count = process_count
@@ -138,8 +141,8 @@ class Fleet:
         with child_socket:
             descriptor = child_socket.fileno()
             process = start_child(
-                "roundledger.harness.fleet_worker",
-                [str(descriptor)],
+                self._worker_command[0],
+                [str(descriptor), *self._worker_command[1:]],
                 log_path=log_path,
                 pass_descriptors=[descriptor],
             )

@@ -5,6 +5,7 @@ import socket
 import sys
 import time
 from collections import defaultdict
+from collections.abc import Callable
 from functools import partial
 from random import Random
 
@@ -28,11 +29,12 @@ from roundledger.harness.scripted import HarnessEvent, ParticipantSpec, Scripted
 from roundledger.network.http_transport import HttpTransport
 from roundledger.network.runtime import tune_garbage_collector
 from roundledger.protocol.manifest import verify_manifest
+from roundledger.protocol.rpc import Transport
 
 REPORT_DELAY_SECONDS = 0.01
 
 
-class _Worker:
+class FleetWorker:
     def __init__(self, setup: WorkerSetup, writer: asyncio.StreamWriter, scope: TaskScope) -> None:
         run, settings = (
             verify_manifest(setup.manifest, setup.manifest.body.owner_key),
@@ -64,7 +66,7 @@ class _Worker:
         match command.action:
             case Action.START:
                 for spec in command.specs:
-                    self._start_participant(spec)
+                    self.start_participant(spec)
                 await asyncio.sleep(0)  # A task that is cancelled before it starts reports nothing.
             case Action.STOP:
                 for task in targets:
@@ -81,17 +83,14 @@ class _Worker:
         self._completed_count += 1
         self._send_report()
 
-    def _start_participant(self, spec: ParticipantSpec) -> None:
+    def start_participant(self, spec: ParticipantSpec) -> None:
         transport = HttpTransport(
             self._setup.node_urls,
             spec.invitation.trust,
             upload_bytes_per_second=spec.upload_bytes_per_second,
             download_bytes_per_second=spec.download_bytes_per_second,
         )
-        on_event = partial(self._record_event, spec.participant_index)
-        participant = ScriptedParticipant(
-            spec, self._resources, self._pool, transport, Random(), on_event
-        )
+        participant = self.create_participant(spec, transport)
 
         async def run_participant() -> None:
             async with transport:
@@ -100,6 +99,12 @@ class _Worker:
         task = self._scope.create_task(run_participant())
         self._participants[spec.participant_index][task] = participant
         task.add_done_callback(self._participants[spec.participant_index].pop)
+
+    def create_participant(
+        self, spec: ParticipantSpec, transport: Transport
+    ) -> ScriptedParticipant:
+        on_event = partial(self._record_event, spec.participant_index)
+        return ScriptedParticipant(spec, self._resources, self._pool, transport, Random(), on_event)
 
     def _record_event(self, participant_index: int, event: HarnessEvent) -> None:
         event_names = self._setup.settings.event_names
@@ -113,12 +118,15 @@ class _Worker:
         write_message(self._writer, WorkerReport(self._completed_count, events))
 
 
-async def _serve_fleet(descriptor: int) -> None:
+async def serve_fleet(
+    descriptor: int,
+    create_worker: Callable[[WorkerSetup, asyncio.StreamWriter, TaskScope], FleetWorker],
+) -> None:
     reader, writer = await asyncio.open_unix_connection(sock=socket.socket(fileno=descriptor))
     setup = await read_message(reader, WorkerSetup)
     prepare_program(setup.manifest.body.recipe)
     async with TaskScope() as scope:
-        worker = _Worker(setup, writer, scope)
+        worker = create_worker(setup, writer, scope)
         tune_garbage_collector()
         while True:
             worker.report_completion()
@@ -126,4 +134,4 @@ async def _serve_fleet(descriptor: int) -> None:
 
 
 if __name__ == "__main__":
-    uvloop.run(_serve_fleet(int(sys.argv[1])))
+    uvloop.run(serve_fleet(int(sys.argv[1]), FleetWorker))

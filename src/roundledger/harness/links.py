@@ -3,7 +3,7 @@
 import itertools
 import socket
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
@@ -65,9 +65,15 @@ class ClusterLinks:
         """Block what `sources` send to `targets`, both requests and replies."""
         self._change_links(itertools.product(sources, targets), is_blocked=True)
 
+    def set_blocked_links(self, links: Collection[tuple[str, str]]) -> None:
+        """Block exactly `links`, which are pairs of a source and a target."""
+        for link, conditions in self._conditions.items():
+            self._conditions[link] = msgspec.structs.replace(conditions, is_blocked=False)
+        self._change_links(links, is_blocked=True)
+
     def heal(self) -> None:
         """Remove all blocks. Delays and caps stay."""
-        self._change_links(list(self._conditions), is_blocked=False)
+        self.set_blocked_links(())
 
     def shape_traffic(
         self,

@@ -84,8 +84,7 @@ class ScriptedParticipant:
             stop_participant=self.stop,
         )
         context.transport = self._pausable_transport = _PausableTransport(context)
-        for behavior in spec.behaviors:
-            behavior.install_wrappers(context)
+        self.install_behaviors(spec, context)
         invite_key = SigningKey(spec.invitation.invite_key_seed)
         self.participant = Participant(
             resources,
@@ -97,6 +96,10 @@ class ScriptedParticipant:
             random=random,
             on_event=on_event,
         )
+
+    def install_behaviors(self, spec: ParticipantSpec, context: BehaviorContext) -> None:
+        for behavior in spec.behaviors:
+            behavior.install_wrappers(context)
 
     async def run(self) -> None:
         """Run as a task of its own, which `stop` cancels."""
