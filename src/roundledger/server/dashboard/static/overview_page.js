@@ -36,8 +36,8 @@ function createFigures(status, measured) {
       formatLoss(latest?.loss_micronats ?? null),
       latest ? `nats per byte, round ${formatCount(latest.round_number)}` : "not measured",
     ],
-    ["Hosts", formatCount(status.host_count), `${formatCount(status.auditor_count)} auditors`],
-    ["Open disputes", status.open_dispute_count, `${status.pending_audit_count} pending audits`],
+    ["Hosts", formatCount(status.host_count), `auditors: ${formatCount(status.auditor_count)}`],
+    ["Open disputes", status.open_dispute_count, `pending audits: ${status.pending_audit_count}`],
     ["Convictions", status.conviction_count, `lineage epoch ${status.position.epoch}`],
   ];
   const createFigure = ([label, value, note]) =>
