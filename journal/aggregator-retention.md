@@ -1,0 +1,51 @@
+# What an aggregator keeps, and in which form
+
+## Problem
+
+Accepted updates and all deltas are kept for ever. With 256-byte updates, disk use has to stay within
+1.2 times the payloads, although a signed header alone is about 180 bytes. With 20 MB updates, one
+machine receives 2.25 GB per round and should not write it twice. Memory and restart time must not
+grow with the run.
+
+## Final rounds
+
+| Option | 256-byte updates | 20 MB updates |
+|---|---|---|
+| Keep the upload file | About 1.8x (calculated) | No extra writes |
+| Rewrite with one record per update | 1.06x before the index and block rounding (calculated) | 2.25 GB more per round |
+| Rewrite into 256 KiB records only if that saves 10% (chosen) | 1.04x | No extra writes |
+
+The 1.04x is `du` of one aggregator after 60 rounds of 600 hosts: 9,392 KiB for 9,000 KiB of payloads.
+A round takes two files, so at least 8 KiB; with 10 hosts that is 3.2x. The price of the 10% rule is
+that a few unaccepted updates can stay, unindexed, in a large round's file.
+
+Nothing about complete final rounds is kept in memory. With 10 hosts, resident memory was 178, 179
+and 180 MB at rounds 300, 600 and 1,200, and a restart at round 1,200 took 1.7 s. Runs of 16 to 60
+rounds restarted in 1.5 to 2.1 s.
+
+## Old weights
+
+Periodic snapshots of the weights would cost 4.8 GB each at 1.2 billion parameters. They are not
+needed: applying a delta is an exact integer addition, so it can be subtracted too. A rebuild walks
+from the nearest weights in memory or from the initial ones, and checks the digest at the end. The
+worst case is half of the run's deltas; it was not timed.
+
+## Optimizer snapshots
+
+The optimizer state cannot be walked backwards, and a rollback can reach any non-final round. A
+snapshot per non-final round would take 16 x 2.25 GB per machine. Writing one when a round becomes
+final would need that state in memory until then. The head is therefore written instead, and the
+older snapshot is deleted when the newer one's round is final. That keeps two on the disk, and a
+rollback replays stored updates from the older one. Small models also keep their non-final states in
+memory and replay nothing.
+
+## Archive
+
+A round is archived as 4 MiB objects, not as one. Each has a digest in the local index, so any range
+can be verified, a takeover resumes where the last uploader stopped, and the `Archive` protocol needs
+only a read and a write, with no multipart uploads or listings. Every member downloads the objects to
+compare them before it deletes its copy. An ETag would be cheaper, but it is not a content hash on
+every server, and does not show that the bytes can be read back.
+
+boto3 is given its endpoint, region, credentials and defaults mode explicitly. Without credentials,
+or with the defaults mode `auto` from the environment, it would query the instance metadata service.

@@ -1,0 +1,216 @@
+"""Real node processes with a real S3 server, and behind a real HTTP cache."""
+
+import asyncio
+import json
+import socket
+import subprocess
+import time
+from collections import Counter
+from contextlib import ExitStack, contextmanager, suppress
+from random import Random
+
+import boto3
+import pytest
+from botocore.config import Config
+from botocore.exceptions import BotoCoreError, ClientError
+from msgspec.structs import replace
+
+from roundledger.client.context import RunResources
+from roundledger.client.executor import ComputePool
+from roundledger.client.session import Session
+from roundledger.harness.cluster import LocalCluster
+from roundledger.harness.scripted import ParticipantSpec, ScriptedParticipant
+from roundledger.network.http_transport import HttpTransport
+from roundledger.owner.creation import create_run
+from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
+from roundledger.protocol.replies import UnavailableError
+from roundledger.server.aggregator.s3_archive import S3Archive
+from roundledger.server.aggregator.settings import AggregatorSettings, ArchiveSettings
+from roundledger.server.config import NodeSettings
+from roundledger.storage.local_files import write_file
+from roundledger.verify.export import export_run
+from roundledger.verify.replay import replay_export
+from tests.simulation.loop import wait_until
+
+HOST_COUNT = 8
+ROUND_COUNT = 3
+BUCKET, ACCESS_KEY, SECRET_KEY = "updates", "test-access-key", "test-secret-key"
+
+NGINX_CONFIG = """
+daemon off;
+master_process off;
+user {user};
+pid nginx.pid;
+events {{}}
+http {{
+    log_format cache '$request_method $uri $upstream_cache_status';
+    access_log access.log cache;
+    {temporary_paths}
+    proxy_cache_path cache keys_zone=objects:10m;
+    proxy_cache objects;
+    proxy_cache_key $uri;
+    proxy_cache_lock on;
+    client_max_body_size 0;
+    {servers}
+}}
+"""
+
+
+def find_free_ports(count):
+    with ExitStack() as stack:
+        sockets = [
+            stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)
+        ]
+        return [item.getsockname()[1] for item in sockets]
+
+
+@contextmanager
+def run_program(arguments, directory):
+    with (directory / "output.log").open("wb") as log:
+        process = subprocess.Popen(arguments, cwd=directory, stdout=log, stderr=log)
+        try:
+            yield process
+        finally:
+            process.kill()
+            process.wait()
+
+
+def retry_until_success(action, process, error_types):
+    deadline = time.monotonic() + 120
+    while time.monotonic() < deadline and process.poll() is None:
+        with suppress(*error_types):
+            return action()
+        time.sleep(0.2)
+    return action()
+
+
+@pytest.fixture(scope="module")
+def archive_settings(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("seaweedfs")
+    credentials = [{"accessKey": ACCESS_KEY, "secretKey": SECRET_KEY}]
+    identity = {"name": "test", "credentials": credentials, "actions": ["Admin", "Read", "Write"]}
+    (directory / "s3.json").write_text(json.dumps({"identities": [identity]}))
+    write_file(directory / "secret", f"{SECRET_KEY}\r\n".encode("utf-8-sig"), is_secret=True)
+    services = ("s3", "master", "volume", "filer")
+    options = [f"-{service}.{option}" for service in services for option in ("port", "port.grpc")]
+    ports = find_free_ports(len(options))
+    arguments = [
+        *("weed", "server", "-dir=.", "-ip=127.0.0.1", "-master.telemetry=false"),
+        *("-s3", "-s3.config=s3.json", "-s3.port.iceberg=0", "-volume.max=32"),
+        *("-s3.localSocket=s3.sock", "-filer.localSocket=filer.sock"),
+        *(f"{option}={port}" for option, port in zip(options, ports, strict=True)),
+    ]
+    url = f"http://127.0.0.1:{ports[0]}"
+    settings = ArchiveSettings(url, BUCKET, ACCESS_KEY, str(directory / "secret"))
+    client = boto3.client(
+        "s3",
+        endpoint_url=url,
+        region_name=settings.region,
+        aws_access_key_id=ACCESS_KEY,
+        aws_secret_access_key=SECRET_KEY,
+        config=Config(defaults_mode="standard", retries={"total_max_attempts": 1}),
+    )
+    with run_program(arguments, directory) as process:
+        errors = BotoCoreError, ClientError
+        retry_until_success(lambda: client.create_bucket(Bucket=BUCKET), process, errors)
+        yield settings
+
+
+def create_owner(path, archive=None):
+    settings = RunSettings(
+        # A round's updates fill two archive objects.
+        training=TrainingSettings("synthetic", program_settings={"parameter_count": 600_000}),
+        rounds=RoundSettings(
+            window_seconds=0.2,
+            last_round=ROUND_COUNT,
+            start_host_count=HOST_COUNT,
+            seal_when_complete=True,
+        ),
+        cluster=ClusterSettings(beacon_length=16384),
+        nodes=NodeSettings(aggregator=AggregatorSettings(archive=archive)),
+    )
+    return create_run(path, settings)
+
+
+async def run_volunteers(owner, transport):
+    """Return when the run is complete. Each volunteer downloads its own copy of every object."""
+    volunteers = [
+        ScriptedParticipant(
+            ParticipantSpec(invitation),
+            RunResources(owner.run, transport.node_urls),
+            ComputePool(),
+            transport,
+            Random(index),
+            on_event=lambda _: None,
+        )
+        for index, invitation in enumerate(owner.create_invitations(HOST_COUNT, is_auditor=True))
+    ]
+    await asyncio.gather(*(volunteer.run() for volunteer in volunteers))
+
+
+def test_only_a_missing_key_reads_as_absent(archive_settings, tmp_path):
+    async def check_archive():
+        archive = S3Archive(archive_settings, tmp_path)
+        assert await archive.read_object("key") is None
+        await archive.write_object("key", b"content")
+        assert await archive.read_object("key") == b"content"
+        for changes in {"bucket": "absent"}, {"access_key_id": "unknown"}:
+            with pytest.raises(UnavailableError):
+                await S3Archive(replace(archive_settings, **changes), tmp_path).read_object("key")
+
+    asyncio.run(check_archive())
+
+
+def test_an_archived_run_exports_and_replays(archive_settings, tmp_path):
+    owner = create_owner(tmp_path / "run", archive_settings)
+
+    def is_archived():
+        suffixes = Counter(path.suffix for path in (tmp_path / "run").rglob("stripe-0/**/*.*"))
+        local_copy_count = suffixes[".uploads"] + suffixes[".compacted"]
+        return suffixes[".result"] == 3 * ROUND_COUNT and not local_copy_count
+
+    async def run_and_export():
+        async with LocalCluster(tmp_path / "run") as cluster:
+            await run_volunteers(owner, cluster.transport)
+            await wait_until(is_archived, interval_ms=200)
+            await cluster.wipe_node("aggregator-0")
+            cluster.start_nodes("aggregator-0")
+            await wait_until(is_archived, interval_ms=200)
+            cluster.kill_nodes("aggregator-1", "aggregator-2")
+            session = Session(cluster.transport, owner.run.manifest.list_replica_names(), Random(0))
+            await export_run(session, owner.run, tmp_path / "export")
+
+    asyncio.run(run_and_export())
+    assert replay_export(tmp_path / "export").final_rounds == ROUND_COUNT
+
+
+def test_an_nginx_cache_absorbs_the_downloads(tmp_path):
+    owner = create_owner(tmp_path / "run")
+    ports = dict(zip(owner.run.manifest.list_group_names(0), find_free_ports(3), strict=True))
+
+    async def run_behind_cache():
+        async with LocalCluster(tmp_path / "run") as cluster:
+            modules = ("client_body", "proxy", "fastcgi", "scgi", "uwsgi")
+            config = NGINX_CONFIG.format(
+                user=f"{tmp_path.owner()} {tmp_path.group()}",
+                temporary_paths="".join(f"{module}_temp_path {module};" for module in modules),
+                servers="".join(
+                    f"server {{ listen 127.0.0.1:{port}; "
+                    f"location / {{ proxy_pass {cluster.node_urls[name]}; }} }}"
+                    for name, port in ports.items()
+                ),
+            )
+            write_file(tmp_path / "nginx.conf", config.encode())
+            urls = {name: f"http://127.0.0.1:{port}" for name, port in ports.items()}
+            with run_program(["nginx", "-p", ".", "-c", "nginx.conf", "-e", "stderr"], tmp_path):
+                async with HttpTransport(cluster.node_urls | urls, cluster.trust) as transport:
+                    await asyncio.wait_for(run_volunteers(owner, transport), timeout=120)
+
+    asyncio.run(run_behind_cache())
+    lines = map(str.split, (tmp_path / "access.log").read_text().splitlines())
+    downloads = [(path, status) for method, path, status in lines if method == "GET"]
+    request_counts = Counter(path for path, _ in downloads)
+    forwarded_counts = Counter(path for path, status in downloads if status != "HIT")
+    assert forwarded_counts == dict.fromkeys(request_counts, 1)
+    for kind in "/weights/", "/delta/":
+        assert max(count for path, count in request_counts.items() if kind in path) >= HOST_COUNT
