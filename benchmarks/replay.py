@@ -1,6 +1,6 @@
 """Time both replay modes against the CPU time of their unavoidable work.
 
-Create the input with `roundledger demo --hosts 600 --rounds 100 --directory DIR`.
+Without `--export`, the input comes from `roundledger demo` and is deleted afterwards.
 """
 
 from roundledger.network.runtime import limit_blas_threads
@@ -8,7 +8,11 @@ from roundledger.network.runtime import limit_blas_threads
 limit_blas_threads()
 
 # ruff: noqa: E402
+import argparse
 import statistics
+import subprocess
+import sys
+import tempfile
 import time
 from collections import Counter
 from collections.abc import Iterator
@@ -80,13 +84,7 @@ def measure_execution_seconds(directory: ExportDirectory) -> float:
     return statistics.mean(samples)
 
 
-def main() -> None:
-    parser = create_parser(__doc__)
-    parser.add_argument("export", type=Path, help="the directory of an export")
-    parser.add_argument("--threads", type=int, default=count_cores(), help="threads of the replay")
-    parser.add_argument("--repeats", type=int, default=3, help="runs of the default mode")
-    parser.add_argument("--skip-reexecute", action="store_true", help="time the default mode only")
-    options = parser.parse_args()
+def measure_replays(options: argparse.Namespace) -> dict[str, object]:
     directory, thread_count = open_export(options.export, None), options.threads
     finalization = directory.read_certificate().finalization
 
@@ -118,7 +116,29 @@ def main() -> None:
         serial_seconds = measure_execution_seconds(directory) * result["contribution_count"]
         result["reexecute_seconds"] = seconds = measure_replay(reexecute=True)
         result["reexecute_efficiency"] = serial_seconds / (thread_count * seconds)
-    print_result(result, options.json)
+    return result
+
+
+def create_export(directory: Path, host_count: int, round_count: int) -> Path:
+    sizes = ["--hosts", str(host_count), "--rounds", str(round_count)]
+    command = [sys.executable, "-m", "roundledger", "demo", *sizes, "--directory", str(directory)]
+    subprocess.run(command, check=True, stdout=sys.stderr)
+    return directory / "export"
+
+
+def main() -> None:
+    parser = create_parser(__doc__)
+    parser.add_argument("--export", type=Path, help="the directory of an existing export")
+    parser.add_argument("--hosts", type=int, default=600, help="hosts of a new export")
+    parser.add_argument("--rounds", type=int, default=100, help="rounds of a new export")
+    parser.add_argument("--threads", type=int, default=count_cores(), help="threads of the replay")
+    parser.add_argument("--repeats", type=int, default=3, help="runs of the default mode")
+    parser.add_argument("--skip-reexecute", action="store_true", help="time the default mode only")
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory(prefix="roundledger-benchmark-") as directory:
+        if options.export is None:
+            options.export = create_export(Path(directory) / "run", options.hosts, options.rounds)
+        print_result(measure_replays(options), options.json)
 
 
 if __name__ == "__main__":

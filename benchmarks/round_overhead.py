@@ -1,0 +1,152 @@
+"""Time whole rounds of synthetic int8 updates on three replicas, with audits on.
+
+All hosts submit at once. A round lasts from the time at which every host holds its verified base
+weights until every host holds the next ones. Each host has its own key and connections, uploads
+its own update, and downloads and hashes its own copy of the delta.
+"""
+
+import argparse
+import math
+import statistics
+from collections import Counter
+from pathlib import Path
+
+import psutil
+import uvloop
+
+from benchmarks.audited_run import BEACON_LENGTH, check_head_checkpoint, start_audited_run
+from benchmarks.reporting import count_cores, create_parser, print_result
+from roundledger.client.events import RequestFailed, WeightsLoaded
+from roundledger.harness.fleet_messages import FleetEvent
+from roundledger.ledger.state import LedgerState
+from roundledger.owner.settings import (
+    AuditSettings,
+    ClusterSettings,
+    RoundSettings,
+    RunSettings,
+    TrainingSettings,
+)
+from roundledger.protocol.rpc import NodeRole
+
+# Hosts connect and load the initial weights, and coverage audits start with the third round.
+WARMUP_ROUNDS = 2
+
+
+class RoundRecorder:
+    """Samples the clock and the processes whenever all hosts hold the base of a new round."""
+
+    def __init__(self, host_count: int) -> None:
+        self.processes: dict[str, list[psutil.Process]] = {}
+        # The next two are by round number.
+        self.start_seconds: dict[int, float] = {}
+        self.cpu_seconds: dict[int, dict[str, float]] = {}
+        self.peak_server_bytes = 0
+        self.failed_request_count = 0
+        self._host_count = host_count
+        self._loaded_counts: Counter[int] = Counter()
+
+    def record_event(self, item: FleetEvent) -> None:
+        if not isinstance(item.event, WeightsLoaded):
+            self.failed_request_count += 1
+            return
+        number = item.event.slot.round_number
+        self.start_seconds[number] = max(item.time_seconds, self.start_seconds.get(number, 0))
+        self._loaded_counts[number] += 1
+        if self._loaded_counts[number] == self._host_count:
+            self.cpu_seconds[number] = {
+                role: sum(sum(process.cpu_times()[:2]) for process in processes)
+                for role, processes in self.processes.items()
+            }
+
+    def record_peak_memory(self) -> None:
+        """Add up each server's own peak, which is at least the peak of their sum."""
+        servers = [process for role in NodeRole for process in self.processes[role]]
+        self.peak_server_bytes = sum(read_peak_resident_bytes(item.pid) for item in servers)
+
+
+def read_peak_resident_bytes(pid: int) -> int:
+    with Path(f"/proc/{pid}/status").open() as lines:
+        return 1024 * next(int(line.split()[1]) for line in lines if line.startswith("VmHWM:"))
+
+
+def build_settings(options: argparse.Namespace) -> RunSettings:
+    return RunSettings(
+        training=TrainingSettings(
+            "synthetic", program_settings={"parameter_count": options.parameters}
+        ),
+        rounds=RoundSettings(
+            window_seconds=1,
+            # The last round only shows when the hosts hold the result of the one before it.
+            last_round=WARMUP_ROUNDS + options.rounds + 1,
+            start_host_count=options.hosts,
+            seal_when_complete=True,
+        ),
+        audits=AuditSettings(best_effort=False),
+        cluster=ClusterSettings(tls_on_loopback=options.tls, beacon_length=BEACON_LENGTH),
+    )
+
+
+async def run_rounds(options: argparse.Namespace) -> tuple[RoundRecorder, LedgerState, int]:
+    """Return the samples, the last state and the largest number of non-final rounds."""
+    recorder, non_final_counts = RoundRecorder(options.hosts), {0}
+    async with start_audited_run(
+        build_settings(options),
+        options.client_processes,
+        recorder.record_event,
+        (WeightsLoaded, RequestFailed),
+    ) as (local_run, auditor_fleet, _):
+        node_pids, observer = local_run.cluster.get_pids(), local_run.observer
+        pids = {"host": local_run.fleet.get_pids(), "auditor": auditor_fleet.get_pids()} | {
+            role.value: [pid for name, pid in node_pids.items() if name.startswith(role)]
+            for role in NodeRole
+        }
+        recorder.processes = {role: list(map(psutil.Process, pids[role])) for role in pids}
+        observer.listeners.append(lambda _: non_final_counts.add(len(observer.state.rounds)))
+        state = await observer.wait_for_state(lambda state: state.is_run_complete)
+        recorder.record_peak_memory()
+    return recorder, state, max(non_final_counts)
+
+
+def measure_rounds(options: argparse.Namespace) -> dict[str, object]:
+    recorder, state, max_non_final_rounds = uvloop.run(run_rounds(options))
+    check_head_checkpoint(state, list(range(options.hosts)))
+    first, last = WARMUP_ROUNDS + 1, WARMUP_ROUNDS + 1 + options.rounds
+    starts, cpu_seconds = recorder.start_seconds, recorder.cpu_seconds
+    durations = sorted(starts[number + 1] - starts[number] for number in range(first, last))
+    cpu_per_round = {
+        role: (cpu_seconds[last][role] - cpu_seconds[first][role]) / options.rounds
+        for role in recorder.processes
+    }
+    return {
+        "hosts": options.hosts,
+        "rounds": options.rounds,
+        "tls": options.tls,
+        "client_processes": options.client_processes,
+        "cpu_seconds_per_round": {role: round(value, 3) for role, value in cpu_per_round.items()},
+        "server_cpu_seconds_per_round": round(sum(cpu_per_round[role] for role in NodeRole), 3),
+        "server_peak_rss_mb": round(recorder.peak_server_bytes / 1e6),
+        "audits_per_round": round(state.lineage_reexecuted_count / state.final_round),
+        "max_non_final_rounds": max_non_final_rounds,
+        "failed_requests": recorder.failed_request_count,
+        "mean_round_seconds": round(statistics.mean(durations), 4),
+        "median_round_seconds": round(statistics.median(durations), 4),
+        # The nearest rank, which is the worst round below 100 rounds.
+        "p99_round_seconds": round(durations[math.ceil(0.99 * len(durations)) - 1], 4),
+    }
+
+
+def main() -> None:
+    parser = create_parser(__doc__)
+    parser.add_argument("--hosts", type=int, default=600, help="number of hosts")
+    parser.add_argument("--parameters", type=int, default=100_000, help="size of the model")
+    parser.add_argument("--rounds", type=int, default=10, help="number of measured rounds")
+    parser.add_argument("--tls", action="store_true", help="use TLS on every connection")
+    parser.add_argument(
+        "--client-processes", type=int, default=max(1, count_cores() // 2), help="for the hosts"
+    )
+    options = parser.parse_args()
+    print_result(measure_rounds(options), options.json)
+
+
+if __name__ == "__main__":
+    main()
