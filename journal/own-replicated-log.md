@@ -92,7 +92,12 @@ on disk besides its payload.
 
 In 300 simulated failovers of three replicas, the next commit took 0.28 s at the median and 0.38 s
 at the 95th percentile; with five replicas, 0.26 s and 0.36 s. Nine of the 600 took more than 0.6 s,
-and the worst 1.16 s. These clusters were young, so a second election ran at a doubled timeout.
+and the worst 1.16 s.
+
+All figures and seed counts above were taken with the first backoff rule, which doubled the election
+timeout after every term shorter than 10 s. That was wrong: with 600 hosts and leaders killed 4 s
+apart, failover grew from 0.5-0.8 s to 2.6 s. The timeout now doubles only after a failed election,
+or when the new leader hears from its predecessor's nonce and so knows that it was only slow.
 
 Catch-up is far from the disk's 1.5 GB/s. It is bound by Python's cost per record, about 9 µs to
 write and 9 to 13 µs to read on that loaded machine; the first read of a segment verifies it twice.

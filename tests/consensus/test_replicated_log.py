@@ -47,6 +47,15 @@ async def test_new_leader_serves_within_600_ms(cluster):
         await cluster.commit(b"x")
 
 
+@simulate(5)
+async def test_repeated_leader_deaths_do_not_lengthen_failover(cluster):
+    for _ in range(8):
+        leader, *_ = await cluster.wait_until_settled()
+        leader.restart()
+        async with asyncio.timeout(1.5):  # Allows for one split vote.
+            await cluster.commit(b"x")
+
+
 @simulate(3)
 async def test_slow_writes_everywhere_cause_no_election(cluster):
     for replica in cluster.replicas:

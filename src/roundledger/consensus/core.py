@@ -75,6 +75,8 @@ class Consensus:
         # The granted request whose reply waits until the vote is durable.
         self._unanswered_vote: VoteRequest | None = None
         self._last_heard: dict[int, tuple[Incarnation, float]] = {}
+        # The term and the nonce of the latest leader that this replica knows of.
+        self._leader_term, self._leader_nonce = 0, UNUSED_NONCE
         self._tick_count = 0
         self._settled_change_count = 0
         self._start_incarnation(replica_index)
@@ -217,9 +219,11 @@ class Consensus:
         self.rejoin_index = 0
 
     def _enter_term(self, hard_state: HardState) -> None:
+        self.timer.record_new_term()
+        if self._leader_term != self.term:
+            self.timer.back_off()  # The previous election failed.
         self.log.set_hard_state(hard_state)
         self.role = self._unanswered_vote = None
-        self.timer.record_new_term()
 
     def _advance_state(self) -> None:
         """Take the steps that a message or a finished write may have enabled."""
@@ -242,6 +246,8 @@ class Consensus:
 
     def _tick_leader(self, leadership: Leadership, is_expired: bool, now_ms: float) -> None:
         tick_ms = self._settings.heartbeat_interval_ms
+        if leadership.is_predecessor_alive:
+            self.timer.back_off()
         has_quorum = self.has_quorum_contact(now_ms)
         if is_expired and not has_quorum:
             self.role = None
@@ -273,7 +279,8 @@ class Consensus:
         if candidacy.is_pre_vote:
             self._start_campaign(is_pre_vote=False)
         elif self.log.durable_hard_state == self.log.hard_state:
-            self.role = Leadership(self.log, self.own, self._settings)
+            self.role = Leadership(self.log, self.own, self._leader_nonce, self._settings)
+            self._leader_term, self._leader_nonce = self.term, self.own.nonce
             self.timer.restart()
 
     def _handle_reply(self, reply: VoteReply | AppendReply) -> None:
@@ -325,6 +332,9 @@ class Consensus:
             return
         if not isinstance(self.role, Following):
             self.role = Following(request)
+            self._leader_term, self._leader_nonce = self.term, leader.nonce
+        if request.is_predecessor_alive:
+            self.timer.back_off()
         if log.hard_state.voted_for is None:
             # An earlier incarnation may have voted for this leader, and forgotten it.
             log.set_hard_state(HardState(self.term, (leader.replica_index, leader.nonce)))

@@ -50,7 +50,9 @@ class _Batch(NamedTuple):
 
 
 class Leadership:
-    def __init__(self, log: Log, own: Incarnation, settings: LogSettings) -> None:
+    def __init__(
+        self, log: Log, own: Incarnation, predecessor_nonce: int, settings: LogSettings
+    ) -> None:
         self._log = log
         self._settings = settings
         self._term = log.hard_state.term
@@ -60,6 +62,8 @@ class Leadership:
             for replica_index in range(len(log.membership.latest))
             if replica_index != own.replica_index
         }
+        self._predecessor_nonce = predecessor_nonce
+        self.is_predecessor_alive = own.nonce == predecessor_nonce
         self._next_sequence = 1
         self._is_heartbeat_due = False
         self._health: tuple[ReplicaHealth, ...] = ()
@@ -110,6 +114,7 @@ class Leadership:
             progress = Progress(self._log.last_index + 1, first_sequence=self._next_sequence)
             self.progress[replica_index], was_in_flight = progress, False
         self._admit_replica(reply.sender)
+        self.is_predecessor_alive |= reply.sender.nonce == self._predecessor_nonce
         _record_reply(progress, reply)
         if reply.conflict is None:
             progress.is_probing &= progress.matched_index < progress.next_index - 1
@@ -179,6 +184,7 @@ class Leadership:
                 (reply.sender.nonce, reply.sent_ms) if reply and has_quorum else None,
                 batch.entries or (),
                 self._health,
+                self.is_predecessor_alive,
             )
             envelopes.append(Envelope(replica_index, request, batch.entries is None))
         self._health = ()

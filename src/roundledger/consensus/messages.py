@@ -86,6 +86,8 @@ class AppendRequest(_PeerMessage, frozen=True):
     echo: tuple[Unsigned, float] | None
     entries: tuple[Entry, ...] = ()
     health: tuple[ReplicaHealth, ...] = ()
+    # The previous leader was only slow, so the election timeout may be too tight for the load.
+    is_predecessor_alive: bool = False
 
 
 class AppendReply(_PeerMessage, frozen=True):

@@ -11,7 +11,7 @@ MIN_HEARTBEATS_PER_ELECTION_TIMEOUT = 4
 class LogSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # The interval between ticks. A leader sends a heartbeat on each.
     heartbeat_interval_ms: Positive = 50
-    # A follower campaigns after 1 to 1.6 times this much silence. Repeated elections double it.
+    # A follower campaigns after 1 to 1.6 times this much silence. Needless elections double it.
     election_timeout_ms: Positive = 250
     # How long a replica may be unreachable before a cold start stops waiting for it.
     suspend_timeout_ms: Positive = 30_000

@@ -26,6 +26,7 @@ class ElectionTimer:
         self._silence_ms = 0
         self._deadline_ms = 0
         self._term_age_ms = BACKOFF_WINDOW_MS
+        self._can_back_off = False
         self._steady_ms = 0
         self.restart()
 
@@ -53,8 +54,12 @@ class ElectionTimer:
         return self._silence_ms >= self._deadline_ms
 
     def record_new_term(self) -> None:
-        """Back off if the previous term was short: the timeout may be too tight for the load."""
-        if self._term_age_ms < BACKOFF_WINDOW_MS:
+        self._can_back_off = self._term_age_ms < BACKOFF_WINDOW_MS
+        self._term_age_ms = 0
+
+    def back_off(self) -> None:
+        """Double the timeout if the previous term was short, at most once per term."""
+        if self._can_back_off:
             max_timeout_ms = MAX_BACKOFF_FACTOR * self._settings.election_timeout_ms
             self.timeout_ms = min(2 * self.timeout_ms, max_timeout_ms)
-        self._term_age_ms = self._steady_ms = 0
+            self._can_back_off, self._steady_ms = False, 0
