@@ -8,6 +8,7 @@ import time
 import traceback
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import nullcontext
 from functools import partial
 from typing import NamedTuple
 
@@ -17,6 +18,7 @@ from roundledger.protocol.digests import hash_values
 from roundledger.protocol.recipe import CodecSpec
 from roundledger.training.warmup import compile_kernels
 from tests.simulation.loop import CURRENT_PROCESS
+from tests.simulation.planted_bugs import PLANTED_BUGS, plant_bug
 from tests.simulation.scenario import Scenario
 
 
@@ -40,13 +42,15 @@ class TraceFormatter(logging.Formatter):
         return f"{self._loop.get_true_time():9.4f} {name:<16} {super().format(record)}"
 
 
-def run_seed(seed, verbosity):
+def run_seed(seed, verbosity, bug_name):
     start_seconds = time.process_time()
+    gc.collect()
     scenario, failure = Scenario(seed), None
     simulation = scenario.simulation
     logging.root.handlers[0].setFormatter(TraceFormatter(simulation.loop))
     try:
-        scenario.run()
+        with plant_bug(bug_name) if bug_name else nullcontext():
+            scenario.run()
     except Exception as error:
         failure = f"{type(error).__name__}: {error}"
         if verbosity:
@@ -61,11 +65,13 @@ def run_seed(seed, verbosity):
     )
 
 
-def run_seeds(seeds, process_count, verbosity):
+def run_seeds(seeds, arguments):
     compile_kernels([CodecSpec()])
-    gc.freeze()  # Each seed ends with a full collection, which need not visit Numba's objects.
+    gc.freeze()  # Collections between seeds need not visit Numba's objects.
+    process_count = min(arguments.process_count, len(seeds))
+    run_one = partial(run_seed, verbosity=arguments.verbose, bug_name=arguments.planted_bug)
     with ProcessPoolExecutor(process_count, multiprocessing.get_context("fork")) as pool:
-        for result in pool.map(partial(run_seed, verbosity=verbosity), seeds):
+        for result in pool.map(run_one, seeds):
             if result.failure:
                 print_progress(f"seed {result.seed} failed: {result.failure:.400}")
             yield result
@@ -81,6 +87,7 @@ def main():
     parser.add_argument(
         "-v", "--verbose", action="count", default=0, help="trace the run; twice adds error replies"
     )
+    parser.add_argument("--planted-bug", choices=PLANTED_BUGS, metavar="NAME", help="add this bug")
     arguments = parser.parse_args()
     if min(arguments.seed_count, arguments.process_count) < 1:
         parser.error("--seed-count and --process-count must be positive")
@@ -89,7 +96,7 @@ def main():
         logging.getLogger("tests").setLevel(logging.DEBUG)
 
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.seed_count)
-    results = list(run_seeds(seeds, min(arguments.process_count, len(seeds)), arguments.verbose))
+    results = list(run_seeds(seeds, arguments))
     failed_seeds = [result.seed for result in results if result.failure]
     seed_counts = Counter(name for result in results for name in result.counts)
     report = {

@@ -13,7 +13,6 @@ async def run_scenario():
 loop.run(run_scenario())
 """
 
-import asyncio
 from collections import namedtuple
 from random import Random
 
@@ -34,6 +33,7 @@ from roundledger.server.replica.node import Replica
 from roundledger.server.replica.settings import ReplicaSettings
 from tests.simulation.disk import MemoryDisk
 from tests.simulation.network import SimulatedNetwork
+from tests.support.observation import select_events, wait_for_state
 from tests.support.runs import derive_seed
 
 RecordedEvent = namedtuple("RecordedEvent", "time_seconds participant_index event")
@@ -126,15 +126,16 @@ class SimulatedCluster:
         ]
         self.network.partition(names, others)
 
+    def build_invitation(self, index, **roles):
+        invite, seed = self.keyed_run.sign_invite(index, **roles), derive_seed("invite", index)
+        return Invitation((), self.run.run_id, self.run.manifest.owner_key, invite, seed)
+
     def start_participant(
         self, index, *, is_host=True, is_auditor=False, behaviors=(), settings=None, name=None
     ):
         """Start or restart a participant with empty caches. Another `name` starts a clone."""
         name = name or format_participant_name(index)
-        invite = self.keyed_run.sign_invite(index, is_host=is_host, is_auditor=is_auditor)
-        invitation = Invitation(
-            (), self.run.run_id, self.run.manifest.owner_key, invite, derive_seed("invite", index)
-        )
+        invitation = self.build_invitation(index, is_host=is_host, is_auditor=is_auditor)
         participant = self.participants[index] = ScriptedParticipant(
             ParticipantSpec(invitation, tuple(behaviors), settings or ParticipantSettings()),
             RunResources(self.run, self.node_names),
@@ -148,19 +149,8 @@ class SimulatedCluster:
         return participant
 
     def list_events(self, event_type, participant_index=None):
-        return [
-            recorded.event
-            for recorded in self.events
-            if isinstance(recorded.event, event_type)
-            and participant_index in (None, recorded.participant_index)
-        ]
+        return select_events(self.events, event_type, participant_index)
 
     async def wait_for_state(self, condition, timeout_ms=300_000):
         """Wait until the ledger state that a reader has seen satisfies `condition`."""
-        try:
-            async with asyncio.timeout(timeout_ms / 1000):
-                return await self.observer.wait_for_state(condition)
-        except TimeoutError as error:
-            async with asyncio.timeout(timeout_ms / 1000):
-                error.add_note(str(await self.observer.reader.fetch_status()))
-            raise
+        return await wait_for_state(self.observer, condition, timeout_ms / 1000)

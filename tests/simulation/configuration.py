@@ -17,6 +17,29 @@ from tests.simulation.adversaries import ChallengeFalsely, IgnoreAudits, PassFak
 # Hosts below this index are honest, fast and stay to the end.
 RELIABLE_HOST_COUNT = 2
 HONEST_BEHAVIORS = (IgnoreAudits, Leave, Straggle)
+# With these values, a short run of a tiny model takes the paths of a long run of a large one.
+REDUCED_LIMITS = {
+    "client.reader:ROUNDS_PER_PAGE": 2,
+    "client.transfers:MIN_SNAPSHOT_RANGE_BYTES": 6_000,
+    "client.uploads:MAX_PARALLEL_UPLOADS": 1,
+    "client.weights_cache:MAX_VERSION_COUNT": 1,
+    "server.aggregator.derivation:MAX_REPLAY_ROUNDS": 2,
+    "server.aggregator.header_log:MIN_REWRITE_RECORD_COUNT": 1,
+    "server.aggregator.history:MAX_OVERHEAD_PERCENT": 500,
+    "server.aggregator.history_store:ROUNDS_PER_DIRECTORY": 3,
+    "server.aggregator.ledger_view:MAX_CACHED_FINAL_ROUNDS": 1,
+    "server.aggregator.relay:MAX_QUEUE_COUNT": 3,
+    "server.aggregator.states:SNAPSHOT_INTERVAL_ROUNDS": 2,
+    "server.aggregator.stripe:MAX_BATCH_COUNT": 2,
+    "server.aggregator.uploads:MIN_THREAD_PAYLOAD_BYTES": 0,
+    "server.follower:MAX_LAG_ENTRIES": 6,
+    "server.replica.feed:MAX_REPLY_BYTES": 1_000,
+    "server.replica.final_rounds:CACHED_ROUND_COUNT": 1,
+    "server.replica.history:MAX_WRITE_BATCH_ROUNDS": 2,
+    "storage.record_log:MAX_CACHED_SEGMENTS": 1,
+    "storage.record_log:RECORDS_PER_SEGMENT": 7,
+    "storage.segment:READ_AHEAD_BYTES": 200,
+}
 
 
 @dataclass(frozen=True)
@@ -53,6 +76,8 @@ class Configuration:
     # Unlike the synthetic program, the decoder makes auditors download weights and data.
     uses_decoder: bool = False
     has_archive: bool = False
+    # Keys of `REDUCED_LIMITS`.
+    reduced_limits: tuple = ()
     replica_settings: ReplicaSettings = field(default_factory=ReplicaSettings)
     aggregator_settings: AggregatorSettings = field(default_factory=AggregatorSettings)
 
@@ -63,6 +88,7 @@ def draw_configuration(random):
     copy_count = random.choice([1, 3, 3, 3, 3, 3, 3, replica_count, replica_count])
     aggregator_count = random.randint(copy_count, min(5, stripe_count * copy_count))
     policy = _draw_policy(random)
+    reduction_rate = random.choice([0, 0.3, 0.7])
     return Configuration(
         policy=policy,
         participants=_draw_participants(random, policy.round_ms),
@@ -71,6 +97,7 @@ def draw_configuration(random):
         referee_count=random.choice([1, 1, 1, 2]),
         uses_decoder=random.random() < 0.12,
         has_archive=random.random() < 0.12,
+        reduced_limits=tuple(name for name in REDUCED_LIMITS if random.random() < reduction_rate),
         replica_settings=_draw_replica_settings(random),
         aggregator_settings=AggregatorSettings(
             report_interval_ms=random.choice([200, 500, 500]),

@@ -136,6 +136,17 @@ async def crash_nodes(injector):
     injector.start_processes(names)
 
 
+async def disconnect_for_many_rounds(injector):
+    simulation = injector.simulation
+    names = [injector.random.choice(simulation.node_names)]
+    injector.record_fault("long_absence", names)
+    if injector.random.random() < 0.5:
+        injector.kill_processes(names, loses_power=True)
+    with injector.block_links(injector.list_links(names, simulation.node_names)):
+        await injector.hold_fault(2 * DURATIONS_MS[-1])
+    injector.start_processes(names)
+
+
 async def crash_during_write(injector):
     """Cut the power of one node, or of all, between two operations of a write."""
     simulation, random = injector.simulation, injector.random
@@ -396,6 +407,7 @@ def _is_suspended(simulation, replica_name):
 FAULTS = (
     crash_nodes,
     crash_during_write,
+    disconnect_for_many_rounds,
     cut_all_power,
     pause_nodes,
     pause_replicas,

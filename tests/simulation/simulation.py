@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import logging
+from contextlib import ExitStack
 from functools import cache
 from unittest.mock import patch
 
@@ -19,7 +20,9 @@ from tests.client.scenarios import build_decoder_recipe
 from tests.simulation.checkers import ViolationError, require_condition
 from tests.simulation.checkers.monitor import Monitor
 from tests.simulation.cluster import SimulatedCluster, format_participant_name
+from tests.simulation.configuration import REDUCED_LIMITS
 from tests.simulation.loop import SimulatedLoop
+from tests.simulation.patching import replace_attribute
 from tests.support.runs import TEST_TEXT, build_test_run
 
 # In virtual time. It covers a few of the clients' 20 s stall timeouts in sequence.
@@ -36,6 +39,10 @@ def _build_recipe(uses_decoder, stripe_count):
         return build_decoder_recipe(stripe_count)
     settings = {"parameter_count": (stripe_count - 1) * CHUNK_PARAMETERS + 64, "local_steps": 2}
     return build_recipe("synthetic", settings, TEST_TEXT, stripe_count=stripe_count)
+
+
+def _reduce_limit(target):
+    return replace_attribute(target, lambda _: REDUCED_LIMITS[target])
 
 
 def _find_first_error(error):
@@ -85,13 +92,16 @@ class Simulation(SimulatedCluster):
 
         async def run_to_end():
             await scenario
-            gc.collect()  # Reports the exceptions of tasks that only a reference cycle keeps.
+            # Reports the exceptions of tasks that only a reference cycle keeps.
+            gc.collect(generation=0)
 
         was_enabled = gc.isenabled()
         # Automatic collections would run finalizers at times that depend on earlier runs.
         gc.disable()
         try:
-            with patch("time.time", self.loop.get_wall_time):
+            with patch("time.time", self.loop.get_wall_time), ExitStack() as stack:
+                for target in self.configuration.reduced_limits:
+                    stack.enter_context(_reduce_limit(target))
                 self.loop.run(run_to_end())
         except ExceptionGroup as errors:
             raise _find_first_error(errors) from None
@@ -136,6 +146,8 @@ class Simulation(SimulatedCluster):
             except* StorageError as error:
                 self._restart_after_error(name, error)
 
+        # Monotonic clocks of different processes have unrelated origins.
+        process.monotonic_offset_seconds = self.loop.random.choice([0, 10, 100_000])
         self.network.attach(name, self.monitor.watch_node(name, node), process)
         process.start(run_node())
 
@@ -146,6 +158,9 @@ class Simulation(SimulatedCluster):
         logger.info("%s exits: %r", name, error)
         self.monitor.counts["exit_on_failing_disk"] += 1
         self.kill_process(name, loses_power=False)
+        self.schedule_restart(name)
+
+    def schedule_restart(self, name):
         supervisor = self.loop.create_process("supervisor")
         supervisor.call(self.loop.call_later, RESTART_DELAY_MS / 1000, self.start_process, name)
 
@@ -218,8 +233,11 @@ class Simulation(SimulatedCluster):
 
     def _find_defect(self):
         expected = self.monitor.state
-        for name, node in self.nodes.items():
-            if node.service.get_position() != expected.position:
+        for name in self.node_names:
+            if name in self.destroyed_names:
+                continue
+            node = self.nodes.get(name)
+            if node is None or node.service.get_position() != expected.position:
                 return f"{name} is behind {expected.position}"
             if name in self.replica_names:
                 require_condition(node.state == expected, "P5", "%s has another state", name)

@@ -22,6 +22,8 @@ class AuditChecker:
         # By seal index.
         self._seal_policies = {}
         self._screened_hosts = {}
+        # A kept contribution keeps the draw of its repeat from the terms of an earlier seal.
+        self._rounds_with_single_passes = set()
         # By beacon value.
         self._reveal_indexes = {}
         # By round number: when the latest accepted work was first committed.
@@ -42,6 +44,8 @@ class AuditChecker:
                 self._check_bounds(number, state)
             case entries.Seal():
                 self._seal_policies[state.log_index] = self._audit_policy
+                if self._audit_policy.repeat_ppm < MILLION:
+                    self._rounds_with_single_passes.add(lineage.head_round + 1)
             case entries.Commit():
                 self._start_window(lineage.rounds[lineage.head_round], state)
             case entries.RevealBeacon(value):
@@ -80,9 +84,10 @@ class AuditChecker:
         reasons |= dict.fromkeys(
             self._screened_hosts.get(round_.seal_index, ()), AuditReason.SCREEN
         )
+        auditor_count = 1 if round_.number in self._rounds_with_single_passes else 2
         for host, header in round_.headers.items():
             if reasons[host] not in (None, AuditReason.BEST_EFFORT):
-                has_passed = self._has_passed(header, 2 if policy.repeat_ppm == MILLION else 1)
+                has_passed = self._has_passed(header, auditor_count)
                 require_condition(has_passed, "P6", "%s lacks a pass of host %d", subject, host)
             is_covered = self._is_covered(header, policy.coverage)
             require_condition(is_covered, "P6", "%s lacks coverage of host %d", subject, host)

@@ -1,0 +1,189 @@
+"""Bugs that the simulator must catch. Each wraps one production function while it is planted."""
+
+import asyncio
+import copy
+import time
+from collections.abc import Callable
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from roundledger.consensus.membership import NO_QUORUM
+from roundledger.ledger import selection
+from roundledger.ledger.admission import Admission
+from tests.simulation.patching import replace_attribute
+
+
+class PlantedBug(NamedTuple):
+    # The promise whose checker must report it.
+    promise: str
+    # As `replace_attribute` takes it.
+    target: str
+    # Called with the original function, then with that function's arguments.
+    wrapper: Callable
+
+
+PLANTED_BUGS = {}
+
+
+def register_bug(promise, target):
+    def add_wrapper(wrapper):
+        PLANTED_BUGS[wrapper.__name__] = PlantedBug(promise, target, wrapper)
+        return wrapper
+
+    return add_wrapper
+
+
+def plant_bug(name):
+    """Return a context manager within which the bug exists."""
+    _, target, wrapper = PLANTED_BUGS[name]
+    return replace_attribute(
+        target, lambda original: lambda *values, **options: wrapper(original, *values, **options)
+    )
+
+
+def _replace_policy(state, **fields):
+    return replace(state, manifest=replace(state.manifest, policy=replace(state.policy, **fields)))
+
+
+@register_bug("P1", "storage.segment:SegmentFile.sync")
+def acknowledge_entries_before_fsync(sync, segment):
+    if not segment.name.endswith(".segment"):
+        sync(segment)
+
+
+@register_bug("P1", "storage.segment:SegmentFile.sync")
+def acknowledge_uploads_before_fsync(sync, segment):
+    if not segment.name.endswith(".uploads"):
+        sync(segment)
+
+
+@register_bug("P1", "consensus.leadership:Leadership.handle_reply")
+def commit_entries_held_in_memory(handle_reply, leadership, reply):
+    handle_reply(leadership, replace(reply, durable_index=reply.matched_index))
+
+
+@register_bug("P1", "consensus.membership:Membership.compute_quorum_value")
+def vote_before_rejoin(_, membership, reports):
+    values = sorted((value for _, value in reports), reverse=True)
+    return values[membership.majority - 1] if len(values) >= membership.majority else NO_QUORUM
+
+
+@register_bug("P1", "server.aggregator.peers:PeerGroup.__init__")
+def acknowledge_uploads_on_a_minority(initialize, group, *arguments):
+    initialize(group, *arguments)
+    group.majority = 1
+
+
+@register_bug("P1", "server.aggregator.history_store:HistoryStore.delete_other_copies")
+def delete_updates_of_final_rounds(delete_other_copies, store, index):
+    return delete_other_copies(store, replace(index, location=None))
+
+
+@register_bug("P2", "ledger.admission:judge_header")
+def refuse_retries_after_the_seal(judge_header, state, header):
+    admission = judge_header(state, header)
+    is_sealed = admission is Admission.ACCEPTED and state.rounds[header.slot.round_number].is_sealed
+    return Admission.ROUND_CLOSED if is_sealed else admission
+
+
+@register_bug("P2", "ledger.admission:judge_header")
+def accept_host_and_substitute(judge_header, state, header):
+    admission = judge_header(state, header)
+    return Admission.ADMISSIBLE if admission is Admission.SLOT_FILLED else admission
+
+
+@register_bug("P3", "training.aggregation:StripeSum.subtract_payloads")
+def sum_updates_that_missed_the_seal(*_):
+    pass
+
+
+@register_bug("P4", "ledger.rounds:open_round")
+def reuse_updates_of_the_abandoned_base(open_round, state, round_number):
+    if round_ := state.rounds.get(round_number):
+        round_.base_digest = state.build_checkpoint(state.head_commit).compute_weights_digest()
+    open_round(state, round_number)
+
+
+@register_bug("P4", "ledger.conditions:find_seal_blocker")
+def seal_before_recomputation_ends(find_seal_blocker, state, round_, time_ms):
+    filled_round = replace(round_, host_indexes=set(round_.contributions))
+    return find_seal_blocker(state, filled_round, time_ms)
+
+
+@register_bug("P5", "server.replica.summaries:get_current_contributions")
+def show_abandoned_contributions(_, round_):
+    return round_.contributions
+
+
+@register_bug("P5", "server.replica.applier:Applier.check_epoch")
+def ignore_the_pinned_epoch(*_):
+    pass
+
+
+@register_bug("P5", "server.replica.applier:Applier.prepare_read")
+async def answer_before_catching_up(prepare_read, applier, read):
+    if read.min_log_index or read.epoch is not None:
+        await prepare_read(applier, read)
+
+
+@register_bug("P6", "ledger.conditions:find_finality_blocker")
+def finalize_with_an_open_challenge(find_finality_blocker, state, *arguments):
+    return find_finality_blocker(replace(state, disputes=[]), *arguments)
+
+
+@register_bug("P6", "ledger.conditions:find_finality_blocker")
+def finalize_with_pending_audits(find_finality_blocker, state, *arguments):
+    return find_finality_blocker(replace(state, audits={}), *arguments)
+
+
+@register_bug("P6", "ledger.rounds:accept_headers")
+def keep_the_window_of_recomputed_work(accept_headers, state, headers):
+    round_ = copy.copy(state.open_round)
+    accept_headers(state, headers)
+    if round_:
+        state.open_round.window_start_ms = round_.window_start_ms
+
+
+@register_bug("P6", "ledger.rounds:seal_round")
+def reveal_the_beacon_before_the_seal(seal_round, state, open_index):
+    """The seal draws its sample with the value that is already public."""
+    seal_round(state, open_index)
+    selection._draw_sample(state, state.current_round)
+    state.current_round.draw_index += 1
+
+
+@register_bug("P6", "ledger.conditions:find_open_blocker")
+def exceed_the_history_bound(find_open_blocker, state):
+    return find_open_blocker(_replace_policy(state, history_bound=state.policy.history_bound + 1))
+
+
+@register_bug("P6", "ledger.conditions:find_open_blocker")
+def exceed_the_backlog_bound(find_open_blocker, state):
+    return find_open_blocker(_replace_policy(state, backlog_bound=state.policy.backlog_bound + 1))
+
+
+@register_bug("P6", "server.replica.clock:LedgerClock.advance")
+def advance_ledger_time_by_the_wall_clock(_, clock, now_ms):
+    wall_ms = int(1000 * time.time())
+    clock.time_ms += max(0, wall_ms - getattr(clock, "wall_ms", wall_ms))
+    clock.wall_ms = wall_ms
+
+
+@register_bug("P7", "server.referee.node:Referee._propose_verdict")
+def convict_an_executor_who_is_silent(propose_verdict, referee, verdict):
+    disputes = referee._follower.state.list_disputes(verdict.header.body)
+    if disputes and not verdict.fraud_proofs:
+        verdict = replace(verdict, reexecution=disputes[0].challenge.body.result)
+    return propose_verdict(referee, verdict)
+
+
+@register_bug("progress", "server.aggregator.witness:HeaderWitness.offer_header")
+def forget_late_headers(*_):
+    pass
+
+
+@register_bug("repair", "server.aggregator.history:HistoryKeeper._complete_round")
+def skip_the_repair_of_final_rounds(complete_round, keeper, round_number):
+    is_local = round_number in keeper._stripe.rounds.list_rounds()
+    return complete_round(keeper, round_number) if is_local else asyncio.sleep(0)
