@@ -33,6 +33,7 @@ _SECTIONS = {
         "end": ("orders:end_run", "Make the current round the last one."),
         "amend": ("amendments:app", "Change the audit policy, or replace leaked keys."),
         "submit": ("orders:submit_order_file", "Submit orders that were signed offline."),
+        "loadtest": ("loadtest:run_loadtest", "Rehearse a run under load and faults."),
     },
     "Use and check its checkpoints": {
         "fetch": ("checkpoints:download_checkpoint", "Download the latest final checkpoint."),

@@ -1,0 +1,122 @@
+"""What each participant does in each round. It follows from the seed, never from the servers."""
+
+import math
+from dataclasses import dataclass
+from pathlib import Path
+from random import Random
+
+from msgspec import Struct
+
+from roundledger.harness.loadtest.history import iterate_records
+from roundledger.harness.loadtest.scenario import ParticipantGroup, Scenario
+from roundledger.protocol.manifest import Manifest
+from roundledger.protocol.recipe import CodecSpec
+from roundledger.training.codecs import create_codec
+
+PLAN_FILE = "plan.bin"
+DUE_ROUND_FRACTION = 0.85
+DEFAULT_COMPUTE_ROUND_FRACTION = 0.1
+# A straggler's time is Pareto-distributed from a third of a round on; a fifth miss the deadline.
+MIN_STRAGGLER_ROUND_FRACTION = 1 / 3
+STRAGGLER_TAIL_INDEX = 1.5
+# Half of one for the assignment, one for the delta and half of one for the upload.
+ROUND_TRIPS_PER_SLOT = 2
+# Enrollment, the first poll, the ranges of a snapshot, three at a time, and the shard.
+ROUND_TRIPS_PER_START = 14
+
+
+class LoadPlan(Struct, frozen=True):
+    """All that a client process needs."""
+
+    scenario: Scenario
+    manifest: Manifest
+    node_urls: dict[str, str]
+    system_roots: bool
+    first_participant_index: int
+
+    @property
+    def round_seconds(self) -> float:
+        return self.manifest.policy.round_ms / 1000
+
+    @property
+    def round_count(self) -> int:
+        return self.manifest.policy.last_round or 0
+
+    def list_groups(self) -> list[tuple[ParticipantGroup, range]]:
+        """Return each group with its participant indexes."""
+        groups, first_index = [], self.first_participant_index
+        for group in self.scenario.participants:
+            groups.append((group, range(first_index, first_index + group.count)))
+            first_index += group.count
+        return groups
+
+    def create_random(self, *labels: object) -> Random:
+        return Random(repr((self.scenario.seed, *labels)))
+
+
+def read_plan(history_directory: Path) -> LoadPlan:
+    (plan,) = iterate_records(history_directory / PLAN_FILE, LoadPlan)
+    return plan
+
+
+@dataclass(frozen=True)
+class RoundPlan:
+    # It applies to every slot of the round, also when recomputing and substituting.
+    compute_seconds: float
+    is_offline: bool
+    is_killed: bool
+
+
+class ParticipantPlan:
+    def __init__(self, plan: LoadPlan, participant_index: int) -> None:
+        self.group = next(g for g, indexes in plan.list_groups() if participant_index in indexes)
+        self.round_seconds = plan.round_seconds
+        self._plan = plan
+        self._ordinal = participant_index - plan.first_participant_index
+        self._spread = self.group.compute_spread / math.sqrt(2)
+        median_seconds = self.group.compute_seconds
+        if median_seconds is None:
+            median_seconds = DEFAULT_COMPUTE_ROUND_FRACTION * plan.round_seconds
+        slowness = plan.create_random("host", self._ordinal).lognormvariate(0, self._spread)
+        self._median_seconds = median_seconds * slowness
+
+    def draw_round(self, round_number: int) -> RoundPlan:
+        group, random = self.group, self._plan.create_random("slot", self._ordinal, round_number)
+        seconds = self._median_seconds * random.lognormvariate(0, self._spread)
+        if random.random() < group.straggler_rate:
+            min_seconds = MIN_STRAGGLER_ROUND_FRACTION * self.round_seconds
+            seconds = max(seconds, min_seconds * random.paretovariate(STRAGGLER_TAIL_INDEX))
+        is_offline = random.random() < group.dropout_rate
+        return RoundPlan(seconds, is_offline, not is_offline and random.random() < group.kill_rate)
+
+    def list_due_rounds(self) -> tuple[int, ...]:
+        """Return the rounds that the host finishes in time if the servers take no time at all."""
+        group, recipe = self.group, self._plan.manifest.recipe
+        if group.behaviors or group.is_honest is False or not group.is_host:
+            return ()
+        download_rate = group.download_bytes_per_second or math.inf
+        upload_rate = group.upload_bytes_per_second or math.inf
+        delta_seconds = self._count_encoded_bytes(recipe.delta_codec) / download_rate
+        upload_seconds = self._count_encoded_bytes(recipe.update_codec) / upload_rate
+        upload_seconds += ROUND_TRIPS_PER_SLOT * group.round_trip_seconds
+        start_seconds = 4 * recipe.parameter_count / download_rate
+        start_seconds += ROUND_TRIPS_PER_START * group.round_trip_seconds
+
+        due_rounds = []
+        # From the round's opening until the host holds the base weights.
+        ready_seconds = start_seconds
+        stop_round = self._plan.round_count + 1
+        for number in range(group.join_round, min(stop_round, group.leave_round or stop_round)):
+            round_plan = self.draw_round(number)
+            slot_seconds = round_plan.compute_seconds + upload_seconds
+            if round_plan.is_killed and ready_seconds + slot_seconds < self.round_seconds:
+                ready_seconds += slot_seconds + group.restart_seconds + start_seconds
+            if round_plan.is_offline:
+                continue
+            if ready_seconds + slot_seconds <= DUE_ROUND_FRACTION * self.round_seconds:
+                due_rounds.append(number)
+            ready_seconds = max(0, ready_seconds - self.round_seconds) + delta_seconds
+        return tuple(due_rounds)
+
+    def _count_encoded_bytes(self, spec: CodecSpec) -> int:
+        return create_codec(spec).get_encoded_bytes(self._plan.manifest.recipe.parameter_count)

@@ -1,0 +1,178 @@
+"""A process that runs its share of a scenario's readers until SIGTERM."""
+
+import asyncio
+import itertools
+import signal
+import sys
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+from enum import StrEnum
+from pathlib import Path
+
+import uvloop
+from msgspec import Struct
+
+from roundledger.client.concurrency import TaskScope
+from roundledger.client.reader import Reader
+from roundledger.client.session import Session
+from roundledger.client.transfers import MAX_RANGE_BYTES, Downloader
+from roundledger.harness.loadtest.history import iterate_records, write_records
+from roundledger.harness.loadtest.plan import LoadPlan, read_plan
+from roundledger.harness.loadtest.recording import CallLog, RecordingTransport
+from roundledger.harness.loadtest.scenario import ReaderGroup
+from roundledger.network.http_transport import HttpTransport
+from roundledger.network.runtime import tune_garbage_collector
+from roundledger.network.tls import ServerTrust
+from roundledger.protocol.api.reads import Status
+from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.replies import RequestError
+
+LATENCIES_DIRECTORY = "latencies"
+# The standard deviation of the logarithm of a reader's rate.
+ACTIVITY_SPREAD = 1.0
+# Small, so that a read of the lineage spans requests and can span a rollback.
+ROUNDS_PER_PAGE = 4
+
+
+class Operation(StrEnum):
+    STATUS = "status"
+    CERTIFICATE = "certificate"
+    INCLUSION_PROOF = "inclusion_proof"
+    LINEAGE = "lineage"
+    ROUND = "round"
+    INCIDENTS = "incidents"
+    DOWNLOAD = "download"
+
+
+# Every operation starts with a read of the status. These are the weights of all but downloads.
+OPERATION_WEIGHTS = {
+    Operation.STATUS: 48,
+    Operation.CERTIFICATE: 20,
+    Operation.INCLUSION_PROOF: 20,
+    Operation.LINEAGE: 10,
+    Operation.INCIDENTS: 1.8,
+    Operation.ROUND: 0.2,
+}
+
+
+class ReadLatency(Struct, frozen=True, array_like=True, gc=False):
+    """The time of one operation, with its retries and failovers."""
+
+    operation: Operation
+    seconds: float
+    has_capped_link: bool
+
+
+def iterate_latencies(history_directory: Path) -> Iterator[ReadLatency]:
+    for path in (history_directory / LATENCIES_DIRECTORY).glob("*.bin"):
+        yield from iterate_records(path, ReadLatency)
+
+
+class _LoadReader:
+    def __init__(
+        self, plan: LoadPlan, group: ReaderGroup, session: Session, latencies: list[ReadLatency]
+    ) -> None:
+        self._plan = plan
+        self._group = group
+        self._reader = Reader(session)
+        self._downloader = Downloader(session, plan.manifest)
+        self._random = session.random
+        self._latencies = latencies
+
+    async def run(self) -> None:
+        """Start times do not depend on replies, so a slow server does not get less load."""
+        activity = self._random.lognormvariate(-(ACTIVITY_SPREAD**2) / 2, ACTIVITY_SPREAD)
+        rate = activity / (self._group.interval_seconds or self._plan.round_seconds)
+        next_seconds = time.monotonic()
+        while True:
+            next_seconds += self._random.expovariate(rate)
+            await asyncio.sleep(next_seconds - time.monotonic())
+            start_seconds = time.monotonic()
+            status = await self._reader.fetch_status()
+            self._record_latency(Operation.STATUS, start_seconds)
+            if (operation := self._choose_operation(status)) is not Operation.STATUS:
+                start_seconds = time.monotonic()
+                # The history holds each error and each digest, and its checker judges them.
+                with suppress(RequestError, VerificationError):
+                    await self._run_operation(operation, status)
+                self._record_latency(operation, start_seconds)
+
+    def _record_latency(self, operation: Operation, start_seconds: float) -> None:
+        is_capped = self._group.download_bytes_per_second is not None
+        self._latencies.append(ReadLatency(operation, time.monotonic() - start_seconds, is_capped))
+
+    def _choose_operation(self, status: Status) -> Operation:
+        if self._random.random() < self._group.download_rate:
+            operation = Operation.DOWNLOAD
+        else:
+            [operation] = self._random.choices([*OPERATION_WEIGHTS], [*OPERATION_WEIGHTS.values()])
+        reads_head = operation in (Operation.LINEAGE, Operation.ROUND, Operation.INCIDENTS)
+        has_subject = status.head_round if reads_head else status.final_round
+        return operation if has_subject else Operation.STATUS
+
+    def _choose_final_round(self, status: Status) -> int:
+        """Return the latest, or an older one whose age has a Pareto distribution."""
+        if self._random.random() < self._group.hot_rate:
+            return status.final_round
+        return max(1, status.final_round - int(self._random.paretovariate(1)))
+
+    async def _run_operation(self, operation: Operation, status: Status) -> None:
+        reader, epoch = self._reader, status.position.epoch
+        match operation:
+            case Operation.CERTIFICATE:
+                await reader.fetch_certificate(self._choose_final_round(status))
+            case Operation.INCLUSION_PROOF:
+                groups = [indexes for group, indexes in self._plan.list_groups() if group.is_host]
+                [indexes] = self._random.choices(groups, [*map(len, groups)])
+                round_number = self._choose_final_round(status)
+                await reader.fetch_inclusion_proof(round_number, self._random.choice(indexes))
+            case Operation.LINEAGE:
+                for first in range(status.final_round or 1, status.head_round + 1, ROUNDS_PER_PAGE):
+                    last = min(status.head_round, first + ROUNDS_PER_PAGE - 1)
+                    await reader.list_rounds(first, last, epoch)
+            case Operation.ROUND:
+                await reader.fetch_round(status.head_round, epoch)
+            case Operation.INCIDENTS:
+                await reader.fetch_incidents()
+            case Operation.DOWNLOAD:
+                round_number = self._choose_final_round(status)
+                is_latest = round_number == status.final_round
+                await self._download_checkpoint(None if is_latest else round_number)
+
+    async def _download_checkpoint(self, round_number: int | None) -> None:
+        finalization = (await self._reader.fetch_certificate(round_number)).finalization
+        for index, digest in enumerate(finalization.checkpoint.stripe_weights):
+            download = self._downloader.plan_weights(index, finalization.round_number, digest)
+            # As with a plain HTTP client, a slow reader then holds a large reply at the server.
+            download.range_bytes = MAX_RANGE_BYTES
+            await self._downloader.complete_download(download)
+
+
+async def _run_readers(directory: Path, process_index: int, process_count: int) -> None:
+    plan, log = read_plan(directory), CallLog(directory)
+    trust = ServerTrust(plan.manifest.owner_key, plan.system_roots)
+    latencies: list[ReadLatency] = []
+
+    async def run_reader(name: str, group: ReaderGroup) -> None:
+        rate = group.download_bytes_per_second
+        async with HttpTransport(plan.node_urls, trust, download_bytes_per_second=rate) as inner:
+            transport, random = RecordingTransport(inner, log, name), plan.create_random(name)
+            session = Session(transport, plan.manifest.list_replica_names(), random)
+            await _LoadReader(plan, group, session, latencies).run()
+
+    stop_event = asyncio.Event()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop_event.set)
+    readers = enumerate(group for group in plan.scenario.readers for _ in range(group.count))
+    tune_garbage_collector()
+    async with TaskScope() as scope:
+        for index, group in itertools.islice(readers, process_index, None, process_count):
+            scope.create_task(run_reader(f"reader-{index}", group))
+        print("started", flush=True)
+        await stop_event.wait()
+    log.flush()
+    write_records(directory / LATENCIES_DIRECTORY / f"{process_index}.bin", latencies)
+
+
+if __name__ == "__main__":
+    uvloop.run(_run_readers(Path(sys.argv[1]), int(sys.argv[2]), int(sys.argv[3])))

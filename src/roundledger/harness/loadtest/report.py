@@ -1,0 +1,200 @@
+"""Turns what a load test observed into its figures."""
+
+import itertools
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from msgspec import Struct
+
+from roundledger.harness.loadtest.history import FaultRecord, Summary
+from roundledger.harness.loadtest.plan import LoadPlan
+from roundledger.harness.loadtest.reader_process import iterate_latencies
+from roundledger.harness.loadtest.scenario import LedgerEvent
+from roundledger.harness.loadtest.timeline import TimedEvent, Timeline
+from roundledger.ledger.state import LedgerState
+from roundledger.protocol.history import FinalRound
+
+MAX_LISTED_VIOLATIONS = 100
+
+
+class Distribution(Struct, frozen=True):
+    count: int
+    p50: float
+    p99: float
+    max: float
+
+
+class RollbackReport(Struct, frozen=True):
+    round_count: int
+    # From the conviction until the old head is committed again. None if it never was.
+    seconds: float | None
+
+
+class FaultReport(Struct, frozen=True):
+    kind: str
+    targets: tuple[str, ...]
+    next_commit_seconds: float | None
+
+
+class LoadReport(Struct, frozen=True):
+    goodput: float
+    due_slots: int
+    # By the name of the group.
+    lost_due_slots: dict[str, int]
+    # Achieved over scheduled, at most 1.
+    round_rate: float
+    final_rounds: int
+    fakes_signed: int
+    fakes_finalized: int
+    convicted_participants: list[int]
+    violations: int
+    violation_messages: list[str]
+    round_seconds: Distribution | None
+    finality_lag_seconds: Distribution | None
+    turnaround_seconds: Distribution | None
+    turnaround_outside_faults_seconds: Distribution | None
+    # By operation, for readers whose link has no cap.
+    read_seconds: dict[str, Distribution | None]
+    rollbacks: list[RollbackReport]
+    faults: list[FaultReport]
+    # The indexes of the scenario's faults whose event never occurred.
+    skipped_faults: list[int]
+
+
+@dataclass(frozen=True)
+class Observations:
+    plan: LoadPlan
+    summary: Summary
+    state: LedgerState
+    final_rounds: list[FinalRound]
+    timeline: Timeline
+    # By round and host: when the host first held that round's verified base.
+    weights_times: dict[tuple[int, int], float]
+    fakes_finalized: int
+    skipped_faults: list[int]
+    # What the history cannot show: crashes of nodes, and copies that were not repaired.
+    node_problems: list[str]
+
+
+def summarize_distribution(samples: Iterable[float]) -> Distribution | None:
+    """Use nearest-rank percentiles. Return None if there is no sample."""
+    if not (ordered := sorted(samples)):
+        return None
+    values = (round(ordered[math.ceil(share * len(ordered)) - 1], 4) for share in (0.5, 0.99, 1))
+    return Distribution(len(ordered), *values)
+
+
+def build_report(observed: Observations, history: Path, violations: list[str]) -> LoadReport:
+    summary, timeline = observed.summary, observed.timeline
+    due_count = sum(len(truth.due_rounds) for truth in summary.participants)
+    lost_counts = _count_lost_slots(observed)
+    commits = timeline.list_events(LedgerEvent.COMMIT)
+    # A later commit of a round replaces an abandoned one.
+    commit_times = {item.round_number: item.observed_seconds for item in commits}
+    round_rate = _compute_round_rate(observed, commit_times)
+    slot_share = 1 - lost_counts.total() / due_count if due_count else 0
+    violations = [*violations, *observed.node_problems]
+    turnarounds = _list_turnarounds(observed)
+    return LoadReport(
+        goodput=0 if violations else round(slot_share * round_rate, 4),
+        due_slots=due_count,
+        lost_due_slots=dict(lost_counts),
+        round_rate=round(round_rate, 4),
+        final_rounds=observed.state.final_round,
+        fakes_signed=len(summary.fake_headers),
+        fakes_finalized=observed.fakes_finalized,
+        convicted_participants=sorted(observed.state.convictions),
+        violations=len(violations),
+        violation_messages=violations[:MAX_LISTED_VIOLATIONS],
+        round_seconds=summarize_distribution(
+            later.observed_seconds - earlier.observed_seconds
+            for earlier, later in itertools.pairwise(commits)
+        ),
+        finality_lag_seconds=summarize_distribution(
+            item.observed_seconds - commit_times[item.round_number]
+            for item in timeline.list_events(LedgerEvent.FINALIZE)
+        ),
+        turnaround_seconds=summarize_distribution(end - start for start, end in turnarounds),
+        turnaround_outside_faults_seconds=summarize_distribution(
+            end - start for start, end in turnarounds if not _overlaps_fault(observed, start, end)
+        ),
+        read_seconds=_summarize_reads(history),
+        rollbacks=_list_rollbacks(observed, commits),
+        faults=[_describe_fault(fault, commits) for fault in summary.faults],
+        skipped_faults=observed.skipped_faults,
+    )
+
+
+def _count_lost_slots(observed: Observations) -> Counter[str]:
+    final_hosts = {
+        final.commit.round_number: {item.host_index for item in final.contributions}
+        for final in observed.final_rounds
+    }
+    return Counter(
+        truth.group_name
+        for truth in observed.summary.participants
+        for round_number in truth.due_rounds
+        if truth.participant_index not in final_hosts.get(round_number, ())
+    )
+
+
+def _compute_round_rate(observed: Observations, commit_times: dict[int, float]) -> float:
+    """Measure from the first opening until the final lineage's commit of the last round."""
+    if not observed.state.is_run_complete or not observed.final_rounds:
+        return 0
+    start_seconds = observed.timeline.list_events(LedgerEvent.OPEN)[0].observed_seconds
+    elapsed_seconds = commit_times[observed.state.final_round] - start_seconds
+    return min(1, observed.state.final_round * observed.plan.round_seconds / elapsed_seconds)
+
+
+def _list_turnarounds(observed: Observations) -> list[tuple[float, float]]:
+    """Return, for each due slot, the previous round's close and the arrival of the weights."""
+    close_times, weights_times = observed.timeline.estimate_close_times(), observed.weights_times
+    return [
+        (close_times[number - 1], weights_times[number, truth.participant_index])
+        for truth in observed.summary.participants
+        for number in truth.due_rounds[1:]  # The first one includes the host's start.
+        if number - 1 in close_times and (number, truth.participant_index) in weights_times
+    ]
+
+
+def _overlaps_fault(observed: Observations, start_seconds: float, end_seconds: float) -> bool:
+    """A fault counts until one round after its end, or after its start if it has no end."""
+    return any(
+        fault.start_seconds <= end_seconds
+        and start_seconds - observed.plan.round_seconds
+        <= (fault.end_seconds or fault.start_seconds)
+        for fault in observed.summary.faults
+    )
+
+
+def _summarize_reads(history: Path) -> dict[str, Distribution | None]:
+    samples = defaultdict(list)
+    for latency in iterate_latencies(history):
+        if not latency.has_capped_link:
+            samples[latency.operation.value].append(latency.seconds)
+    return {name: summarize_distribution(samples[name]) for name in sorted(samples)}
+
+
+def _measure_delay(start_seconds: float, events: Iterable[TimedEvent]) -> float | None:
+    """Return the time until the first of `events` that follows `start_seconds`."""
+    delays = (item.observed_seconds - start_seconds for item in events)
+    return next((round(delay, 4) for delay in delays if delay > 0), None)
+
+
+def _list_rollbacks(observed: Observations, commits: Sequence[TimedEvent]) -> list[RollbackReport]:
+    reports, starts = [], observed.timeline.list_events(LedgerEvent.ROLLBACK)
+    for rollback, start in zip(observed.state.rollbacks, starts, strict=True):
+        round_count = len(rollback.abandoned)
+        old_head = rollback.first_round + round_count - 1
+        recommits = (item for item in commits if item.round_number >= old_head)
+        seconds = _measure_delay(start.observed_seconds, recommits) if round_count else 0
+        reports.append(RollbackReport(round_count, seconds))
+    return reports
+
+
+def _describe_fault(fault: FaultRecord, commits: Sequence[TimedEvent]) -> FaultReport:
+    return FaultReport(fault.kind, fault.target_names, _measure_delay(fault.start_seconds, commits))

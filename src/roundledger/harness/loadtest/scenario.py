@@ -1,0 +1,196 @@
+"""The scenario file. docs/loadtest.md describes each setting."""
+
+from collections import Counter
+from enum import StrEnum
+from pathlib import Path
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct, to_builtins
+
+from roundledger.client.context import ParticipantSettings
+from roundledger.harness.behaviors import AnyBehavior
+from roundledger.owner.settings import MAX_SECONDS, Rate, RunSettings, Seconds
+from roundledger.protocol.encoding import Positive, Unsigned
+from roundledger.storage.settings_files import convert_settings, read_settings
+
+MAX_CLIENT_COUNT = 100_000
+MAX_SLOT_COUNT = 10_000_000
+MAX_GROUP_COUNT = 100
+MAX_FAULT_COUNT = 1_000
+MAX_COPY_COUNT = 100
+
+ClientCount = Annotated[int, Meta(ge=1, le=MAX_CLIENT_COUNT)]
+Delay = Annotated[float, Meta(ge=0, le=MAX_SECONDS)]
+Bandwidth = Annotated[float, Meta(ge=1, le=1e12)]
+GroupName = Annotated[str, Meta(pattern=r"\A[\w-]{1,50}\Z")]
+
+
+class ParticipantGroup(Struct, frozen=True, forbid_unknown_fields=True):
+    name: GroupName
+    count: ClientCount = 1
+    role: Literal["host", "auditor", "both"] = "host"
+
+    # The median time of one slot. Default: a tenth of a round.
+    compute_seconds: Delay | None = None
+    # The standard deviation of its logarithm. Half of the variance is between hosts.
+    compute_spread: Annotated[float, Meta(ge=0, le=3)] = 0.5
+    straggler_rate: Rate = 0
+    dropout_rate: Rate = 0
+    join_round: Positive = 1
+    leave_round: Positive | None = None
+    kill_rate: Rate = 0
+    restart_seconds: Delay = 0.2
+
+    retry_count: Annotated[int, Meta(ge=0, le=MAX_COPY_COUNT)] = 0
+    clone_count: Annotated[int, Meta(ge=0, le=MAX_COPY_COUNT)] = 0
+    lost_reply_rate: Annotated[float, Meta(ge=0, le=0.5)] = 0
+    round_trip_seconds: Delay = 0
+    upload_bytes_per_second: Bandwidth | None = None
+    download_bytes_per_second: Bandwidth | None = None
+
+    # For the whole group.
+    audits_per_round: Annotated[float, Meta(gt=0, le=1e9)] | None = None
+    behaviors: tuple[AnyBehavior, ...] = ()
+    # The group is honest until the rollback that starts this epoch.
+    behaviors_epoch: Unsigned = 0
+    # Default: whether `behaviors` is empty.
+    is_honest: bool | None = None
+
+    def __post_init__(self) -> None:
+        if self.leave_round is not None and self.leave_round <= self.join_round:
+            raise ValueError(
+                f"leave_round={self.leave_round} must be after join_round={self.join_round}"
+            )
+
+    @property
+    def is_host(self) -> bool:
+        return self.role != "auditor"
+
+    @property
+    def is_auditor(self) -> bool:
+        return self.role != "host"
+
+    def build_settings(self) -> ParticipantSettings:
+        limit = self.audits_per_round
+        return ParticipantSettings(
+            is_host=self.is_host,
+            is_auditor=self.is_auditor,
+            max_audits_per_round=limit / self.count if limit else None,
+        )
+
+
+class ReaderGroup(Struct, frozen=True, forbid_unknown_fields=True):
+    count: ClientCount
+    # The group's mean time between two operations of one reader. Default: one round.
+    interval_seconds: Seconds | None = None
+    download_rate: Rate = 0.1
+    hot_rate: Rate = 0.8
+    download_bytes_per_second: Bandwidth | None = None
+
+
+class FaultKind(StrEnum):
+    KILL = "kill"
+    PAUSE = "pause"
+    ISOLATE = "isolate"
+    BLOCK_OUTGOING = "block_outgoing"
+    BLOCK_INCOMING = "block_incoming"
+    SLOW_NETWORK = "slow_network"
+    WIPE = "wipe"
+    RESTORE = "restore"
+    POWER_LOSS = "power_loss"
+    FLIP_BITS = "flip_bits"
+    FULL_DISK = "full_disk"
+    SLOW_DISK = "slow_disk"
+    CLOCK_JUMP = "clock_jump"
+
+
+class LedgerEvent(StrEnum):
+    """The tag of a ledger entry that took effect, or the start of an epoch."""
+
+    OPEN = "open"
+    ACCEPT = "accept"
+    APPOINT = "appoint"
+    SEAL = "seal"
+    BEACON = "beacon"
+    COMMIT = "commit"
+    PASSES = "passes"
+    FINALIZE = "finalize"
+    DISPUTE = "dispute"
+    VERDICT = "verdict"
+    ROLLBACK = "rollback"
+
+
+# The one setting that each of these kinds needs, and that no other kind takes.
+_KIND_SETTINGS = {
+    FaultKind.SLOW_NETWORK: "latency_seconds",
+    FaultKind.SLOW_DISK: "latency_seconds",
+    FaultKind.RESTORE: "copy_round",
+    FaultKind.FLIP_BITS: "bit_count",
+    FaultKind.CLOCK_JUMP: "offset_seconds",
+}
+
+
+class Fault(Struct, frozen=True, forbid_unknown_fields=True):
+    kind: FaultKind
+    targets: Annotated[tuple[GroupName, ...], Meta(min_length=1)]
+    # It starts `after_seconds` after the first `event` with at least this round and epoch.
+    event: LedgerEvent = LedgerEvent.OPEN
+    round: Positive = 1
+    epoch: Unsigned = 0
+    after_seconds: Delay = 0
+    # None: it is never undone.
+    duration_seconds: Delay | None = None
+
+    latency_seconds: Seconds | None = None
+    copy_round: Positive | None = None
+    bit_count: Annotated[int, Meta(ge=1, le=10_000)] | None = None
+    offset_seconds: Annotated[float, Meta(ge=-1e9, le=1e9)] | None = None
+
+    def __post_init__(self) -> None:
+        for name in _KIND_SETTINGS.values():
+            is_needed = _KIND_SETTINGS.get(self.kind) == name
+            if is_needed == (getattr(self, name) is None):
+                raise ValueError(f"kind={self.kind} {'needs' if is_needed else 'takes no'} {name}")
+
+
+class Scenario(Struct, frozen=True, forbid_unknown_fields=True):
+    run: RunSettings
+    participants: Annotated[tuple[ParticipantGroup, ...], Meta(max_length=MAX_GROUP_COUNT)]
+    readers: Annotated[tuple[ReaderGroup, ...], Meta(max_length=MAX_GROUP_COUNT)] = ()
+    faults: Annotated[tuple[Fault, ...], Meta(max_length=MAX_FAULT_COUNT)] = ()
+    format_version: Literal[1] = 1
+    seed: Unsigned = 0
+    # The longest time without a commit or finalization. Default: 60 s plus 10 rounds.
+    stall_timeout_seconds: Seconds | None = None
+
+    def __post_init__(self) -> None:
+        if self.run.rounds.last_round is None:
+            raise ValueError("a scenario needs run.rounds.last_round")
+        if not self.count_initial_hosts():
+            raise ValueError("no group of participants has hosts with join_round=1")
+        name, use_count = Counter(group.name for group in self.participants).most_common(1)[0]
+        if use_count > 1:
+            raise ValueError(f"{use_count} groups of participants have the name {name!r}")
+        client_count = sum(group.count * (1 + group.clone_count) for group in self.participants)
+        slot_count = client_count * self.run.rounds.last_round
+        client_count += sum(group.count for group in self.readers)
+        if client_count > MAX_CLIENT_COUNT or slot_count > MAX_SLOT_COUNT:
+            raise ValueError(
+                f"the scenario has {client_count} clients and {slot_count} slots; "
+                f"the limits are {MAX_CLIENT_COUNT} and {MAX_SLOT_COUNT}"
+            )
+
+    def count_initial_hosts(self) -> int:
+        return sum(g.count for g in self.participants if g.is_host and g.join_round == 1)
+
+
+def read_scenario(
+    path: Path, *, replica_count: int | None = None, seed: int | None = None
+) -> Scenario:
+    """Parse and validate a scenario file. Arguments other than None override its settings."""
+    document = to_builtins(read_settings(path, Scenario))
+    if replica_count is not None:
+        document["run"]["cluster"]["replica_count"] = replica_count
+    if seed is not None:
+        document["seed"] = seed
+    return convert_settings(document, Scenario, f"{path} with overrides")
