@@ -1,0 +1,113 @@
+"""The checks that apply to every call, and the dispatch to those of its endpoint."""
+
+from typing import Any
+
+from msgspec.structs import replace
+
+from roundledger.harness.checker.reads import ReadChecker
+from roundledger.harness.checker.timeline import Timeline
+from roundledger.harness.checker.uploads import UploadChecker
+from roundledger.harness.checker.violations import (
+    Check,
+    ViolationError,
+    ViolationLog,
+    require_equal,
+    require_fields,
+)
+from roundledger.harness.loadtest.history import BulkBytes, Call, Summary
+from roundledger.protocol import replies
+from roundledger.protocol.api.participation import EnrollRequest
+from roundledger.protocol.api.reads import Status
+from roundledger.protocol.api.stripes import ByteRange, ObjectRead, RangeRead, StripeUpload
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.enrollment import Enrollment
+from roundledger.protocol.replies import ErrorReply, Position
+
+
+class CallChecker:
+    def __init__(self, timeline: Timeline, summary: Summary, log: ViolationLog) -> None:
+        self._timeline = timeline
+        self._log = log
+        self._cheaters = {p.participant_index for p in summary.participants if not p.is_honest}
+        self._reads = ReadChecker(timeline)
+        self._uploads = UploadChecker(timeline)
+        # (digest of the bytes, size of the object) of each range that was served.
+        self._served_ranges: dict[RangeRead, tuple[Digest, int]] = {}
+
+    def check_call(self, call: Call) -> None:
+        request, reply = call.decode_request(), call.decode_reply()
+        position = getattr(reply or call.error, "position", None)
+        try:
+            if isinstance(reply, ByteRange) and call.bulk:
+                self._check_download(request, reply, call.bulk)
+            if position is None:
+                return
+            self._check_position(position)
+            if call.error:
+                self._check_error(call, request, call.error, position)
+            else:
+                self._check_reply(request, reply, position)
+        except ViolationError as error:
+            source = f"{call.endpoint_name} of {call.client_name} at {call.node_name}"
+            location = f", log_index={position.log_index}" if position else ""
+            self._log.add_violation(error.check, f"{source}{location}: {error}")
+
+    def _check_position(self, position: Position) -> None:
+        states = self._timeline.states
+        if position.log_index >= len(states):
+            raise ViolationError(Check.DURABLE_LEDGER, f"the ledger ends at {len(states) - 1}")
+        require_fields(Check.EPOCH, position, epoch=states[position.log_index].epoch)
+
+    def _check_reply(self, request: Any, reply: Any, position: Position) -> None:
+        # A replica that cannot serve still reports its status, and marks it as stale.
+        if not isinstance(reply, Status) or reply.is_serving:
+            _check_freshness(request, position)
+        if isinstance(request, StripeUpload):
+            self._uploads.check_status(request.header.body, reply.status, position.log_index)
+        elif isinstance(request, EnrollRequest):
+            self._check_enrollment(request.enrollment, position.log_index)
+        else:
+            self._reads.check_reply(request, reply, position.log_index)
+
+    def _check_error(self, call: Call, request: Any, error: ErrorReply, position: Position) -> None:
+        match error.code:
+            case replies.UnavailableError.code:
+                pass
+            case replies.InvalidRequestError.code | replies.TooLargeError.code:
+                if call.participant_index not in self._cheaters:
+                    message = f"{error.code} for an honest request: {error.message}"
+                    raise ViolationError(Check.ERROR_MEANING, message)
+            case replies.NotFoundError.code:
+                _check_freshness(request, position)
+                self._reads.check_not_found(request, position.log_index)
+            case replies.StaleBaseError.code | replies.RoundClosedError.code:
+                _check_freshness(request, position)
+                if isinstance(request, StripeUpload):
+                    self._uploads.check_refusal(request.header.body, error.code, position.log_index)
+                    self._reads.check_assignment(error.assignment, position.log_index)
+            case replies.EpochSupersededError.code:
+                pinned_epoch = getattr(request, "epoch", None)
+                if pinned_epoch is None or pinned_epoch >= position.epoch:
+                    message = f"{error.code} in epoch {position.epoch} for epoch={pinned_epoch}"
+                    raise ViolationError(Check.PINNED_EPOCH, message)
+            case _:
+                raise ViolationError(Check.ERROR_MEANING, f"undocumented code {error.code!r}")
+
+    def _check_enrollment(self, enrollment: Enrollment, log_index: int) -> None:
+        member = self._timeline.members.get(enrollment.invite.body.participant_index)
+        key = member.public_key if member and member.enroll_index <= log_index else None
+        require_equal(Check.DURABLE_ACKNOWLEDGEMENT, "the enrolled key", key, enrollment.public_key)
+
+    def _check_download(self, request: RangeRead, reply: ByteRange, bulk: BulkBytes) -> None:
+        if isinstance(request, ObjectRead) and bulk.byte_count == reply.total_bytes:
+            require_fields(Check.IMMUTABLE_OBJECT, bulk, digest=request.digest)
+        served = (bulk.digest, reply.total_bytes)
+        first = self._served_ranges.setdefault(replace(request, max_bytes=bulk.byte_count), served)
+        require_equal(Check.IMMUTABLE_OBJECT, "the range's (digest, total_bytes)", served, first)
+
+
+def _check_freshness(request: object, position: Position) -> None:
+    if position.log_index < (min_log_index := getattr(request, "min_log_index", 0)):
+        raise ViolationError(Check.MIN_LOG_INDEX, f"the request has min_log_index={min_log_index}")
+    if (pinned_epoch := getattr(request, "epoch", None)) is not None:
+        require_fields(Check.PINNED_EPOCH, position, epoch=pinned_epoch)

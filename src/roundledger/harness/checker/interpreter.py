@@ -1,0 +1,228 @@
+"""Derives the timeline from the ledger's entries, by the documented rules."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+
+from roundledger.harness.checker.audit_rules import AuditRules
+from roundledger.harness.checker.effects import ObservedEffects
+from roundledger.harness.checker.timeline import NEVER, Member, RoundAttempt, State, Timeline
+from roundledger.harness.checker.violations import Check, Violation, ViolationLog
+from roundledger.protocol import entries
+from roundledger.protocol.api.reads import Phase
+from roundledger.protocol.audits import Challenge, get_claimed_result
+from roundledger.protocol.contributions import Header
+from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.evidence import Verdict
+from roundledger.protocol.history import CommittedRound, Rollback
+
+
+class LedgerInterpreter:
+    def __init__(self, timeline: Timeline, effects: ObservedEffects, log: ViolationLog) -> None:
+        self._timeline = timeline
+        self._effects = effects
+        self._log = log
+        self._rules = AuditRules(timeline)
+        # The current lineage by round number. Only its last attempt can be uncommitted.
+        self._lineage = [timeline.states[0].final]
+        self._final_round = 0
+        self._sealed: dict[int, RoundAttempt] = {}
+        self._challenges: defaultdict[Header, list[Challenge]] = defaultdict(list)
+        self._reported_offenders: defaultdict[int, set[int]] = defaultdict(set)
+        for conviction in effects.convictions:
+            self._reported_offenders[conviction.log_index].add(conviction.participant_index)
+        self._log_index = self._time_ms = 0
+
+    def apply_entry(self, encoded_entry: bytes, entry: entries.Entry | None) -> None:
+        timeline = self._timeline
+        self._log_index += 1
+        if entry:
+            self._time_ms = max(self._time_ms, entry.time_ms)
+            self._apply_command(entry.command)
+        last = self._lineage[-1]
+        phase = last.get_phase(self._log_index)
+        state = State(
+            epoch=len(timeline.rollbacks),
+            final=self._lineage[self._final_round],
+            head=self._lineage[-2] if phase in (Phase.OPEN, Phase.SEALED) else last,
+            open_attempt=last if phase == Phase.OPEN else None,
+            last_opened_round=len(timeline.attempts) - 1,
+            chain_digest=entries.extend_chain(timeline.states[-1].chain_digest, encoded_entry),
+        )
+        timeline.entries.append(encoded_entry)
+        timeline.states.append(state)
+
+    def _apply_command(self, command: entries.Command) -> None:
+        timeline, log_index, last = self._timeline, self._log_index, self._lineage[-1]
+        match command:
+            case entries.Enroll(enrollment):
+                invite = enrollment.invite.body
+                member = Member(log_index, enrollment.public_key, invite.is_host)
+                timeline.members.setdefault(invite.participant_index, member)
+            case entries.ApplyOrder():
+                raise ConfigurationError(
+                    f"ledger entry {log_index} is an owner's order; a load test must run without"
+                )
+            case entries.OpenRound(round_number):
+                self._open_round(round_number)
+            case entries.Accept(headers):
+                for header in (signed.body for signed in headers):
+                    if timeline.is_admissible(header, log_index):
+                        accepted = self._rules.accept_header(header, log_index)
+                        last.slots[header.slot.host_index] = accepted
+            case entries.AppointSubstitutes(last.open_index, appointments):
+                for item in appointments:
+                    key = (item.host_index, item.substitute_index)
+                    last.appointments.setdefault(key, log_index)
+            case entries.Seal(last.open_index) if last.get_phase(log_index) == Phase.OPEN:
+                self._seal_round(last)
+            case entries.Commit(last.seal_index) if last.commit is None:
+                self._commit_round(last, command)
+            case entries.RevealBeacon():
+                self._rules.last_beacon_index = log_index
+            case entries.RecordScreens(seal_index, host_indexes) if seal_index in self._sealed:
+                if self._sealed[seal_index].screened_hosts is None:
+                    self._sealed[seal_index].screened_hosts = host_indexes
+            case entries.RecordPasses(passes):
+                for body in (signed.body for signed in passes):
+                    self._rules.passes[body.header_digest].append((log_index, body.auditor_index))
+            case entries.OpenDispute(challenge):
+                self._open_dispute(challenge.body)
+            case entries.RecordVerdict(verdict):
+                self._apply_verdict(verdict)
+            case entries.RecordEquivocation(proof) if proof.is_conflicting:
+                self._convict_offenders({proof.first.body.executor_index})
+            case entries.Finalize(seal_index) if seal_index in self._sealed:
+                self._finalize_round(self._sealed[seal_index])
+
+    def _judge_effect(self, event: str, is_observed: bool, violations: Iterable[Violation]) -> bool:
+        """Return whether the entry took effect. `violations` count only if it was observed to."""
+        if not is_observed:
+            return not any(violations) and not self._effects.is_replaced(self._log_index)
+        for item in violations:
+            message = f"{event} at log_index={self._log_index} although {item.message}"
+            self._log.add_violation(item.check, message)
+        return True
+
+    def _open_round(self, round_number: int) -> None:
+        timeline, log_index, parent = self._timeline, self._log_index, self._lineage[-1]
+        is_observed = log_index in self._effects.referenced_indexes
+        if is_observed and round_number <= self._final_round:
+            message = f"final round {round_number} reopened at log_index={log_index}"
+            self._log.add_violation(Check.FINAL_ROUND, message)
+        if round_number != len(self._lineage) or parent is not timeline.states[-1].head:
+            return
+        is_new = round_number == len(timeline.attempts)
+        violations = self._rules.find_opening_violations(log_index) if is_new else ()
+        if not self._judge_effect(f"round {round_number} opened", is_observed, violations):
+            return
+        attempt = RoundAttempt(timeline.run, round_number, parent, log_index)
+        if is_new:
+            timeline.attempts.append([])
+        else:
+            self._inherit_slots(attempt, timeline.attempts[round_number][-1])
+        timeline.attempts[round_number].append(attempt)
+        self._lineage.append(attempt)
+
+    def _inherit_slots(self, attempt: RoundAttempt, previous: RoundAttempt) -> None:
+        convicted = self._timeline.conviction_indexes.keys()
+        attempt.earlier_hosts = previous.earlier_hosts.union(previous.slots)
+        attempt.window_start_ms = previous.window_start_ms
+        attempt.roster = previous.roster
+        if attempt.roster is None and previous.seal_index != NEVER:
+            attempt.roster = frozenset(previous.slots)
+        attempt.slots = {
+            host_index: accepted
+            for host_index, accepted in previous.slots.items()
+            if previous.base_digest == attempt.base_digest
+            and convicted.isdisjoint((host_index, accepted.header.executor_index))
+        }
+
+    def _seal_round(self, attempt: RoundAttempt) -> None:
+        lost = attempt.earlier_hosts.difference(attempt.slots, self._timeline.conviction_indexes)
+        message = f"it lacks the accepted hosts {sorted(lost)}"
+        violations = [Violation(Check.HONEST_WORK_KEPT, message)] if lost else []
+        is_observed = self._log_index in self._effects.referenced_indexes
+        if self._judge_effect(f"round {attempt.round_number} was sealed", is_observed, violations):
+            attempt.seal_index = self._log_index
+            self._sealed[self._log_index] = attempt
+
+    def _commit_round(self, attempt: RoundAttempt, command: entries.Commit) -> None:
+        attempt.commit = CommittedRound(
+            round_number=attempt.round_number,
+            base_digest=attempt.base_digest,
+            seal_index=command.seal_index,
+            commit_index=self._log_index,
+            committed_ms=self._time_ms,
+            contribution_count=len(attempt.slots),
+            results=command.results,
+        )
+        # A round of kept contributions alone keeps the window of its previous commit.
+        earlier_attempts = self._timeline.attempts[attempt.round_number][:-1]
+        commit_indexes = [item.commit.commit_index for item in earlier_attempts if item.commit]
+        accept_indexes = [accepted.accept_index for accepted in attempt.slots.values()]
+        if max(accept_indexes, default=0) >= max(commit_indexes, default=0):
+            attempt.window_start_ms = self._time_ms
+
+    def _finalize_round(self, attempt: RoundAttempt) -> None:
+        log_index, round_number = self._log_index, attempt.round_number
+        observed_index, observed_round = self._effects.find_next_final_round(log_index)
+        if (
+            round_number != self._final_round + 1
+            or attempt.get_phase(log_index) != Phase.COMMITTED
+            or observed_round < round_number
+        ):
+            return
+        is_observed = observed_index < self._effects.repeat_indexes.get(log_index, NEVER)
+        violations = self._rules.find_finality_violations(attempt, log_index, self._time_ms)
+        if self._judge_effect(f"round {round_number} became final", is_observed, violations):
+            attempt.final_index, self._final_round = log_index, round_number
+
+    def _open_dispute(self, challenge: Challenge) -> None:
+        header = challenge.header.body
+        if self._timeline.is_convicted(challenge.challenger_index, self._log_index):
+            return
+        self._challenges[header].append(challenge)
+        if self._effects.last_verdict_indexes.get(header, 0) > self._log_index:
+            self._rules.held_rounds.setdefault(header, len(self._timeline.attempts) - 1)
+
+    def _apply_verdict(self, verdict: Verdict) -> None:
+        header, result = verdict.header.body, verdict.reexecution
+        reported = self._reported_offenders[self._log_index]
+        is_last = self._effects.last_verdict_indexes[header] == self._log_index
+        if result is None and not reported and not is_last:
+            # A pass or a finalization preceded this verdict, so the referee had to re-execute.
+            return
+        self._rules.held_rounds.pop(header, None)
+        challenges, passes = self._challenges.pop(header, []), self._rules.get_passes(header)
+        disproved = {proof.party_index for proof in verdict.fraud_proofs}
+        required = disproved & {header.executor_index} if challenges else set()
+        if result is not None:
+            disproved.update(item.challenger_index for item in challenges if item.result != result)
+            if result == get_claimed_result(header):
+                passes.append((self._log_index, None))
+            else:
+                required.add(header.executor_index)
+                disproved.update(auditor for _, auditor in passes if auditor is not None)
+        # The ledger may have skipped a logged pass or challenge, and then convicts nobody for it.
+        self._convict_offenders(required | (disproved & reported))
+
+    def _convict_offenders(self, offenders: set[int]) -> None:
+        timeline = self._timeline
+        offenders = offenders - timeline.conviction_indexes.keys()
+        timeline.conviction_indexes.update(dict.fromkeys(offenders, self._log_index))
+        affected_rounds = (
+            attempt.round_number
+            for attempt in self._lineage[self._final_round + 1 :]
+            for host_index, accepted in attempt.slots.items()
+            if host_index in offenders or accepted.header.executor_index in offenders
+        )
+        if (first_round := next(affected_rounds, None)) is None:
+            return
+        self._lineage, abandoned = self._lineage[:first_round], self._lineage[first_round:]
+        for attempt in abandoned:
+            attempt.abandon_index = self._log_index
+        commits = tuple(attempt.commit for attempt in abandoned if attempt.commit)
+        epoch = len(timeline.rollbacks) + 1
+        timeline.rollbacks.append(
+            Rollback(epoch, self._log_index, self._time_ms, first_round, commits)
+        )

@@ -1,0 +1,225 @@
+"""Compares each ledger reply with the timeline at the one log index that the reply names."""
+
+from functools import lru_cache
+from typing import Any
+
+from roundledger.harness.checker.timeline import RoundAttempt, Timeline
+from roundledger.harness.checker.violations import (
+    Check,
+    ViolationError,
+    require_equal,
+    require_fields,
+)
+from roundledger.protocol.api import reads
+from roundledger.protocol.api.participation import AuditTask, Duties
+from roundledger.protocol.api.reads import Phase
+from roundledger.protocol.audits import AuditReason
+from roundledger.protocol.certificates import Certificate, InclusionProof
+from roundledger.protocol.contributions import hash_header
+from roundledger.protocol.encoding import decode, encode
+from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.merkle import verify_merkle_proof
+from roundledger.protocol.replies import Assignment
+from roundledger.verify.certificates import verify_certificate
+
+MAX_CACHED_CERTIFICATES = 4096
+# A coverage audit is absent, because a pass of a later contribution replaces it.
+_REQUIRED_REASONS = (AuditReason.SAMPLE, AuditReason.SCREEN, AuditReason.REPEAT)
+
+
+class ReadChecker:
+    def __init__(self, timeline: Timeline) -> None:
+        self._timeline = timeline
+        self._verify_cached = lru_cache(MAX_CACHED_CERTIFICATES)(self._verify_certificate)
+
+    def check_reply(self, request: Any, reply: object, log_index: int) -> None:
+        timeline = self._timeline
+        match reply:
+            case Duties():
+                self._check_duties(request.presence.body.participant_index, reply, log_index)
+            case reads.Status():
+                self._check_status(reply, log_index)
+            case reads.CertificateReply():
+                self._check_certificate(request.round_number, reply.certificate, log_index)
+            case reads.InclusionReply():
+                self._check_inclusion(request, reply.proof, log_index)
+            case reads.RoundsReply():
+                self._check_rounds(request, reply, log_index)
+            case reads.RoundReply():
+                attempt = self._check_summary(request.round_number, reply.summary, log_index)
+                if reply.summary.phase != Phase.ABANDONED:
+                    actual = [signed.body for signed in reply.headers]
+                    headers = attempt.list_headers(log_index)
+                    require_equal(Check.CONTRIBUTION_SET, "headers", actual, headers)
+            case reads.EntriesReply():
+                stop_index = min(request.first_index + len(reply.entries), log_index + 1)
+                entries = tuple(timeline.entries[request.first_index : stop_index])
+                require_fields(Check.DURABLE_LEDGER, reply, entries=entries)
+            case reads.IncidentsReply():
+                offenders = sorted(item.participant_index for item in reply.convictions)
+                convicted = timeline.list_convicted(log_index)
+                require_equal(Check.OFFENDER_CONVICTED, "convictions", offenders, convicted)
+                rollbacks = tuple(timeline.rollbacks[: timeline.states[log_index].epoch])
+                require_fields(Check.SINGLE_STATE, reply, rollbacks=rollbacks)
+
+    def check_not_found(self, request: object, log_index: int) -> None:
+        state = self._timeline.states[log_index]
+        match request:
+            case reads.InclusionRead() if request.round_number <= state.final.round_number:
+                attempt = self._timeline.attempts[request.round_number][-1]
+                is_present = request.host_index in attempt.slots
+            case reads.CertificateRead():
+                is_present = (request.round_number or 1) <= state.final.round_number
+            case reads.RoundRead():
+                is_present = request.round_number <= state.last_opened_round
+            case _:
+                return
+        if is_present:
+            raise ViolationError(Check.ERROR_MEANING, f"not_found for {request}, which exists")
+
+    def check_assignment(self, assignment: Assignment | None, log_index: int) -> None:
+        state = self._timeline.states[log_index]
+        attempt, commit = state.open_attempt, state.head.commit
+        actual = assignment and (assignment.round_number, assignment.open_index)
+        expected = attempt and (attempt.round_number, attempt.open_index)
+        require_equal(Check.SINGLE_STATE, "the assigned (round, open_index)", actual, expected)
+        if assignment:
+            require_fields(
+                Check.SINGLE_STATE,
+                assignment,
+                base_digest=state.head.weights_digest,
+                stripe_weights=state.head.checkpoint.stripe_weights,
+                parent_digest=commit and commit.base_digest,
+                stripe_deltas=tuple(result.delta for result in commit.results) if commit else (),
+            )
+
+    def _check_status(self, status: reads.Status, log_index: int) -> None:
+        state = self._timeline.states[log_index]
+        require_fields(
+            Check.FINAL_ROUND,
+            status,
+            final_round=state.final.round_number,
+            final_checkpoint_digest=state.final.checkpoint_digest,
+        )
+        require_fields(
+            Check.SINGLE_STATE,
+            status,
+            head_round=state.head.round_number,
+            head_checkpoint_digest=state.head.checkpoint_digest,
+            open_round=state.open_attempt and state.open_attempt.round_number,
+            non_final_round_count=state.last_opened_round - state.final.round_number,
+            conviction_count=len(self._timeline.list_convicted(log_index)),
+        )
+
+    def _check_duties(self, participant_index: int, duties: Duties, log_index: int) -> None:
+        timeline, state = self._timeline, self._timeline.states[log_index]
+        require_fields(Check.FINAL_ROUND, duties, final_round=state.final.round_number)
+        is_convicted = timeline.is_convicted(participant_index, log_index)
+        check = Check.OFFENDER_CONVICTED if is_convicted else Check.CONVICTION_EVIDENCE
+        require_fields(check, duties, is_convicted=is_convicted)
+        self.check_assignment(duties.assignment, log_index)
+        attempt = state.open_attempt
+        for host in duties.open_slots:
+            if not (
+                attempt and timeline.can_fill_slot(attempt, host, participant_index, log_index)
+            ):
+                message = f"open_slots offers the slot of host {host}, which it cannot fill"
+                raise ViolationError(Check.CONTRIBUTION_SET, message)
+        for task in duties.audits:
+            self._check_audit_task(participant_index, task, log_index)
+
+    def _check_audit_task(self, auditor_index: int, task: AuditTask, log_index: int) -> None:
+        header, slot = task.header.body, task.header.body.slot
+        subject = f"the {task.reason} audit of host {slot.host_index} in round {slot.round_number}"
+        if auditor_index in (slot.host_index, header.executor_index):
+            raise ViolationError(Check.INDEPENDENT_AUDITOR, f"{subject} is its own work")
+        final_round = self._timeline.states[-1].final.round_number
+        if task.reason not in _REQUIRED_REASONS or slot.round_number > final_round:
+            return
+        attempt = self._timeline.attempts[slot.round_number][-1]
+        if attempt.find_header(slot.host_index, log_index) == header and not any(
+            log_index < pass_index < attempt.final_index
+            for pass_index, _ in attempt.slots[slot.host_index].passes
+        ):
+            raise ViolationError(Check.REQUIRED_AUDITS, f"{subject} had not passed at finality")
+
+    def _check_rounds(
+        self, request: reads.RoundsRead, reply: reads.RoundsReply, log_index: int
+    ) -> None:
+        last_round = self._timeline.states[log_index].last_opened_round
+        numbers = range(request.first_round, last_round + 1, request.stride)[: request.max_count]
+        if not min(1, len(numbers)) <= len(reply.rounds) <= len(numbers):
+            message = f"it lists {len(reply.rounds)} of {len(numbers)} rounds"
+            raise ViolationError(Check.SINGLE_STATE, message)
+        for round_number, summary in zip(numbers, reply.rounds, strict=False):
+            self._check_summary(round_number, summary, log_index)
+
+    def _check_summary(
+        self, round_number: int, summary: reads.RoundSummary, log_index: int
+    ) -> RoundAttempt:
+        attempt = self._timeline.find_attempt(round_number, log_index)
+        if attempt is None:
+            raise ViolationError(Check.SINGLE_STATE, f"round {round_number} has not opened")
+        phase = attempt.get_phase(log_index)
+        check = Check.FINAL_ROUND if phase == Phase.FINAL else Check.SINGLE_STATE
+        require_fields(check, summary, round_number=round_number, phase=phase)
+        is_committed = phase in (Phase.COMMITTED, Phase.FINAL)
+        require_fields(
+            check,
+            summary,
+            commit=attempt.commit if is_committed else None,
+            weights_digest=attempt.weights_digest if is_committed else None,
+            checkpoint_digest=attempt.checkpoint_digest if is_committed else None,
+        )
+        if phase != Phase.ABANDONED:
+            require_fields(check, summary, base_digest=attempt.base_digest)
+            count = len(attempt.list_headers(log_index) if phase == Phase.OPEN else attempt.slots)
+            require_fields(Check.CONTRIBUTION_SET, summary, contribution_count=count)
+        return attempt
+
+    def _check_certificate(
+        self, round_number: int | None, certificate: Certificate, log_index: int
+    ) -> None:
+        finalization = certificate.finalization
+        latest_round = self._timeline.states[log_index].final.round_number
+        require_fields(Check.CERTIFICATE, finalization, round_number=round_number or latest_round)
+        if (as_of_index := finalization.as_of.log_index) > log_index:
+            raise ViolationError(Check.CERTIFICATE, f"as_of has the later log_index={as_of_index}")
+        self._verify_cached(encode(certificate))
+
+    def _verify_certificate(self, encoded_certificate: bytes) -> None:
+        timeline, certificate = self._timeline, decode(encoded_certificate, Certificate)
+        require_fields(Check.CERTIFICATE, certificate, manifest=timeline.run.signed_manifest)
+        try:
+            verify_certificate(certificate, timeline.run.manifest.owner_key)
+        except VerificationError as error:
+            raise ViolationError(Check.CERTIFICATE, str(error)) from error
+        finalization = certificate.finalization
+        state = timeline.states[finalization.as_of.log_index]
+        require_fields(Check.CERTIFICATE, finalization.as_of, chain_digest=state.chain_digest)
+        if (round_number := finalization.round_number) > state.final.round_number:
+            raise ViolationError(Check.CERTIFICATE, f"certified round {round_number} is not final")
+        attempt = timeline.attempts[round_number][-1]
+        require_fields(
+            Check.CERTIFICATE,
+            finalization,
+            checkpoint=attempt.checkpoint,
+            contribution_root=attempt.contribution_root,
+            contribution_count=len(attempt.slots),
+        )
+        passed_count = sum(bool(accepted.passes) for accepted in attempt.slots.values())
+        if (claimed_count := finalization.reexecuted_count) > passed_count:
+            message = f"reexecuted_count={claimed_count}, but {passed_count} slots have a pass"
+            raise ViolationError(Check.REQUIRED_AUDITS, message)
+
+    def _check_inclusion(
+        self, request: reads.InclusionRead, proof: InclusionProof, log_index: int
+    ) -> None:
+        self._check_certificate(request.round_number, proof.certificate, log_index)
+        require_fields(Check.CERTIFICATE, proof.header.body.slot, host_index=request.host_index)
+        leaf = hash_header(self._timeline.run.run_id, proof.header.body)
+        root = proof.certificate.finalization.contribution_root
+        try:
+            verify_merkle_proof(root, leaf, proof.merkle_proof)
+        except VerificationError as error:
+            raise ViolationError(Check.CERTIFICATE, str(error)) from error

@@ -1,0 +1,165 @@
+"""The checker's model of a run. Every fact carries the log index from which it holds."""
+
+import sys
+from bisect import bisect_right
+from dataclasses import dataclass, field
+from functools import cached_property
+from typing import NamedTuple
+
+from roundledger.protocol.api.reads import Phase
+from roundledger.protocol.checkpoints import Checkpoint, build_checkpoint
+from roundledger.protocol.contributions import Header, build_contribution_tree
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.history import CommittedRound, Rollback
+from roundledger.protocol.manifest import Run
+from roundledger.protocol.signatures import PublicKey
+
+# The log index of an event that did not happen.
+NEVER = sys.maxsize
+
+
+class Member(NamedTuple):
+    enroll_index: int
+    public_key: PublicKey
+    is_host: bool
+
+
+@dataclass(slots=True, eq=False)
+class AcceptedHeader:
+    header: Header
+    accept_index: int
+    # (log index, auditor index) of each logged pass. The referee has auditor index None.
+    passes: list[tuple[int, int | None]]
+
+
+@dataclass(eq=False)
+class RoundAttempt:
+    """A round from one opening until it is final or abandoned. Round 0 is the initial state."""
+
+    run: Run
+    round_number: int
+    parent: "RoundAttempt | None"
+    open_index: int
+    # The hosts of the round's first seal, if an earlier attempt was sealed.
+    roster: frozenset[int] | None = None
+    # The hosts that an earlier attempt accepted.
+    earlier_hosts: frozenset[int] = frozenset()
+    slots: dict[int, AcceptedHeader] = field(default_factory=dict)
+    # The log index of each appointment, by (host index, substitute index).
+    appointments: dict[tuple[int, int], int] = field(default_factory=dict)
+    seal_index: int = NEVER
+    commit: CommittedRound | None = None
+    window_start_ms: int | None = None
+    screened_hosts: tuple[int, ...] | None = None
+    final_index: int = NEVER
+    abandon_index: int = NEVER
+
+    def get_phase(self, log_index: int) -> Phase:
+        if log_index >= self.abandon_index:
+            return Phase.ABANDONED
+        if log_index >= self.final_index:
+            return Phase.FINAL
+        if self.commit and log_index >= self.commit.commit_index:
+            return Phase.COMMITTED
+        return Phase.SEALED if log_index >= self.seal_index else Phase.OPEN
+
+    def find_header(self, host_index: int, log_index: int) -> Header | None:
+        accepted = self.slots.get(host_index)
+        return accepted.header if accepted and accepted.accept_index <= log_index else None
+
+    def list_headers(self, log_index: int) -> list[Header]:
+        """Return the headers that fill slots at `log_index`, in order of host index."""
+        slots = map(self.slots.__getitem__, sorted(self.slots))
+        return [accepted.header for accepted in slots if accepted.accept_index <= log_index]
+
+    @property
+    def base_digest(self) -> Digest:
+        return (self.parent or self).weights_digest
+
+    # The remaining properties are valid once the attempt is committed.
+
+    @cached_property
+    def checkpoint(self) -> Checkpoint:
+        initial_checkpoint = self.run.manifest.initial_checkpoint
+        return build_checkpoint(self.commit.results) if self.commit else initial_checkpoint
+
+    @cached_property
+    def checkpoint_digest(self) -> Digest:
+        return self.checkpoint.compute_digest()
+
+    @cached_property
+    def weights_digest(self) -> Digest:
+        return self.checkpoint.compute_weights_digest()
+
+    @cached_property
+    def contribution_root(self) -> Digest:
+        return build_contribution_tree(self.run.run_id, self.list_headers(self.seal_index)).root
+
+
+class State(NamedTuple):
+    """The run after one log index."""
+
+    epoch: int
+    final: RoundAttempt
+    head: RoundAttempt
+    open_attempt: RoundAttempt | None
+    last_opened_round: int
+    chain_digest: Digest
+
+
+class Timeline:
+    def __init__(self, run: Run) -> None:
+        self.run = run
+        initial = RoundAttempt(run, 0, None, 0, final_index=0)
+        # Both lists are indexed by log index.
+        self.entries = [b""]
+        self.states = [State(0, initial, initial, None, 0, run.run_id)]
+        # By round number, in order of opening.
+        self.attempts = [[initial]]
+        self.members: dict[int, Member] = {}
+        self.conviction_indexes: dict[int, int] = {}
+        self.rollbacks: list[Rollback] = []
+
+    def find_attempt(self, round_number: int, log_index: int) -> RoundAttempt | None:
+        """Return the round's latest attempt at `log_index`, which may be abandoned."""
+        attempts = self.attempts[round_number] if round_number < len(self.attempts) else []
+        count = bisect_right(attempts, log_index, key=lambda attempt: attempt.open_index)
+        return attempts[count - 1] if count else None
+
+    def list_final_attempts(self) -> list[RoundAttempt]:
+        final_round = self.states[-1].final.round_number
+        return [attempts[-1] for attempts in self.attempts[1 : final_round + 1]]
+
+    def is_convicted(self, participant_index: int, log_index: int) -> bool:
+        return self.conviction_indexes.get(participant_index, NEVER) <= log_index
+
+    def list_convicted(self, log_index: int) -> list[int]:
+        return sorted(key for key, index in self.conviction_indexes.items() if index <= log_index)
+
+    def can_fill_slot(
+        self, attempt: RoundAttempt, host_index: int, executor_index: int, log_index: int
+    ) -> bool:
+        host = self.members.get(host_index)
+        return (
+            attempt.get_phase(log_index) == Phase.OPEN
+            and host is not None
+            and host.is_host
+            and host.enroll_index <= log_index
+            and (attempt.roster is None or host_index in attempt.roster)
+            and attempt.find_header(host_index, log_index) is None
+            and not self.is_convicted(host_index, log_index)
+            and not self.is_convicted(executor_index, log_index)
+            and (
+                executor_index == host_index
+                or attempt.appointments.get((host_index, executor_index), NEVER) <= log_index
+            )
+        )
+
+    def is_admissible(self, header: Header, log_index: int) -> bool:
+        slot = header.slot
+        attempt = self.find_attempt(slot.round_number, log_index)
+        return (
+            attempt is not None
+            and attempt.base_digest == slot.base_digest
+            and self.can_fill_slot(attempt, slot.host_index, header.executor_index, log_index)
+        )

@@ -1,0 +1,83 @@
+"""Checks what each answer to an upload promises."""
+
+from roundledger.harness.checker.timeline import Timeline
+from roundledger.harness.checker.violations import Check, ViolationError
+from roundledger.protocol.api.reads import Phase
+from roundledger.protocol.api.stripes import ContributionStatus
+from roundledger.protocol.contributions import Header, Slot
+from roundledger.protocol.replies import RoundClosedError, StaleBaseError
+
+_STATUS_BY_PHASE = {
+    Phase.ABANDONED: ContributionStatus.ACCEPTED,
+    Phase.OPEN: ContributionStatus.ACCEPTED,
+    Phase.SEALED: ContributionStatus.ACCEPTED,
+    Phase.COMMITTED: ContributionStatus.COMMITTED,
+    Phase.FINAL: ContributionStatus.FINAL,
+}
+
+
+class UploadChecker:
+    """That an accepted slot reaches the final lineage is checked at each seal, not here."""
+
+    def __init__(self, timeline: Timeline) -> None:
+        self._timeline = timeline
+        # The first acknowledged header of each (slot, executor index), and its reply's log index.
+        self._acknowledged: dict[tuple[Slot, int], tuple[Header, int]] = {}
+
+    def check_status(self, header: Header, status: ContributionStatus, log_index: int) -> None:
+        expected = self._derive_status(header, log_index)
+        is_stored = status == ContributionStatus.STORED
+        if status != expected and not (is_stored and self._is_abandoned(header.slot, log_index)):
+            raise ViolationError(
+                Check.IDEMPOTENT_RETRY if is_stored else Check.DURABLE_ACKNOWLEDGEMENT,
+                f"{_describe_header(header)} is reported as {status}, expected {expected}",
+            )
+        self._check_equivocation(header, log_index)
+
+    def check_refusal(self, header: Header, code: str, log_index: int) -> None:
+        timeline, slot = self._timeline, header.slot
+        subject = f"{code} for {_describe_header(header)}"
+        status = self._derive_status(header, log_index)
+        if status in _STATUS_BY_PHASE.values() and not self._is_abandoned(slot, log_index):
+            raise ViolationError(Check.IDEMPOTENT_RETRY, f"{subject}, which is {status}")
+        if code == RoundClosedError.code and timeline.is_admissible(header, log_index):
+            raise ViolationError(Check.ERROR_MEANING, f"{subject}, whose slot is open")
+        parent = timeline.find_attempt(slot.round_number - 1, log_index)
+        if (
+            code == StaleBaseError.code
+            and parent is not None
+            and parent.get_phase(log_index) in (Phase.COMMITTED, Phase.FINAL)
+            and parent.weights_digest == slot.base_digest
+        ):
+            raise ViolationError(Check.ERROR_MEANING, f"{subject}, whose base is current")
+
+    def _derive_status(self, header: Header, log_index: int) -> ContributionStatus:
+        attempt = self._timeline.find_attempt(header.slot.round_number, log_index)
+        accepted = attempt.find_header(header.slot.host_index, log_index) if attempt else None
+        if attempt is None or accepted is None or accepted.slot != header.slot:
+            return ContributionStatus.STORED
+        if accepted == header:
+            return _STATUS_BY_PHASE[attempt.get_phase(log_index)]
+        return ContributionStatus.SUPERSEDED
+
+    def _is_abandoned(self, slot: Slot, log_index: int) -> bool:
+        """Until an abandoned round reopens, it is undecided which of its headers are kept."""
+        attempt = self._timeline.find_attempt(slot.round_number, log_index)
+        return attempt is not None and attempt.get_phase(log_index) == Phase.ABANDONED
+
+    def _check_equivocation(self, header: Header, log_index: int) -> None:
+        timeline, key = self._timeline, (header.slot, header.executor_index)
+        first_header, first_index = self._acknowledged.setdefault(key, (header, log_index))
+        if first_header == header or header.executor_index in timeline.conviction_indexes:
+            return
+        # The nodes get one whole round, from its opening to its finality, to forward the headers.
+        if max(first_index, log_index) < timeline.states[-1].final.open_index:
+            message = f"two versions of {_describe_header(header)} led to no conviction"
+            raise ViolationError(Check.OFFENDER_CONVICTED, message)
+
+
+def _describe_header(header: Header) -> str:
+    return (
+        f"the header of executor {header.executor_index} for host {header.slot.host_index} "
+        f"in round {header.slot.round_number}"
+    )
