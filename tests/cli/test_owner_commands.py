@@ -32,7 +32,7 @@ from tests.support.runs import TEST_TEXT
 def test_help_lists_every_command_and_imports_no_library():
     command = [sys.executable, "-X", "importtime", "-m", "roundledger", "--help"]
     result = subprocess.run(command, capture_output=True, text=True, check=True)
-    assert not {"typer", "numpy", "aiohttp", "msgspec"} & set(result.stderr.split())
+    assert not {"typer", "numpy", "httptools", "msgspec"} & set(result.stderr.split())
     for name, (target, _) in COMMANDS.items():
         assert f"\n  {name} " in result.stdout
         module_name, attribute = target.split(":")

@@ -10,7 +10,7 @@ import uvloop
 from roundledger.network.http_transport import HttpTransport
 from roundledger.protocol.api.stripes import GET_DATASET_CHUNK, DatasetRead
 from roundledger.protocol.encoding import encode
-from roundledger.protocol.replies import UnavailableError
+from roundledger.protocol.replies import TooLargeError, UnavailableError
 from tests.network.support import (
     DIGEST,
     ECHO,
@@ -19,8 +19,10 @@ from tests.network.support import (
     TRUST,
     Echo,
     build_request,
+    read_response,
     send_raw_request,
     start_http,
+    wait_until,
 )
 
 OBJECT_PATH = f"/v1/dataset/{DIGEST.hex()}/1"
@@ -51,7 +53,9 @@ def test_get_answers_json_unless_the_client_accepts_messagepack():
 
 BAD_REQUESTS = {
     "not HTTP": (b"\x16\x03\x01 hello\r\n\r\n", "invalid"),
-    "long line": (build_request("GET", "/" + "a" * 5000), "invalid"),
+    "long line": (build_request("GET", "/" + "a" * 20_000), "invalid"),
+    "unfinished header": (b"GET / HTTP/1.1\r\nName: " + b"a" * 20_000, "invalid"),
+    "two lengths": (build_request("POST", "/echo", {"content-length": 1}, b"ab"), "invalid"),
     "many headers": (build_request("GET", "/", {f"H{n}": n for n in range(99)}), "invalid"),
     "unknown route": (build_request("GET", "/missing%0d%0a%ff"), "not_found"),
     "invalid UTF-8 path": (b"GET /items/\xff HTTP/1.0\r\n\r\n", "invalid"),
@@ -123,6 +127,48 @@ def test_immutable_object(headers, status, body, content_range):
     if status != 416:
         assert response.headers["ETag"] == ETAG
         assert response.headers["Cache-Control"] == "public, max-age=31536000, immutable"
+
+
+def test_request_that_arrives_byte_by_byte_and_keep_alive():
+    async def scenario():
+        async with start_http() as fixture:
+            reader, writer = await asyncio.open_connection("127.0.0.1", fixture.port)
+            for payload in (b"first", b"second"):
+                for byte in build_request("POST", "/echo", body=encode(Echo(payload))):
+                    writer.write(bytes([byte]))
+                    await asyncio.sleep(0.001)
+                assert json.loads((await read_response(reader)).body)["payload"] == payload.hex()
+            writer.write(b"GET /items/4 HTTP/1.0\r\n\r\n")
+            assert b'"item_index":4' in await reader.read()
+            writer.close()
+
+    uvloop.run(scenario())
+
+
+@pytest.mark.parametrize(
+    "request_bytes",
+    [
+        build_request("GET", "/items/1") + build_request("GET", "/items/2"),
+        build_request("GET", "/items/1", {"Connection": "Upgrade", "Upgrade": "h2c"}),
+    ],
+    ids=["pipelining", "upgrade"],
+)
+def test_unsupported_feature_gets_one_answer_and_ends_the_keep_alive(request_bytes):
+    response, request_count = exchange_once(request_bytes)
+    assert (json.loads(response.body)["item_index"], request_count) == (1, 1)
+    assert response.headers["Connection"] == "close"
+
+
+def test_client_sees_the_refusal_of_an_oversized_upload_and_reuses_connections():
+    async def scenario():
+        async with start_http() as fixture:
+            with pytest.raises(TooLargeError):
+                await fixture.call(ECHO, Echo(bytes(4 * MAX_ECHO_BYTES)))
+            for _ in range(5):
+                assert await fixture.call(ECHO, Echo()) == Echo()
+            await wait_until(lambda: fixture.get_metric("connections") == 1)
+
+    uvloop.run(scenario())
 
 
 def test_head_reports_the_size():

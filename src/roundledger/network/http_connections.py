@@ -1,55 +1,33 @@
-"""Client connections: their count, their request rate, their deadlines and their typed errors."""
+"""Client connections: their count, their request rate and their deadlines."""
 
 import asyncio
 import ipaddress
-import logging
 import math
 from collections import Counter
-from collections.abc import Callable
-from typing import cast
+from collections.abc import Awaitable, Callable
+from http import HTTPStatus
 
-import msgspec
-from aiohttp import web
+import httptools
 
 from roundledger.network.fair_share import FairShare
-from roundledger.network.http_mapping import MESSAGEPACK_TYPE
+from roundledger.network.http_stream import WRITE_CHUNK_BYTES, HttpStream, format_head
 from roundledger.network.settings import HttpSettings
-from roundledger.protocol.encoding import convert_to_json, encode
-from roundledger.protocol.replies import (
-    InvalidRequestError,
-    Position,
-    RequestError,
-    UnavailableError,
-)
+from roundledger.protocol.encoding import Buffer
+from roundledger.protocol.replies import UnavailableError
 
-MAX_HEADER_COUNT = 48
-MAX_LINE_BYTES = 4096
-READ_BUFFER_BYTES = 64 * 1024
 DEFAULT_RETRY_AFTER_MS = 1000
 # A request over the rate limit waits for the next second. Refusing it at once would cost as much
 # as answering it, and would let the client send the next one sooner.
 _RATE_WAIT_MS = 1500
 # One subscriber controls a whole IPv6 prefix of this length.
 _IPV6_PREFIX_BITS = 64
-
-logger = logging.getLogger(__name__)
-
-
-def encode_reply(request: web.BaseRequest, reply: object) -> tuple[bytes, dict[str, str]]:
-    """Return the body and headers of a mutable reply, in the format that the client accepts."""
-    if MESSAGEPACK_TYPE in request.headers.get("Accept", ""):
-        return encode(reply), {"Content-Type": MESSAGEPACK_TYPE, "Cache-Control": "no-store"}
-    return msgspec.json.encode(convert_to_json(reply)) + b"\n", {
-        "Content-Type": "application/json",
-        "Cache-Control": "no-store",
-        "X-Content-Type-Options": "nosniff",
-    }
+_STATUS_LINES = {status.value: f"HTTP/1.1 {status.value} {status.phrase}" for status in HTTPStatus}
 
 
 class ClientLimits:
     """The state that all connections of one server share."""
 
-    def __init__(self, settings: HttpSettings, get_position: Callable[[], Position]) -> None:
+    def __init__(self, settings: HttpSettings) -> None:
         self.settings = settings
         self.connections: set[ClientConnection] = set()
         self.connection_share = FairShare(settings.max_connections)
@@ -57,7 +35,6 @@ class ClientLimits:
         self.upload_share = FairShare(settings.max_upload_bytes)
         self.download_share = FairShare(settings.max_download_bytes)
         self.counters: Counter[str] = Counter()
-        self._get_position = get_position
 
     async def run(self) -> None:
         """Start each rate window and enforce deadlines, which is cheaper than a timer each."""
@@ -83,107 +60,115 @@ class ClientLimits:
             retry_after_ms=DEFAULT_RETRY_AFTER_MS,
         )
 
-    def build_error_response(self, request: web.BaseRequest, error: RequestError) -> web.Response:
-        self.counters[f"{error.code}_errors"] += 1
-        body, headers = encode_reply(request, error.build_reply(self._get_position()))
-        if isinstance(error, UnavailableError):
-            retry_after_ms = error.retry_after_ms or DEFAULT_RETRY_AFTER_MS
-            headers["Retry-After"] = str(math.ceil(retry_after_ms / 1000))
-        return web.Response(status=error.http_status, body=body, headers=headers)
 
+class ClientConnection(HttpStream[httptools.HttpRequestParser]):
+    """A connection and its current request, which `handle_request` answers."""
 
-class ClientConnection(web.RequestHandler):
-    __slots__ = ("_limits", "_socket_transport", "address", "deadline", "is_handling")
-
-    def __init__(self, server: web.Server, limits: ClientLimits) -> None:
-        super().__init__(
-            server,
-            loop=asyncio.get_running_loop(),
-            access_log=cast(logging.Logger, None),
-            keepalive_timeout=limits.settings.idle_timeout_ms / 1000,
-            max_line_size=MAX_LINE_BYTES,
-            max_field_size=MAX_LINE_BYTES,
-            max_headers=MAX_HEADER_COUNT,
-            read_bufsize=READ_BUFFER_BYTES,
-            auto_decompress=False,
-        )
-        self._limits = limits
+    def __init__(
+        self, limits: ClientLimits, handle_request: Callable[["ClientConnection"], Awaitable[None]]
+    ) -> None:
+        super().__init__(httptools.HttpRequestParser)
+        self.limits = limits
         self.address = ""
         # The event loop time after which the connection is aborted.
         self.deadline = math.inf
-        self.is_handling = False
+        self.method = self.target = b""
+        self.has_sent_head = False
+        self._handle_request = handle_request
+        self._task: asyncio.Task[None] | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
-        self._socket_transport = cast(asyncio.Transport, transport)
         peer = transport.get_extra_info("peername")
         self.address = _group_address(peer[0]) if peer else ""
-        if self._limits.connection_share.try_acquire(self.address):
-            self._limits.connections.add(self)
-            self.start_transfer()
+        if self.limits.connection_share.try_acquire(self.address):
+            self.limits.connections.add(self)
+            self.deadline = self._compute_deadline(0)
         else:
-            self._limits.counters["refused_connections"] += 1
+            self.limits.counters["refused_connections"] += 1
             self.abort()
 
-    def connection_lost(self, exc: BaseException | None) -> None:
+    def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)
         self._release_if_unused()
 
+    def data_received(self, data: bytes) -> None:
+        if not self.is_discarding_input:
+            super().data_received(data)
+            if self._task is None and (self.has_head or self.parse_error is not None):
+                self._task = self.loop.create_task(self._serve_request())
+
+    def on_url(self, part: bytes) -> None:
+        self.count_head_bytes(len(part))
+        self.method = self.parser.get_method()
+        self.target += part
+
     def abort(self) -> None:
         """Close without waiting for the client to read buffered output."""
-        self._socket_transport.abort()
+        self.transport.abort()
+        self.discard_input()
 
-    def start_request(self) -> None:
-        self.is_handling = True
+    async def read_body(self, body_bytes: int) -> bytes:
+        """Return the request's body. A client below the minimum rate is disconnected."""
+        body: list[bytes] = []
+        self.deadline = self._compute_deadline(0)
+        while chunks := await self.read_chunks(body_bytes):
+            body += chunks
+            earned_seconds = sum(map(len, chunks)) / self.limits.settings.min_bytes_per_second
+            self.deadline = min(self.deadline + earned_seconds, self._compute_deadline(0))
+        self.deadline = math.inf
+        return b"".join(body)
+
+    async def send_response(
+        self, status: int, headers: dict[str, str], body: Buffer, body_bytes: int | None = None
+    ) -> None:
+        """Send a response. If `body_bytes` exceeds `body`, `send_body` must send the rest."""
+        if status != HTTPStatus.NOT_MODIFIED:
+            headers = {**headers, "Content-Length": str(body_bytes or len(body))}
+        if not (self.is_reusable and self.is_complete):
+            self.is_reusable, headers = False, {**headers, "Connection": "close"}
+        self.has_sent_head = True
+        head = format_head(_STATUS_LINES[status], headers)
+        await self.send_body(b"" if self.method == b"HEAD" else body, head)
+
+    async def send_body(self, data: Buffer, head: bytes = b"") -> None:
+        """Send `data` at the client's pace. A client below the minimum rate is disconnected."""
+        view = memoryview(data)
+        while head or view:
+            self.deadline = self._compute_deadline(WRITE_CHUNK_BYTES)
+            await self.write_buffers(head, view[:WRITE_CHUNK_BYTES])
+            head, view = b"", view[WRITE_CHUNK_BYTES:]
         self.deadline = math.inf
 
-    def finish_request(self) -> None:
-        self.is_handling = False
-        self.deadline = self._loop.time() + self._limits.settings.idle_timeout_ms / 1000
+    async def _serve_request(self) -> None:
+        self.deadline = math.inf
+        try:
+            await self._handle_request(self)
+        except ConnectionError:
+            self.abort()
+        self._task = None
+        if self.is_reusable:
+            self.target, self.has_sent_head = b"", False
+            self.expect_message()
+            self.deadline = self.loop.time() + self.limits.settings.idle_timeout_ms / 1000
+            return
+        if self.is_complete and not self.is_discarding_input:
+            self.transport.close()
+        self.discard_input()
+        self.deadline = self._compute_deadline(WRITE_CHUNK_BYTES if self.is_complete else 0)
         self._release_if_unused()
 
-    def start_transfer(self, byte_count: int = 0) -> None:
+    def _compute_deadline(self, byte_count: int) -> float:
         """Allow one stall, plus the time that `byte_count` bytes take at the minimum rate."""
-        settings = self._limits.settings
+        settings = self.limits.settings
         allowance = settings.stall_timeout_ms / 1000 + byte_count / settings.min_bytes_per_second
-        self.deadline = self._loop.time() + allowance
-
-    def record_progress(self, byte_count: int) -> None:
-        earned_deadline = self.deadline + byte_count / self._limits.settings.min_bytes_per_second
-        self.start_transfer()
-        self.deadline = min(self.deadline, earned_deadline)
-
-    def finish_transfer(self) -> None:
-        self.deadline = math.inf
-
-    def handle_error(
-        self,
-        request: web.BaseRequest,
-        status: int = 500,
-        exc: BaseException | None = None,
-        message: str | None = None,
-    ) -> web.StreamResponse:
-        """Replace aiohttp's text replies to malformed HTTP and to exceptions with typed errors."""
-        if isinstance(exc, ConnectionError) and self._socket_transport.is_closing():
-            raise exc
-        error: RequestError
-        if status == InvalidRequestError.http_status:
-            error = InvalidRequestError(f"malformed HTTP request: {message!r:.200}")
-        else:
-            logger.error("handler of path %r failed", request.path, exc_info=exc)
-            error = UnavailableError("internal error; the node's log has the details")
-        if request.writer.output_size:
-            self.abort()
-            raise ConnectionAbortedError("the reply has already started")
-        response = self._limits.build_error_response(request, error)
-        response.force_close()
-        return response
+        return self.loop.time() + allowance
 
     def _release_if_unused(self) -> None:
         # An abandoned long poll keeps its slot, or a client could leave any number behind.
-        if self.transport is None and not self.is_handling and self in self._limits.connections:
-            self._limits.connections.remove(self)
-            self._limits.connection_share.release(self.address)
+        if self.is_closed and self._task is None and self in self.limits.connections:
+            self.limits.connections.remove(self)
+            self.limits.connection_share.release(self.address)
 
 
 def _group_address(host: str) -> str:

@@ -1,48 +1,67 @@
 """Serves the endpoints of a `Service` that have a route to clients over HTTP."""
 
 import asyncio
+import logging
+import math
 import socket
 import ssl
 from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
 from functools import partial
-from typing import Any, cast
+from http import HTTPStatus
+from typing import Any
+from urllib.parse import parse_qsl, unquote
 
 import msgspec
-from aiohttp import web
 
 from roundledger.network.http_connections import (
-    READ_BUFFER_BYTES,
+    DEFAULT_RETRY_AFTER_MS,
     ClientConnection,
     ClientLimits,
-    encode_reply,
 )
-from roundledger.network.http_mapping import Router, parse_parameters
-from roundledger.network.http_objects import ObjectReply, write_body
+from roundledger.network.http_mapping import MESSAGEPACK_TYPE, Router, parse_parameters
+from roundledger.network.http_objects import ObjectReply
+from roundledger.network.http_stream import READ_BUFFER_BYTES
 from roundledger.network.settings import HttpSettings
 from roundledger.network.tls import check_listener
 from roundledger.protocol.api.stripes import ByteRange
-from roundledger.protocol.encoding import decode
+from roundledger.protocol.encoding import convert_to_json, decode, encode
 from roundledger.protocol.errors import DecodingError
 from roundledger.protocol.replies import (
     InvalidRequestError,
     NotFoundError,
     RequestError,
     TooLargeError,
+    UnavailableError,
 )
 from roundledger.protocol.rpc import Binding, Endpoint, Service
 
 # The kernel lowers this to net.core.somaxconn.
 LISTEN_BACKLOG = 65_535
+_MESSAGEPACK_HEADERS = {"Content-Type": MESSAGEPACK_TYPE, "Cache-Control": "no-store"}
+_JSON_HEADERS = {
+    "Content-Type": "application/json",
+    "Cache-Control": "no-store",
+    "X-Content-Type-Options": "nosniff",
+}
 
-# Takes the request and its path parameters. It may raise a `RequestError`.
-RouteHandler = Callable[[web.BaseRequest, dict[str, str]], Awaitable[web.StreamResponse]]
+# Takes the connection and the request's path and query parameters.
+_RouteHandler = Callable[[ClientConnection, dict[str, str]], Awaitable[None]]
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(slots=True)
+class Page:
+    body: bytes
+    headers: dict[str, str]
 
 
 class HttpServer:
     def __init__(self, service: Service, settings: HttpSettings) -> None:
         self._service = service
-        self._limits = ClientLimits(settings, service.get_position)
-        self._router: Router[RouteHandler] = Router()
+        self._limits = ClientLimits(settings)
+        self._router: Router[_RouteHandler] = Router()
         for binding in service.bindings.values():
             if (route := binding.endpoint.route) is None:
                 continue
@@ -50,19 +69,20 @@ class HttpServer:
                 self._router.add_route("POST", route.path, partial(self._handle_post, binding))
             else:
                 handler = self._handle_object if route.immutable else self._handle_get
-                self.add_route(route.path, partial(handler, binding.endpoint))
+                self._router.add_route("GET", route.path, partial(handler, binding.endpoint))
 
-    def add_route(self, path_template: str, handler: RouteHandler) -> None:
-        """Serve GET and HEAD for a path such as `/hosts/{index}`, under the same limits."""
-        self._router.add_route("GET", path_template, handler)
+    def add_page(self, path: str, build_page: Callable[[], Page]) -> None:
+        """Serve GET and HEAD for a path that is not an endpoint, under the same limits."""
+        self._router.add_route(
+            "GET", path, lambda connection, _: _send_page(connection, build_page())
+        )
 
     async def serve(self, listener: socket.socket, tls_context: ssl.SSLContext | None) -> None:
         """Accept connections on the bound socket `listener` until cancelled."""
         check_listener(listener, is_encrypted=tls_context is not None)
-        manager = web.Server(self._handle_request)
         handshake_timeout = self._limits.settings.stall_timeout_ms / 1000
         server = await asyncio.get_running_loop().create_server(
-            lambda: ClientConnection(manager, self._limits),
+            lambda: ClientConnection(self._limits, self._handle_request),
             sock=listener,
             backlog=LISTEN_BACKLOG,
             ssl=tls_context,
@@ -84,51 +104,74 @@ class HttpServer:
             **{f"roundledger_http_{name}_total": count for name, count in limits.counters.items()},
         }
 
-    async def _handle_request(self, request: web.BaseRequest) -> web.StreamResponse:
-        limits, connection = self._limits, cast(ClientConnection, request.protocol)
+    async def _handle_request(self, connection: ClientConnection) -> None:
+        limits = self._limits
         limits.counters["requests"] += 1
-        connection.start_request()
         try:
             if not limits.request_share.try_acquire(connection.address):
                 await limits.wait_for_rate(connection.address)
-            method = "GET" if request.method == "HEAD" else request.method
-            route = self._router.find_route(method, request.path)
-            if route is None:
-                raise NotFoundError(f"this node has no route {method} {request.path!r:.200}")
-            handler, parameters = route
-            return await handler(request, parameters)
+            handler, parameters = self._find_handler(connection)
+            await handler(connection, parameters)
         except RequestError as error:
-            return limits.build_error_response(request, error)
-        finally:
-            connection.finish_request()
+            await self._send_error(connection, error)
+        except Exception as error:
+            if isinstance(error, ConnectionError) and connection.is_closing():
+                raise
+            logger.exception("the handler of %r failed", connection.target.partition(b"?")[0])
+            message = "internal error; the node's log has the details"
+            await self._send_error(connection, UnavailableError(message))
+
+    def _find_handler(self, connection: ClientConnection) -> tuple[_RouteHandler, dict[str, str]]:
+        if connection.parse_error is not None:
+            raise InvalidRequestError(f"malformed HTTP request: {connection.parse_error}")
+        method = "GET" if connection.method == b"HEAD" else connection.method.decode()
+        path, _, query = connection.target.decode("latin-1").partition("?")
+        route = self._router.find_route(method, unquote(path))
+        if route is None:
+            raise NotFoundError(f"this node has no route {method} {path!r:.200}")
+        handler, parameters = route
+        return handler, dict(parse_qsl(query)) | parameters if query else parameters
+
+    async def _send_error(self, connection: ClientConnection, error: RequestError) -> None:
+        self._limits.counters[f"{error.code}_errors"] += 1
+        if connection.has_sent_head:
+            connection.abort()  # A short body tells clients and caches to discard the response.
+            return
+        page = _encode_reply(connection, error.build_reply(self._service.get_position()))
+        if isinstance(error, UnavailableError):
+            retry_after_ms = error.retry_after_ms or DEFAULT_RETRY_AFTER_MS
+            page.headers = page.headers | {"Retry-After": str(math.ceil(retry_after_ms / 1000))}
+        await connection.send_response(error.http_status, page.headers, page.body)
 
     async def _handle_get(
-        self, endpoint: Endpoint[Any, Any], request: web.BaseRequest, parameters: dict[str, str]
-    ) -> web.StreamResponse:
-        message = parse_parameters({**request.query, **parameters}, endpoint.request_type)
-        return await self._send_reply(request, await self._service.dispatch(endpoint, message))
+        self, endpoint: Endpoint[Any, Any], connection: ClientConnection, parameters: dict[str, str]
+    ) -> None:
+        request = parse_parameters(parameters, endpoint.request_type)
+        page = _encode_reply(connection, await self._service.dispatch(endpoint, request))
+        await _send_page(connection, page)
 
     async def _handle_object(
-        self, endpoint: Endpoint[Any, Any], request: web.BaseRequest, parameters: dict[str, str]
-    ) -> web.StreamResponse:
-        message = parse_parameters({**request.query, **parameters}, endpoint.request_type)
+        self, endpoint: Endpoint[Any, Any], connection: ClientConnection, parameters: dict[str, str]
+    ) -> None:
+        request = parse_parameters(parameters, endpoint.request_type)
 
         def read_range(offset: int, max_bytes: int) -> Awaitable[ByteRange]:
-            read = msgspec.structs.replace(message, offset=offset, max_bytes=max_bytes)
+            read = msgspec.structs.replace(request, offset=offset, max_bytes=max_bytes)
             return self._service.dispatch(endpoint, read)
 
-        return await ObjectReply(request, self._limits, message.digest, read_range).send()
+        await ObjectReply(connection, request.digest, read_range).send()
 
     async def _handle_post(
-        self, binding: Binding[Any, Any], request: web.BaseRequest, _parameters: dict[str, str]
-    ) -> web.StreamResponse:
-        limits, connection = self._limits, cast(ClientConnection, request.protocol)
-        body_bytes = request.content_length
-        if body_bytes is None:
+        self, binding: Binding[Any, Any], connection: ClientConnection, _parameters: dict[str, str]
+    ) -> None:
+        limits, endpoint = self._limits, binding.endpoint
+        if b"content-length" not in connection.headers:
             raise InvalidRequestError("a POST request needs a Content-Length header")
+        # llhttp has checked that it is a 64-bit number, but it allows any number of leading zeros.
+        body_bytes = int(connection.get_header(b"content-length")[-20:])
         if body_bytes > binding.max_request_bytes:
             raise TooLargeError(
-                f"the body has {body_bytes} bytes; the limit of {binding.endpoint.name} "
+                f"the body has {body_bytes} bytes; the limit of {endpoint.name} "
                 f"is {binding.max_request_bytes}"
             )
         # A body that fits the connection's own buffer is bounded by `max_connections`.
@@ -138,43 +181,31 @@ class HttpServer:
         ):
             raise limits.build_limit_error(connection.address, "max_upload_bytes")
         try:
-            message = decode(await _read_body(request), binding.endpoint.request_type)
-            reply = await self._service.dispatch(binding.endpoint, message)
+            request = decode(await connection.read_body(body_bytes), endpoint.request_type)
+            page = _encode_reply(connection, await self._service.dispatch(endpoint, request))
+            del request  # A client that does not read its reply must not keep the body in memory.
         except DecodingError as error:
             raise InvalidRequestError(str(error)) from error
         finally:
             if is_counted:
                 limits.upload_share.release(connection.address, body_bytes)
-        return await self._send_reply(request, reply)
-
-    async def _send_reply(self, request: web.BaseRequest, reply: object) -> web.StreamResponse:
-        body, headers = encode_reply(request, reply)
-        if len(body) <= READ_BUFFER_BYTES:
-            return web.Response(body=body, headers=headers)
-        # The reply is already in memory, so waiting for room would not bound anything.
-        share, address = (
-            self._limits.download_share,
-            cast(ClientConnection, request.protocol).address,
-        )
-        if not share.try_acquire(address, len(body)):
-            raise self._limits.build_limit_error(address, "max_download_bytes")
-        try:
-            response = web.StreamResponse(headers=headers)
-            response.content_length = len(body)
-            await write_body(request, response, body)
-            return response
-        finally:
-            share.release(address, len(body))
+        await _send_page(connection, page)
 
 
-async def _read_body(request: web.BaseRequest) -> bytes:
-    if request.content.is_eof():
-        return request.content.read_nowait()
-    connection = cast(ClientConnection, request.protocol)
-    connection.start_transfer()
-    chunks = []
-    while chunk := await request.content.readany():
-        connection.record_progress(len(chunk))
-        chunks.append(chunk)
-    connection.finish_transfer()
-    return b"".join(chunks)
+def _encode_reply(connection: ClientConnection, reply: object) -> Page:
+    if MESSAGEPACK_TYPE in connection.get_header(b"accept"):
+        return Page(encode(reply), _MESSAGEPACK_HEADERS)
+    return Page(msgspec.json.encode(convert_to_json(reply)) + b"\n", _JSON_HEADERS)
+
+
+async def _send_page(connection: ClientConnection, page: Page) -> None:
+    limits, address, body_bytes = connection.limits, connection.address, len(page.body)
+    # The page is already in memory, so waiting for room would not bound anything.
+    is_counted = body_bytes > READ_BUFFER_BYTES
+    if is_counted and not limits.download_share.try_acquire(address, body_bytes):
+        raise limits.build_limit_error(address, "max_download_bytes")
+    try:
+        await connection.send_response(HTTPStatus.OK, page.headers, page.body)
+    finally:
+        if is_counted:
+            limits.download_share.release(address, body_bytes)

@@ -2,18 +2,15 @@
 
 import asyncio
 import re
-from collections.abc import AsyncIterator, Awaitable, Mapping
-from dataclasses import dataclass
+from collections.abc import Mapping
 from http import HTTPStatus
 from typing import Any, Self, cast
 
-import aiohttp
-from yarl import URL
-
-from roundledger.network.bandwidth import PACED_CHUNK_BYTES, BandwidthLimit
+from roundledger.network.bandwidth import BandwidthLimit
+from roundledger.network.http_client import ConnectionPool, Exchange
 from roundledger.network.http_mapping import MESSAGEPACK_TYPE, RANGE_FIELDS, format_target
 from roundledger.network.settings import MEBIBYTE
-from roundledger.network.tls import ServerTrust, get_client_context, normalize_url
+from roundledger.network.tls import ServerTrust, normalize_url
 from roundledger.protocol.api.stripes import ByteRange, RangeRead
 from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.errors import DecodingError
@@ -27,34 +24,12 @@ from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Route
 
 MAX_REPLY_BYTES = 256 * MEBIBYTE
 MAX_ERROR_BYTES = MEBIBYTE
-# Shorter than the servers' default `idle_timeout_ms`, so that the client closes first.
-KEEPALIVE_SECONDS = 840
-_UPLOAD_CHUNK_BYTES = 256 * 1024
-_READ_BUFFER_BYTES = 256 * 1024
 _RANGE_STATUSES = (
     HTTPStatus.OK,
     HTTPStatus.PARTIAL_CONTENT,
     HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE,
 )
 _CONTENT_RANGE = re.compile(r"bytes (?:([0-9]{1,18})-[0-9]{1,18}|\*)/([0-9]{1,18})")
-
-
-@dataclass(slots=True)
-class _Progress:
-    """Postpones the timeout of one call whenever bytes move."""
-
-    timeout: asyncio.Timeout
-    timeout_seconds: float
-    is_finished: bool = False
-
-    async def record_bytes(self, byte_count: int, limit: BandwidthLimit | None) -> None:
-        delay = limit.reserve_delay(byte_count) if limit else 0.0
-        # aiohttp sends a body from another task, which can outlive the call.
-        if not self.is_finished and not self.timeout.expired():
-            now = asyncio.get_running_loop().time()
-            self.timeout.reschedule(now + delay + self.timeout_seconds)
-        if delay:
-            await asyncio.sleep(delay)
 
 
 class HttpTransport:
@@ -76,7 +51,7 @@ class HttpTransport:
         self._trust = trust
         self._upload_limit = _create_limit(upload_bytes_per_second)
         self._download_limit = _create_limit(download_bytes_per_second)
-        self._session: aiohttp.ClientSession | None = None
+        self._pools: dict[str, ConnectionPool] = {}
 
     async def __aenter__(self) -> Self:
         return self
@@ -92,9 +67,9 @@ class HttpTransport:
 
     async def close(self) -> None:
         """Close all connections. A later call opens new ones."""
-        session, self._session = self._session, None
-        if session is not None:
-            await session.close()
+        while self._pools:
+            self._pools.popitem()[1].close()
+        await asyncio.sleep(0)  # The event loop closes the sockets in its next iteration.
 
     async def call(
         self,
@@ -110,104 +85,41 @@ class HttpTransport:
         base_url = self.node_urls.get(node_name)
         if base_url is None:
             raise UnavailableError(f"the URL of node {node_name!r} is unknown")
-        progress = _Progress(asyncio.timeout(timeout_ms / 1000), timeout_ms / 1000)
+        if base_url not in self._pools:
+            self._pools[base_url] = ConnectionPool(base_url, self._trust)
+        exchange = Exchange(self._pools[base_url], timeout_ms)
         try:
-            async with (
-                progress.timeout,
-                await self._send(base_url, route, request, progress) as response,
-            ):
-                if route.immutable and response.status in _RANGE_STATUSES:
-                    read = cast(RangeRead, request)
-                    return cast(ReplyT, await self._receive_range(response, read, progress))
-                if response.content_type != MESSAGEPACK_TYPE:
-                    raise DecodingError(f"HTTP status {response.status} without a typed reply")
-                if response.status != HTTPStatus.OK:
-                    body = await self._receive_body(response, MAX_ERROR_BYTES, progress)
-                    raise build_error(decode(body, ErrorReply))
-                body = await self._receive_body(response, MAX_REPLY_BYTES, progress)
-                return decode(body, endpoint.reply_type)
-        except (aiohttp.ClientError, OSError, DecodingError) as error:
-            expired = progress.timeout.expired()
-            cause = (
-                f"no progress for timeout_ms={timeout_ms}" if expired else _describe_error(error)
-            )
-            raise UnavailableError(f"{node_name} at {base_url}: {cause}") from error
+            async with exchange.timeout:
+                await exchange.send_request(*_build_request(route, request), self._upload_limit)
+                if route.immutable and exchange.status in _RANGE_STATUSES:
+                    return cast(ReplyT, await self._read_range(exchange, cast(RangeRead, request)))
+                return await self._read_reply(exchange, endpoint.reply_type)
+        except (OSError, DecodingError) as error:
+            raise UnavailableError(
+                f"{node_name} at {base_url}: {exchange.describe_failure(error)}"
+            ) from error
         finally:
-            progress.is_finished = True
+            exchange.release_connection()
 
-    def _get_session(self) -> aiohttp.ClientSession:
-        if self._session is None:
-            self._session = aiohttp.ClientSession(
-                connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=KEEPALIVE_SECONDS),
-                cookie_jar=aiohttp.DummyCookieJar(),
-                timeout=aiohttp.ClientTimeout(),
-                skip_auto_headers=("Accept-Encoding", "User-Agent"),
-                auto_decompress=False,
-                read_bufsize=PACED_CHUNK_BYTES if self._download_limit else _READ_BUFFER_BYTES,
-            )
-        return self._session
+    async def _read_reply(self, exchange: Exchange, reply_type: type[ReplyT]) -> ReplyT:
+        if not exchange.get_header(b"content-type").startswith(MESSAGEPACK_TYPE):
+            raise DecodingError(f"HTTP status {exchange.status} without a typed reply")
+        if exchange.status != HTTPStatus.OK:
+            body = await exchange.read_body(MAX_ERROR_BYTES, self._download_limit)
+            raise build_error(decode(body, ErrorReply))
+        return decode(await exchange.read_body(MAX_REPLY_BYTES, self._download_limit), reply_type)
 
-    def _send(
-        self, base_url: str, route: Route, request: Any, progress: _Progress
-    ) -> Awaitable[aiohttp.ClientResponse]:
-        headers = {"Accept": MESSAGEPACK_TYPE}
-        data: bytes | AsyncIterator[memoryview] | None = None
-        if route.method == "POST":
-            target, body = route.path, encode(request)
-            headers |= {"Content-Type": MESSAGEPACK_TYPE, "Content-Length": str(len(body))}
-            is_streamed = self._upload_limit or len(body) > _UPLOAD_CHUNK_BYTES
-            data = self._stream_body(body, progress) if is_streamed else body
-        elif route.immutable:
-            target = format_target(route.path, request, RANGE_FIELDS)
-            if request.max_bytes:
-                last_offset = request.offset + request.max_bytes - 1
-                headers["Range"] = f"bytes={request.offset}-{last_offset}"
-            elif request.offset:
-                headers["Range"] = f"bytes={request.offset}-"
-        else:
-            target = format_target(route.path, request, ())
-        return self._get_session().request(
-            route.method,
-            URL(base_url + target, encoded=True),
-            data=data,
-            headers=headers,
-            allow_redirects=False,
-            ssl=get_client_context(self._trust) if base_url.startswith("https") else True,
-        )
-
-    async def _stream_body(self, body: bytes, progress: _Progress) -> AsyncIterator[memoryview]:
-        chunk_bytes = PACED_CHUNK_BYTES if self._upload_limit else _UPLOAD_CHUNK_BYTES
-        for offset in range(0, len(body), chunk_bytes):
-            chunk = memoryview(body)[offset : offset + chunk_bytes]
-            await progress.record_bytes(len(chunk), self._upload_limit)
-            yield chunk
-
-    async def _receive_body(
-        self, response: aiohttp.ClientResponse, max_bytes: int, progress: _Progress
-    ) -> bytes:
-        chunks, byte_count = [], 0
-        while chunk := await response.content.readany():
-            chunks.append(chunk)
-            byte_count += len(chunk)
-            if byte_count > max_bytes:
-                raise DecodingError(f"the reply exceeds the limit of {max_bytes} bytes")
-            if self._download_limit or not response.content.at_eof():
-                await progress.record_bytes(len(chunk), self._download_limit)
-        return b"".join(chunks)
-
-    async def _receive_range(
-        self, response: aiohttp.ClientResponse, read: RangeRead, progress: _Progress
-    ) -> ByteRange:
-        if response.status == HTTPStatus.OK:
+    async def _read_range(self, exchange: Exchange, read: RangeRead) -> ByteRange:
+        if exchange.status == HTTPStatus.OK:
             # A cache may ignore the range and send the whole object.
-            body = await self._receive_body(response, MAX_REPLY_BYTES, progress)
+            body = await exchange.read_body(MAX_REPLY_BYTES, self._download_limit)
             return ByteRange(memoryview(body)[read.offset :][: read.max_bytes], len(body))
-        match = _CONTENT_RANGE.fullmatch(response.headers.get("Content-Range", ""))
+        match = _CONTENT_RANGE.fullmatch(exchange.get_header(b"content-range"))
         if match is None or int(match[1] or read.offset) != read.offset:
             raise DecodingError(f"Content-Range does not start at offset={read.offset}")
         if match[1] is None:
             return ByteRange(memoryview(b""), int(match[2]))
-        body = await self._receive_body(response, read.max_bytes or MAX_REPLY_BYTES, progress)
+        body = await exchange.read_body(read.max_bytes or MAX_REPLY_BYTES, self._download_limit)
         return ByteRange(memoryview(body), int(match[2]))
 
 
@@ -215,9 +127,17 @@ def _create_limit(bytes_per_second: float | None) -> BandwidthLimit | None:
     return None if bytes_per_second is None else BandwidthLimit(bytes_per_second)
 
 
-def _describe_error(error: Exception) -> str:
-    if isinstance(error, aiohttp.ClientConnectorCertificateError):
-        return f"its TLS certificate is not trusted for this run ({error.certificate_error})"
-    if isinstance(error, aiohttp.ClientConnectorError):
-        return f"cannot connect ({error.os_error!s})"
-    return str(error) or type(error).__name__
+def _build_request(route: Route, request: Any) -> tuple[str, str, dict[str, str], bytes]:
+    """Return the method, target, headers and body."""
+    headers = {"Accept": MESSAGEPACK_TYPE}
+    if route.method == "POST":
+        body = encode(request)
+        headers |= {"Content-Type": MESSAGEPACK_TYPE, "Content-Length": str(len(body))}
+        return "POST", route.path, headers, body
+    if not route.immutable:
+        return "GET", format_target(route.path, request, ()), headers, b""
+    if request.max_bytes:
+        headers["Range"] = f"bytes={request.offset}-{request.offset + request.max_bytes - 1}"
+    elif request.offset:
+        headers["Range"] = f"bytes={request.offset}-"
+    return "GET", format_target(route.path, request, RANGE_FIELDS), headers, b""

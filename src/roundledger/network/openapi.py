@@ -13,10 +13,10 @@ from functools import cache
 from typing import Any
 
 import msgspec
-from aiohttp import web
 from msgspec import inspect
 
 from roundledger.network.http_mapping import MESSAGEPACK_TYPE, PATH_PARAMETER, RANGE_FIELDS
+from roundledger.network.http_server import Page
 from roundledger.protocol import api
 from roundledger.protocol.replies import ERROR_TYPES, ErrorReply
 from roundledger.protocol.rpc import Endpoint, Route
@@ -202,9 +202,6 @@ def build_openapi(endpoints: Iterable[Endpoint[Any, Any]]) -> _Document:
 
 
 @cache
-def _encode_openapi() -> bytes:
-    return msgspec.json.encode(build_openapi(list_public_endpoints()))
-
-
-async def serve_openapi(_request: web.BaseRequest, _parameters: dict[str, str]) -> web.Response:
-    return web.Response(body=_encode_openapi(), content_type="application/json")
+def build_openapi_page() -> Page:
+    body = msgspec.json.encode(build_openapi(list_public_endpoints()))
+    return Page(body, {"Content-Type": "application/json"})

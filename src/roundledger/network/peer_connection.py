@@ -24,6 +24,8 @@ FRAGMENT_BYTES = 256 * 1024
 MAX_HANDSHAKE_BYTES = 1024
 MAX_MESSAGE_BYTES = 2048 * MEBIBYTE
 _PINGS_PER_SILENCE_TIMEOUT = 8
+# A receiver that keeps up never pauses the sender, which would then occupy its event loop.
+_MAX_BYTES_PER_ITERATION = 8 * MEBIBYTE
 
 
 class FrameKind(IntEnum):
@@ -48,7 +50,7 @@ class PeerConnection(asyncio.Protocol, ABC):
         self._handshake: Handshake | None = handshake
         self._settings = settings
         self._silent_tick_count = 0
-        self._is_writing_paused = False
+        self._is_writing_paused = self._is_write_scheduled = False
         self._outgoing: OrderedDict[int, tuple[FrameKind, memoryview]] = OrderedDict()
         self._incoming: dict[int, list[memoryview]] = {}
         self._last_send_time = self._last_fragment_time = 0.0
@@ -159,12 +161,21 @@ class PeerConnection(asyncio.Protocol, ABC):
 
     def _write_frame(self, call_id: int, kind: FrameKind, payload: Buffer) -> None:
         if not self._transport.is_closing():
-            self._transport.writelines((FRAME_HEADER.pack(len(payload), call_id, kind), payload))
+            header = FRAME_HEADER.pack(len(payload), call_id, kind)
+            self._transport.writelines((header, payload) if payload else (header,))
+
+    def _continue_writing(self) -> None:
+        self._is_write_scheduled = False
+        self._write_fragments()
 
     def _write_fragments(self) -> None:
-        while self._outgoing and not self._is_writing_paused:
+        written_bytes = 0
+        while written_bytes < _MAX_BYTES_PER_ITERATION:
+            if self._is_writing_paused or self._is_write_scheduled or not self._outgoing:
+                return
             self._last_send_time = self.loop.time()
             call_id, (kind, rest) = next(iter(self._outgoing.items()))
+            written_bytes += min(len(rest), FRAGMENT_BYTES)
             if len(rest) > FRAGMENT_BYTES:
                 self._outgoing[call_id] = (kind, rest[FRAGMENT_BYTES:])
                 self._write_frame(call_id, FrameKind.FRAGMENT, rest[:FRAGMENT_BYTES])
@@ -172,6 +183,8 @@ class PeerConnection(asyncio.Protocol, ABC):
                 del self._outgoing[call_id]
                 self._write_frame(call_id, kind, rest)
                 self.handle_sent(call_id)
+        self._is_write_scheduled = True
+        self.loop.call_soon(self._continue_writing)
 
     def _schedule_tick(self) -> None:
         interval_seconds = self._settings.silence_timeout_ms / 1000 / _PINGS_PER_SILENCE_TIMEOUT

@@ -45,7 +45,8 @@ def normalize_url(url: str) -> str:
     """Return the base URL of a node without a trailing slash. Raise if it is not safe to use."""
     try:
         parts = urlsplit(url.strip())
-        is_valid = parts.scheme in ("http", "https") and parts.port != 0
+        is_valid = parts.scheme in ("http", "https") and parts.port != 0 and parts.netloc.isascii()
+        (parts.hostname or "").encode("idna")  # Rejects what a resolver cannot encode.
     except ValueError as error:
         raise ConfigurationError(f"URL {url!r} is malformed: {error}") from error
     if not is_valid or not parts.hostname or parts.query or parts.fragment or parts.username:

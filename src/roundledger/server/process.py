@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from roundledger.network import runtime, tls
 from roundledger.network.http_server import HttpServer
-from roundledger.network.openapi import OPENAPI_PATH, serve_openapi
+from roundledger.network.openapi import OPENAPI_PATH, build_openapi_page
 from roundledger.network.peer_server import PeerServer
 from roundledger.network.peer_transport import PeerTransport
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
@@ -95,10 +95,10 @@ def _build_http_server(node: Node, config: NodeConfig) -> HttpServer:
     metrics = MetricsPage(
         lambda: {"node_ready": node.is_ready()}, node.collect_metrics, server.collect_metrics
     )
-    server.add_route("/metrics", metrics.handle_request)
+    server.add_page("/metrics", metrics.build_page)
     if config.role is NodeRole.REPLICA:
         add_dashboard_routes(server)
-    server.add_route(OPENAPI_PATH, serve_openapi)
+    server.add_page(OPENAPI_PATH, build_openapi_page)
     return server
 
 

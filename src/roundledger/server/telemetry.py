@@ -5,7 +5,6 @@ import logging
 from collections.abc import Callable, Iterator
 from datetime import UTC, datetime
 
-from aiohttp import web
 from prometheus_client import (
     CONTENT_TYPE_LATEST,
     CollectorRegistry,
@@ -15,6 +14,7 @@ from prometheus_client import (
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from roundledger.network.http_server import Page
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.api.health import GET_HEALTH, GET_READINESS, Health
 from roundledger.protocol.digests import Digest
@@ -81,8 +81,6 @@ class MetricsPage(Collector):
                 family = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
                 yield family(METRIC_PREFIX + base_name, base_name.replace("_", " "), value)
 
-    async def handle_request(
-        self, _request: web.BaseRequest, _parameters: dict[str, str]
-    ) -> web.Response:
+    def build_page(self) -> Page:
         headers = {"Content-Type": CONTENT_TYPE_LATEST, "Cache-Control": "no-store"}
-        return web.Response(body=generate_latest(self._registry), headers=headers)
+        return Page(generate_latest(self._registry), headers)

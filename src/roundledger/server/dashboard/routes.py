@@ -4,9 +4,7 @@ from functools import partial
 from importlib.resources import files
 from pathlib import PurePath
 
-from aiohttp import web
-
-from roundledger.network.http_server import HttpServer
+from roundledger.network.http_server import HttpServer, Page
 
 CONTENT_TYPES = {
     ".html": "text/html",
@@ -28,16 +26,9 @@ RESPONSE_HEADERS = {
 }
 
 
-async def _send_file(
-    body: bytes, content_type: str, _request: web.BaseRequest, _parameters: dict[str, str]
-) -> web.StreamResponse:
-    return web.Response(
-        body=body, content_type=content_type, charset="utf-8", headers=RESPONSE_HEADERS
-    )
-
-
 def add_dashboard_routes(server: HttpServer) -> None:
     for file in files(__package__).joinpath("static").iterdir():
         if content_type := CONTENT_TYPES.get(PurePath(file.name).suffix):
             path = "/" if file.name == "index.html" else f"/dashboard/{file.name}"
-            server.add_route(path, partial(_send_file, file.read_bytes(), content_type))
+            headers = RESPONSE_HEADERS | {"Content-Type": f"{content_type}; charset=utf-8"}
+            server.add_page(path, partial(Page, file.read_bytes(), headers))

@@ -1,0 +1,188 @@
+"""One HTTP/1.1 message at a time on a connection, for both servers and clients.
+
+llhttp does the parsing. This class adds limits and flow control in both directions. See
+journal/http-engine.md for why there is no framework in between.
+"""
+
+import asyncio
+from collections.abc import Callable, Mapping
+from typing import Generic, TypeVar, cast
+
+import httptools
+
+from roundledger.protocol.encoding import Buffer
+
+MAX_HEAD_BYTES = 16 * 1024
+MAX_HEADER_COUNT = 64
+# The part of a body that is accepted before anyone asks for it.
+READ_BUFFER_BYTES = 64 * 1024
+WRITE_CHUNK_BYTES = 256 * 1024
+
+ParserT = TypeVar("ParserT", httptools.HttpRequestParser, httptools.HttpResponseParser)
+
+
+class MalformedHttpError(ConnectionError):
+    """The peer's message is not HTTP, or exceeds a limit."""
+
+
+def format_head(start_line: str, headers: Mapping[str, str]) -> bytes:
+    """Callers pass only text that they generated or quoted themselves."""
+    lines = "".join([f"{name}: {value}\r\n" for name, value in headers.items()])
+    return f"{start_line}\r\n{lines}\r\n".encode()
+
+
+class HttpStream(asyncio.Protocol, Generic[ParserT]):
+    """Pipelining is not supported: a second message that arrives early ends the keep-alive."""
+
+    def __init__(self, create_parser: Callable[[object], ParserT]) -> None:
+        self.loop = asyncio.get_running_loop()
+        self.parser: ParserT = create_parser(self)
+        # Another message may follow the current one.
+        self.is_reusable = True
+        self.is_discarding_input = False
+        self.parse_error: str | None = None
+        self.is_closed = self._is_reading_paused = self._is_writing_paused = False
+        self._waiter: asyncio.Future[None] | None = None
+        self.expect_message()
+
+    def expect_message(self) -> None:
+        """Forget the previous message."""
+        # By lowercase name.
+        self.headers: dict[bytes, bytes] = {}
+        self.has_head = self.is_complete = False
+        self._chunks: list[bytes] = []
+        self._bytes_since_body = self._head_bytes = self._buffered_bytes = 0
+        self._max_buffered_bytes = READ_BUFFER_BYTES
+        self._resume_reading()
+
+    def is_closing(self) -> bool:
+        return self.is_closed or self.transport.is_closing()
+
+    def get_header(self, lowercase_name: bytes, default: str = "") -> str:
+        value = self.headers.get(lowercase_name)
+        return default if value is None else value.decode("latin-1").strip()
+
+    async def wait_for_head(self) -> None:
+        while not self.has_head:
+            self._check_input()
+            await self._wait_for_event()
+
+    async def read_chunks(self, max_buffered_bytes: int) -> list[bytes]:
+        """Return the body's next chunks, or none at its end. Read ahead up to the given size."""
+        self._max_buffered_bytes = max_buffered_bytes
+        while not self._chunks and not self.is_complete:
+            self._check_input()
+            await self._wait_for_event()
+        chunks, self._chunks, self._buffered_bytes = self._chunks, [], 0
+        self._resume_reading()
+        return chunks
+
+    async def write_buffers(self, *buffers: Buffer) -> None:
+        """Write `buffers`, and wait while the peer is behind."""
+        if not self.is_closing():
+            self.transport.writelines([buffer for buffer in buffers if buffer])
+            while self._is_writing_paused and not self.is_closed:
+                await self._wait_for_event()
+            if not self._is_writing_paused:
+                return
+        raise ConnectionResetError("the peer closed the connection")
+
+    def discard_input(self) -> None:
+        """Keep reading, because closing with unread input would destroy the output in flight."""
+        self.is_reusable, self.is_discarding_input = False, True
+        self._resume_reading()
+
+    # Called by the event loop.
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.is_reusable, self.is_closed = False, True
+        del self.parser  # Breaks a reference cycle.
+        self._notify_waiter()
+
+    def pause_writing(self) -> None:
+        self._is_writing_paused = True
+
+    def resume_writing(self) -> None:
+        self._is_writing_paused = False
+        self._notify_waiter()
+
+    def data_received(self, data: bytes) -> None:
+        if self.is_discarding_input or self.is_closed:
+            return
+        try:
+            # The parser buffers an unfinished header or trailer without calling back.
+            self._bytes_since_body += len(data)
+            self.parser.feed_data(data)
+            self._check_head_size(self._bytes_since_body)
+        except (
+            httptools.HttpParserError,
+            httptools.HttpParserUpgrade,
+            MalformedHttpError,
+        ) as error:
+            if not self.is_complete:
+                is_wrapped = isinstance(error, httptools.HttpParserCallbackError)
+                self.parse_error = str(error.__context__ if is_wrapped else error)
+            self.discard_input()
+        if self._buffered_bytes > self._max_buffered_bytes and not self.is_complete:
+            self._pause_reading()
+        self._notify_waiter()
+
+    # Called by the parser.
+
+    def on_message_begin(self) -> None:
+        if self.has_head:
+            raise MalformedHttpError("a message arrived before the previous one was handled")
+
+    def on_header(self, name: bytes, value: bytes) -> None:
+        self.count_head_bytes(len(name) + len(value))
+        if not self.has_head:  # A trailer must not replace a header.
+            self.headers[name.lower()] = value
+
+    def on_headers_complete(self) -> None:
+        if len(self.headers) > MAX_HEADER_COUNT:
+            raise MalformedHttpError(f"more than {MAX_HEADER_COUNT} headers")
+        self.has_head = True
+        self.is_reusable = self.parser.should_keep_alive()
+
+    def on_body(self, chunk: bytes) -> None:
+        self._chunks.append(chunk)
+        self._buffered_bytes += len(chunk)
+        self._bytes_since_body = 0
+
+    def on_message_complete(self) -> None:
+        self.is_complete = True
+
+    def count_head_bytes(self, byte_count: int) -> None:
+        self._head_bytes += byte_count
+        self._check_head_size(self._head_bytes)
+
+    def _check_head_size(self, byte_count: int) -> None:
+        if byte_count > MAX_HEAD_BYTES:
+            raise MalformedHttpError(f"the head exceeds {MAX_HEAD_BYTES} bytes")
+
+    def _check_input(self) -> None:
+        if self.parse_error is not None:
+            raise MalformedHttpError(f"malformed HTTP: {self.parse_error}")
+        if self.is_closed:
+            raise ConnectionResetError("the peer closed the connection")
+
+    def _pause_reading(self) -> None:
+        if not self._is_reading_paused and not self.is_discarding_input:
+            self._is_reading_paused = True
+            self.transport.pause_reading()
+
+    def _resume_reading(self) -> None:
+        if self._is_reading_paused and not self.is_closing():
+            self._is_reading_paused = False
+            self.transport.resume_reading()
+
+    def _wait_for_event(self) -> asyncio.Future[None]:
+        self._waiter = self.loop.create_future()
+        return self._waiter
+
+    def _notify_waiter(self) -> None:
+        if self._waiter is not None and not self._waiter.done():
+            self._waiter.set_result(None)
