@@ -35,7 +35,18 @@ have stopped or been cut off.
   cache was right: five int8 deltas are 1.25 snapshots. With a dense delta codec, a link that needs more
   than four rounds for a snapshot cannot keep up with the deltas either. The test now uses ternary deltas.
 
+## Starts and restarts
+
+At first the cache lived in memory only and started empty. At full size, the start of a run then costs
+the servers 600 snapshots (2.9 TB) and every host the first four rounds, and each restart costs a host
+four more. Two sources now fill the cache before any download:
+
+- **The program's initial weights**, checked against the manifest: 0.1 s of CPU per 25 million
+  parameters. Up to round 245, the deltas from there are fewer bytes than a snapshot.
+- **One file per stripe in the state directory.** Writing every round would put 4.6 TB a day on a
+  volunteer's SSD. A stripe is written once the deltas since its saved version reach an eighth of its
+  size, which is every 31 rounds (150 GB a day) and bounds a restart at 0.6 GB, or 49 s.
+
 ## Limits
 
-The cache is in memory only, so a restarted volunteer downloads a snapshot again. Deltas of one stripe
-are fetched one after another; only stripes and ranges run in parallel.
+Deltas of one stripe are fetched one after another; only stripes and ranges run in parallel.

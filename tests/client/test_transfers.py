@@ -7,6 +7,8 @@ from contextlib import suppress
 import pytest
 
 from roundledger.client import reader as reader_module
+from roundledger.client import weights_files
+from roundledger.client.context import RunResources
 from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
 from roundledger.client.weights_cache import WeightsCache
@@ -20,6 +22,7 @@ from roundledger.training.aggregation import hash_weights
 from roundledger.training.dataset import PartialDataset
 from roundledger.training.registry import build_recipe
 from tests.client.scenarios import ROUND_MS, create_cluster
+from tests.simulation.disk import MemoryDisk
 from tests.support.runs import TEST_TEXT
 
 PARAMETER_COUNT = 65_536
@@ -104,6 +107,31 @@ def test_one_cached_version_crosses_a_rollback_through_deltas(scenario):
         "get_weights": WEIGHTS_BYTES,
         "get_delta": 4 * scenario.delta_bytes,
     }
+
+
+@pytest.mark.parametrize(("is_damaged", "delta_count"), [(False, 1), (True, 3)])
+def test_a_restart_downloads_only_deltas(scenario, monkeypatch, is_damaged, delta_count):
+    monkeypatch.setattr(weights_files, "SAVE_INTERVAL_MS", 10)
+    disk, errors = MemoryDisk(0), []
+
+    def restart_volunteer():
+        resources = RunResources(scenario.cluster.run, ())
+        files, scenario.cache = weights_files.WeightsFiles(disk, resources), resources.weights_cache
+        scenario.run(files.restore_stripes())
+        scenario.transport.byte_counts.clear()
+        return files
+
+    files = restart_volunteer()
+    scenario.load_assignment(scenario.wait_for_assignment(3))
+    with suppress(TimeoutError):
+        scenario.run(asyncio.wait_for(files.run(errors.append), 1))
+    (name,) = disk.copy_image()
+    if is_damaged:
+        disk.open_file(name).truncate(WEIGHTS_BYTES)
+    restart_volunteer()
+    scenario.load_assignment(scenario.wait_for_assignment(4))
+    assert scenario.transport.byte_counts == {"get_delta": delta_count * scenario.delta_bytes}
+    assert not errors
 
 
 def test_distant_version_is_loaded_from_a_snapshot(scenario):

@@ -1,5 +1,6 @@
 """The settings and resources that a participant's duties have in common."""
 
+import asyncio
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
@@ -7,6 +8,7 @@ from msgspec import Struct
 
 from roundledger.client.events import ParticipantEvent
 from roundledger.client.executor import Executor
+from roundledger.client.lineage import Version
 from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
 from roundledger.client.weights_cache import WeightsCache
@@ -17,7 +19,10 @@ from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import Signed, SigningKey, StatementT
+from roundledger.training.aggregation import hash_weights
 from roundledger.training.dataset import Dataset, PartialDataset
+from roundledger.training.jit import view_read_only
+from roundledger.training.program import create_initial_stripe
 from roundledger.training.registry import load_program
 from roundledger.training.weights import Weights
 
@@ -58,6 +63,14 @@ class RunResources:
         self.program = load_program(recipe)
         self.dataset = PartialDataset(recipe.dataset)
         self.weights_cache = weights_cache or WeightsCache(recipe)
+
+    async def compute_initial_stripe(self, stripe_index: int) -> None:
+        """Cache a stripe of the program's own initial weights, if the run starts from those."""
+        initial = self.run.manifest.initial_checkpoint
+        values = await asyncio.to_thread(create_initial_stripe, self.program, stripe_index)
+        if await asyncio.to_thread(hash_weights, values) == initial.stripe_weights[stripe_index]:
+            version = Version(0, initial.compute_weights_digest())
+            self.weights_cache.add_stripe(stripe_index, version, view_read_only(values))
 
     async def load_dataset(self, downloader: Downloader, slot: Slot) -> Dataset:
         byte_ranges = self.program.get_data_ranges(slot.round_number, slot.host_index)

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 
+from roundledger.client.concurrency import TaskScope
 from roundledger.client.connection import DEFAULT_RETRY_TIMEOUT_MS, connect_run
 from roundledger.client.context import ParticipantSettings, RunResources
 from roundledger.client.events import ParticipantEvent, RequestFailed
@@ -16,13 +17,14 @@ from roundledger.client.executor import ComputePool, ProgramExecutor
 from roundledger.client.invitation import Invitation
 from roundledger.client.participant import Participant
 from roundledger.client.weights_cache import DEFAULT_CACHE_BYTES, WeightsCache
+from roundledger.client.weights_files import WeightsFiles
 from roundledger.network.http_transport import HttpTransport
 from roundledger.protocol.enrollment import build_enrollment
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.recipe import CHUNK_PARAMETERS, Recipe
 from roundledger.protocol.signatures import KEY_SEED_BYTES, SigningKey
-from roundledger.storage.disk import lock_directory
+from roundledger.storage.disk import FileDisk, lock_directory
 from roundledger.storage.local_files import read_record_file, write_record_file
 from roundledger.training.codecs import create_codec
 from roundledger.training.registry import run_self_test
@@ -90,12 +92,16 @@ async def join_run(
         signing_key = signing_key or await asyncio.to_thread(_create_key, key_path)
         invite_key = SigningKey(invitation.invite_key_seed)
         pool = ComputePool(limits.thread_count, duty_cycle=limits.cpu_cores / limits.thread_count)
-        async with HttpTransport(
+        transport = HttpTransport(
             node_urls | invitation.node_urls,
             invitation.trust,
             upload_bytes_per_second=limits.upload_bytes_per_second,
             download_bytes_per_second=limits.download_bytes_per_second,
-        ) as transport:
+        )
+        files = WeightsFiles(FileDisk(state_directory), resources)
+        await files.restore_stripes()
+        async with transport, TaskScope() as scope:
+            scope.create_task(files.run(lambda error: on_event(RequestFailed(str(error)))))
             yield Participant(
                 resources,
                 build_enrollment(run, invitation.invite, invite_key, signing_key),

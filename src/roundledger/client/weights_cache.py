@@ -9,6 +9,7 @@ import asyncio
 from collections import OrderedDict
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
+from operator import itemgetter
 
 from roundledger.client.concurrency import run_concurrently
 from roundledger.client.lineage import DeltaStep, Lineage, Version
@@ -71,6 +72,13 @@ class WeightsCache:
         self._transfers_every_delta = transfers_every_delta
         self._lineage = Lineage()
         self._stripe_permits = asyncio.Semaphore(MAX_PARALLEL_STRIPES)
+
+    def add_stripe(self, stripe_index: int, version: Version, values: Int32Array) -> None:
+        """Cache values that the caller has verified."""
+        self._stripes[stripe_index].store_values(version, values)
+
+    def get_newest_stripe(self, stripe_index: int) -> tuple[Version, Int32Array] | None:
+        return max(self._stripes[stripe_index].versions.items(), key=itemgetter(0), default=None)
 
     async def load_assignment(self, downloader: Downloader, assignment: Assignment) -> Weights:
         """Return the base of the open round."""
