@@ -45,6 +45,8 @@ MIN_HEDGE_MS = 50
 MAX_HEDGE_MS = 3_000
 # In hedge delays: the longest poll while no deadline is known.
 MAX_IDLE_POLL_HEDGES = 16
+# A shorter suspicion would send the first delta read of every round to the same dead machine.
+MIN_SUSPICION_ROUNDS = 4
 
 
 class Departure(StrEnum):
@@ -73,6 +75,9 @@ class Participant:
         session = Session(transport, manifest.list_replica_names(), random, affinity=index)
         hedge_ms = manifest.policy.round_ms * HEDGE_ROUND_FRACTION
         session.min_hedge_ms = min(MAX_HEDGE_MS, max(MIN_HEDGE_MS, hedge_ms))
+        session.suspicion_ms = max(
+            session.suspicion_ms, MIN_SUSPICION_ROUNDS * manifest.policy.round_ms
+        )
         session.on_retry = self._report_failure
         downloader = Downloader(session, manifest)
         self._context = ParticipantContext(

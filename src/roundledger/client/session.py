@@ -26,8 +26,7 @@ MIN_BACKOFF_MS = 20
 MAX_BACKOFF_MS = 2_000
 # The backoff is this fraction of the time since the call's first failure.
 BACKOFF_FRACTION = 1 / 3
-# A node that failed or lost a hedge is tried last for about this long.
-SUSPICION_MS = 20_000
+DEFAULT_SUSPICION_MS = 20_000
 LATENCY_SAMPLE_COUNT = 7
 HEDGE_LATENCY_FACTOR = 3
 
@@ -54,6 +53,8 @@ class Session:
         self.random = random
         self.retry_timeout_ms = retry_timeout_ms
         self.min_hedge_ms: float = DEFAULT_MIN_HEDGE_MS
+        # A node that failed or lost a hedge is tried last for one to two times this long.
+        self.suspicion_ms = DEFAULT_SUSPICION_MS
         self.position = Position(epoch=0, log_index=0)
         # Called with each failed attempt that will be retried.
         self.on_retry: Callable[[Exception], None] | None = None
@@ -90,7 +91,8 @@ class Session:
             self.position = position
 
     def suspect_node(self, node_name: str) -> None:
-        self._suspect_until_ms[node_name] = get_time_ms() + SUSPICION_MS * self.random.uniform(1, 2)
+        duration_ms = self.suspicion_ms * self.random.uniform(1, 2)
+        self._suspect_until_ms[node_name] = get_time_ms() + duration_ms
 
     def record_success(self, node_name: str, endpoint_name: str, latency_ms: float | None) -> None:
         self._suspect_until_ms.pop(node_name, None)
