@@ -97,6 +97,12 @@ def test_copies_of_a_stripe_are_on_different_machines():
     assert placement.uses_tls
 
 
+def test_a_placement_with_two_copies_on_one_machine_is_refused():
+    machines = tuple(f"m{index}.invalid" for index in range(4))
+    with pytest.raises(ConfigurationError, match="two copies of stripe 1"):
+        plan_placement(ClusterSettings(machines, aggregator_count=5), 5)
+
+
 def test_node_directories_are_self_contained_and_hold_only_their_own_secrets(tmp_path):
     owner = create_small_run(tmp_path, machines=("a.invalid", "b.invalid", "c.invalid"))
     owner_seed = read_key_file(tmp_path / "owner" / "owner.key")

@@ -94,8 +94,19 @@ def plan_placement(cluster: ClusterSettings, stripe_count: int) -> Placement:
             port = cluster.first_port + used_port_counts[host]
             nodes.append(NodeLocation(role, index, host, port))
             used_port_counts[host] += 2
-    return Placement(
-        tuple(nodes),
-        compute_stripe_groups(stripe_count, aggregator_count, copy_count),
-        uses_tls=cluster.tls_on_loopback or not is_loopback(hosts[0]),
-    )
+    stripe_groups = compute_stripe_groups(stripe_count, aggregator_count, copy_count)
+    _check_separate_machines(stripe_groups, len(hosts))
+    uses_tls = cluster.tls_on_loopback or not is_loopback(hosts[0])
+    return Placement(tuple(nodes), stripe_groups, uses_tls)
+
+
+def _check_separate_machines(
+    stripe_groups: tuple[tuple[int, ...], ...], machine_count: int
+) -> None:
+    """A group that wraps around the last aggregator can have two members on one machine."""
+    for stripe_index, group in enumerate(stripe_groups):
+        if len({index % machine_count for index in group}) < min(len(group), machine_count):
+            raise ConfigurationError(
+                f"two copies of stripe {stripe_index} would share a machine; "
+                f"set aggregator_count to a multiple of {machine_count}"
+            )
