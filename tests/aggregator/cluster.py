@@ -128,11 +128,12 @@ class ScriptedReplica(LedgerScript):
 class MemoryArchive:
     def __init__(self):
         self.objects = {}
-        self.written_keys = []
+        self.read_keys, self.written_keys = [], []
         self.corrupts_writes = False
 
     async def read_object(self, key):
         await asyncio.sleep(0.01)
+        self.read_keys.append(key)
         return self.objects.get(key)
 
     async def write_object(self, key, data):

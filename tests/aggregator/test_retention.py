@@ -37,8 +37,10 @@ async def test_each_round_is_archived_once_and_stays_readable():
     await wait_until_archived(cluster)
     cluster.crash_node(1)
     cluster.disks[1].wipe()
+    archive.read_keys.clear()
     cluster.start_node(1)
     await wait_until_archived(cluster)
+    assert not archive.read_keys
     assert len(archive.written_keys) == len(archive.objects) == 5
     for index in cluster.indexes:
         await cluster.check_all_rounds(index)

@@ -10,7 +10,8 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.replies import NotFoundError
 from roundledger.server.aggregator.derivation import Deriver
-from roundledger.server.aggregator.history_store import StripeCommit
+from roundledger.server.aggregator.endpoints import IndexRequest
+from roundledger.server.aggregator.history_store import RESULT_SUFFIX, FinalIndex, StripeCommit
 from roundledger.server.aggregator.stripe import Stripe
 from roundledger.server.aggregator.weights import WeightsBuilder
 from roundledger.server.caching import SingleFlight
@@ -83,6 +84,13 @@ class DownloadHandler:
         except DamagedRecordError as error:
             raise NotFoundError(f"object {digest.hex()} is not held") from error
         return select_range(request, delta)
+
+    async def get_index(self, request: IndexRequest) -> FinalIndex:
+        history, number = self._stripe.history, request.round_number
+        # Reading a result file that has yet to be written would count as damage.
+        if history.format_name(number, RESULT_SUFFIX) not in await history.list_names(number):
+            raise NotFoundError(f"round {number} has no result file")
+        return await history.read_index(number)
 
     async def _load_delta(self, commit: StripeCommit) -> Buffer:
         stripe, digest = self._stripe, commit.result.delta

@@ -6,6 +6,7 @@ from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Message, Positive, Record, Unsigned
 from roundledger.protocol.rpc import Endpoint
+from roundledger.server.aggregator.history_store import FinalIndex
 from roundledger.training.screens import StripeStatistics
 
 
@@ -40,6 +41,11 @@ class FetchReply(Message, frozen=True):
     payloads: tuple[memoryview | None, ...]
 
 
+class IndexRequest(Message, frozen=True):
+    stripe_index: Unsigned
+    round_number: Positive
+
+
 class WitnessRequest(Message, frozen=True):
     headers: tuple[SignedHeader, ...]
 
@@ -66,6 +72,9 @@ FETCH_OBJECT = Endpoint(
     ObjectRead,
     ByteRange,
     "A stored delta, or weights or optimizer state that are in memory. It rebuilds nothing.",
+)
+FETCH_INDEX = Endpoint(
+    "fetch_index", IndexRequest, FinalIndex, "Where a member keeps the updates of a final round."
 )
 WITNESS_HEADERS = Endpoint(
     "witness_headers",

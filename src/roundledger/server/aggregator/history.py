@@ -13,6 +13,7 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import NotFoundError, RequestError, UnavailableError
+from roundledger.server.aggregator.endpoints import FETCH_INDEX, IndexRequest
 from roundledger.server.aggregator.history_store import (
     LOCAL_LOCATIONS,
     RESULT_SUFFIX,
@@ -103,6 +104,9 @@ class HistoryKeeper:
             await stripe.rounds.retire(
                 round_number, history.format_name(round_number, index.location)
             )
+        elif archived := await self._copy_archived_index(commit):
+            index = archived
+            await history.write_result(index, deltas)
         else:
             try:
                 extents = await self._write_compacted(commit, uses_local_copy=True)
@@ -127,6 +131,25 @@ class HistoryKeeper:
             if extents and rounds.get_file_bytes(round_number) <= max_bytes:
                 return tuple(extents)
         return ()
+
+    async def _copy_archived_index(self, commit: StripeCommit) -> FinalIndex | None:
+        """Return a peer's index of an archived round of which this disk has no file.
+
+        Otherwise a replacement machine would download the whole archive, only to delete it.
+        """
+        stripe, history, number = self._stripe, self._stripe.history, commit.round_number
+        if not history.archive or number in stripe.rounds.list_rounds():
+            return None
+        names = (history.format_name(number, kind) for kind in (RESULT_SUFFIX, *LOCAL_LOCATIONS))
+        if not (await history.list_names(number)).isdisjoint(names):
+            return None
+        request = IndexRequest(stripe.index, number)
+        for name in stripe.peers.sort_by_health(stripe.peers.peer_names):
+            with suppress(RequestError):
+                index = await stripe.peers.call(name, FETCH_INDEX, request)
+                if index.commit == commit and index.location is Location.ARCHIVED:
+                    return index
+        return None
 
     async def _collect_deltas(self, commit: StripeCommit) -> dict[Digest, bytes]:
         stripe, round_number = self._stripe, commit.round_number

@@ -132,6 +132,7 @@ class Aggregator:
         bind(endpoints.RELAY_UPDATES, lambda r: member(r.stripe_index).pending.store_updates(r))
         bind(endpoints.FETCH_UPDATES, lambda r: member(r.stripe_index).repairer.handle_fetch(r))
         bind(endpoints.FETCH_OBJECT, lambda r: member(r.stripe_index).downloads.get_held_object(r))
+        bind(endpoints.FETCH_INDEX, lambda r: member(r.stripe_index).downloads.get_index(r))
         bind(endpoints.WITNESS_HEADERS, self._shared.witness.handle_forwarded)
         bind(endpoints.GET_STATISTICS, self._get_statistics)
 
