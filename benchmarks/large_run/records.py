@@ -1,0 +1,59 @@
+"""What one host machine observes. Every time is `time.time()`, to compare between machines."""
+
+import time
+
+from msgspec import Struct, field
+
+from roundledger.ledger.state import LedgerState
+from roundledger.ledger.transition import Outcome
+from roundledger.protocol import entries
+from roundledger.protocol.contributions import Slot
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.evidence import Verdict
+from roundledger.protocol.history import CommittedRound, FinalRound, Rollback
+
+
+class SlotTimes(Struct):
+    slot: Slot
+    started: float
+    # When the host's own download of the delta ended.
+    delta_received: float | None = None
+    weights_verified: float | None = None
+    upload_started: float | None = None
+    accepted: float | None = None
+
+
+class LedgerRecord(Struct):
+    # By log index.
+    entry_times: dict[int, float] = field(default_factory=dict)
+    # By round number: its first opening.
+    open_indexes: dict[int, int] = field(default_factory=dict)
+    # Those of every lineage, by the digest of the weights that they produced.
+    commits: dict[Digest, CommittedRound] = field(default_factory=dict)
+    final_rounds: list[FinalRound] = field(default_factory=list)
+    dispute_indexes: list[int] = field(default_factory=list)
+    verdicts: list[Verdict] = field(default_factory=list)
+    rollbacks: list[Rollback] = field(default_factory=list)
+    convicted_indexes: list[int] = field(default_factory=list)
+
+    def add_entry(self, state: LedgerState, outcome: Outcome) -> None:
+        self.entry_times[state.log_index] = time.time()
+        self.rollbacks, self.convicted_indexes = state.rollbacks, sorted(state.convictions)
+        if outcome.final_round:
+            self.final_rounds.append(outcome.final_round)
+        match None if outcome.rejection else outcome.command:
+            case entries.OpenRound(round_number):
+                self.open_indexes.setdefault(round_number, state.log_index)
+            case entries.Commit() if commit := state.head_commit:
+                self.commits[state.build_checkpoint(commit).compute_weights_digest()] = commit
+            case entries.OpenDispute():
+                self.dispute_indexes.append(state.log_index)
+            case entries.RecordVerdict(verdict):
+                self.verdicts.append(verdict)
+
+
+class MachineRecord(Struct, frozen=True):
+    ledger: LedgerRecord
+    slots: list[SlotTimes]
+    # By stripe index: the final rounds whose committed result differs from a recomputation.
+    wrong_rounds: dict[int, list[int]]

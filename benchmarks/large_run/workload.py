@@ -1,0 +1,148 @@
+"""Creates the run directory that every machine of the benchmark starts from."""
+
+import argparse
+from pathlib import Path
+
+from msgspec import Struct
+from msgspec.structs import asdict, replace
+
+from roundledger.client.context import ParticipantSettings
+from roundledger.harness.behaviors import AnyBehavior, CorruptOperation, Straggle
+from roundledger.harness.scripted import ParticipantSpec
+from roundledger.owner.creation import create_run
+from roundledger.owner.settings import (
+    AuditSettings,
+    ClusterSettings,
+    CodecSettings,
+    RoundSettings,
+    RunSettings,
+    TrainingSettings,
+)
+from roundledger.owner.signing import Owner
+from roundledger.protocol.recipe import LARGE_MODEL_CODEC, LARGE_MODEL_OPTIMIZER
+from roundledger.protocol.rpc import NodeRole
+from roundledger.server.aggregator.settings import ArchiveSettings
+from roundledger.storage.local_files import read_record_file, write_record_file
+from roundledger.storage.settings_files import read_settings
+
+COPY_COUNT = 3
+# One machine's share of 1.2 billion parameters on 16 machines. It runs three aggregators with three
+# stripes each, so that TLS has three event loops and the optimizer step has all eight cores.
+PARAMETERS_PER_GROUP = 75_000_000
+STRIPES_PER_GROUP = 3
+HOSTS_PER_AUDITOR = 40
+MIN_AUDITOR_COUNT = 2
+WINDOW_ROUNDS = 2
+UNPACED_WINDOW_SECONDS = 1
+BEACON_LENGTH = 2**16
+CHEATER_INDEX = 0
+# The fastest host computes in this share of the slowest one's time.
+MIN_COMPUTE_FRACTION = 5 / 6
+BYTES_PER_MEGABIT = 125_000
+_WORKLOAD_FILE = "workload.bin"
+
+
+class Workload(Struct, frozen=True):
+    final_round: int
+    hosts: tuple[ParticipantSpec, ...]
+    auditors: tuple[ParticipantSpec, ...]
+    # Hosts that start without weights when round 2 opens.
+    late_joiners: tuple[ParticipantSpec, ...]
+    # Auditors wait for the commit of `final_round`, so that a conviction abandons every round.
+    has_cheater: bool
+
+    def list_cheaters(self) -> list[int]:
+        return [CHEATER_INDEX] if self.has_cheater else []
+
+
+def read_workload(path: Path) -> Workload:
+    return read_record_file(path / _WORKLOAD_FILE, "workload", Workload, is_secret=True)
+
+
+def create_large_run(path: Path, options: argparse.Namespace) -> Owner:
+    group_count = len(options.servers) or max(1, round(options.parameters / PARAMETERS_PER_GROUP))
+    codec = CodecSettings(**asdict(LARGE_MODEL_CODEC))
+    settings = RunSettings(
+        name="real size (synthetic payloads)",
+        training=TrainingSettings(
+            "synthetic",
+            stripe_count=STRIPES_PER_GROUP * group_count,
+            program_settings={"parameter_count": options.parameters},
+            update_codec=codec,
+            delta_codec=codec,
+            **asdict(LARGE_MODEL_OPTIMIZER),
+        ),
+        rounds=_build_round_settings(options),
+        audits=AuditSettings(best_effort=False),
+        cluster=ClusterSettings(
+            machines=tuple(options.servers),
+            replica_count=5 if len(options.servers) >= 5 else 3,
+            aggregator_count=COPY_COUNT * group_count,
+            copy_count=COPY_COUNT,
+            tls_on_loopback=True,
+            beacon_length=BEACON_LENGTH,
+        ),
+    )
+    owner = create_run(path, settings)
+    if archives := [read_settings(file, ArchiveSettings) for file in options.archives]:
+        _assign_archives(owner, archives)
+    return owner
+
+
+def _build_round_settings(options: argparse.Namespace) -> RoundSettings:
+    if options.round_seconds:
+        return RoundSettings(
+            round_seconds=options.round_seconds,
+            window_seconds=WINDOW_ROUNDS * options.round_seconds,
+            last_round=options.rounds if options.cheater else None,
+            start_host_count=options.hosts,
+        )
+    return RoundSettings(
+        window_seconds=UNPACED_WINDOW_SECONDS,
+        last_round=options.rounds,
+        start_host_count=options.hosts,
+        seal_when_complete=True,
+    )
+
+
+def _assign_archives(owner: Owner, archives: list[ArchiveSettings]) -> None:
+    """The groups are disjoint, so each can have an archive server of its own."""
+    for index in range(owner.run.manifest.aggregator_count):
+        directory = owner.directory.get_node_directory(NodeRole.AGGREGATOR.format_name(index))
+        config, archive = directory.read_config(), archives[index // COPY_COUNT % len(archives)]
+        aggregator = replace(config.settings.aggregator, archive=archive)
+        directory.write_config(
+            replace(config, settings=replace(config.settings, aggregator=aggregator))
+        )
+
+
+def write_workload(owner: Owner, options: argparse.Namespace) -> None:
+    hosts = []
+    for index, invitation in enumerate(
+        owner.create_invitations(options.hosts + options.late_joiner)
+    ):
+        share = MIN_COMPUTE_FRACTION + (1 - MIN_COMPUTE_FRACTION) * index / options.hosts
+        behaviors: list[AnyBehavior] = [Straggle(round(1000 * share * options.compute_seconds))]
+        if options.cheater and index == CHEATER_INDEX:
+            behaviors.insert(0, CorruptOperation(step_index=1))
+        hosts.append(
+            ParticipantSpec(
+                invitation,
+                tuple(behaviors),
+                upload_bytes_per_second=options.upload_mbit * BYTES_PER_MEGABIT or None,
+                download_bytes_per_second=options.download_mbit * BYTES_PER_MEGABIT or None,
+            )
+        )
+    auditor_count = max(MIN_AUDITOR_COUNT, options.hosts // HOSTS_PER_AUDITOR)
+    auditors = tuple(
+        ParticipantSpec(invitation, settings=ParticipantSettings(accepts_substitution=False))
+        for invitation in owner.create_invitations(auditor_count, is_host=False, is_auditor=True)
+    )
+    workload = Workload(
+        final_round=options.rounds,
+        hosts=tuple(hosts[: options.hosts]),
+        auditors=auditors,
+        late_joiners=tuple(hosts[options.hosts :]),
+        has_cheater=options.cheater,
+    )
+    write_record_file(owner.directory.path / _WORKLOAD_FILE, "workload", workload, is_secret=True)

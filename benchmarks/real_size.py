@@ -1,0 +1,147 @@
+"""Carries synthetic updates of a large model to finality, with three copies, TLS and audits.
+
+Without a step, everything runs on this machine. On separate machines, whose clocks must agree:
+
+  prepare  --directory DIR --servers NAME...    then copy DIR to every machine
+  servers  --directory DIR --machine NAME       on each server machine, until it is stopped
+  hosts    --directory DIR --share INDEX COUNT --records FILE    on each host machine
+  report   --directory DIR --records FILE...
+"""
+
+import argparse
+import asyncio
+import sys
+import tempfile
+from contextlib import suppress
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import msgspec
+import uvloop
+
+from benchmarks.large_run.hosts import run_hosts
+from benchmarks.large_run.records import MachineRecord
+from benchmarks.large_run.report import Report
+from benchmarks.large_run.workload import create_large_run, read_workload, write_workload
+from benchmarks.reporting import count_cores, create_parser, print_result
+from roundledger.harness.cluster import NODE_MODULE, LocalCluster
+from roundledger.harness.fleet import choose_process_count
+from roundledger.harness.processes import start_child
+from roundledger.network.http_transport import HttpTransport
+from roundledger.owner.directory import RunDirectory
+from roundledger.protocol.api.common import Empty
+from roundledger.protocol.api.health import GET_READINESS
+from roundledger.protocol.recipe import LARGE_MODEL_CODEC
+from roundledger.protocol.replies import UnavailableError
+from roundledger.training.warmup import compile_kernels
+
+# Each host process holds one copy of the weights, and applies each delta to it on several threads.
+CORES_PER_HOST_PROCESS = 4
+READINESS_INTERVAL_MS = 500
+
+
+def parse_options() -> argparse.Namespace:
+    parser = create_parser(__doc__)
+    parser.formatter_class = argparse.RawDescriptionHelpFormatter
+    add = parser.add_argument
+    add("step", nargs="?", choices=("prepare", "servers", "hosts", "report"))
+    add("--directory", type=Path, help="the run directory; default: a temporary one")
+    add("--hosts", type=int, default=600)
+    add("--parameters", type=int, default=150_000_000)
+    add("--rounds", type=int, default=3, help="end when this round is final")
+    add("--round-seconds", type=float, help="seal at deadlines instead of when every host is in")
+    add("--compute-seconds", type=float, default=0, help="the slowest host's time for an update")
+    add("--upload-mbit", type=float, default=0, help="each host's cap; default: none")
+    add("--download-mbit", type=float, default=0, help="each host's cap; default: none")
+    add("--cheater", action="store_true", help="convict a host once all rounds are committed")
+    add("--late-joiner", action="store_true", help="add a host without weights in round 2")
+    add("--servers", nargs="+", default=[], help="the server machines' names or addresses")
+    add("--archives", nargs="+", type=Path, default=[], help="TOML files of archive settings")
+    add("--machine", help="this machine's entry of --servers")
+    add("--share", nargs=2, type=int, default=(0, 1), metavar=("INDEX", "COUNT"))
+    add("--host-processes", type=int, help="per machine; default: one for every four cores")
+    add("--records", nargs="+", type=Path, help="the file that hosts writes, or all for report")
+    options = parser.parse_args()
+    required = {"prepare": "servers", "servers": "machine", "hosts": "records", "report": "records"}
+    if options.step and not (options.directory and getattr(options, required[options.step])):
+        parser.error(f"step {options.step} needs --directory and --{required[options.step]}")
+    options.host_processes = options.host_processes or max(
+        1, min(count_cores() // CORES_PER_HOST_PROCESS, choose_process_count(options.hosts))
+    )
+    return options
+
+
+async def run_locally(path: Path, options: argparse.Namespace) -> MachineRecord:
+    owner = create_large_run(path, options)
+    compile_kernels([LARGE_MODEL_CODEC])
+    async with LocalCluster(path) as cluster:
+        write_workload(owner, options)
+        record = await run_hosts(path, slice(0, None), options.host_processes)
+        if crashed_names := [name for name, node in cluster.nodes.items() if node.crash_count]:
+            sys.exit(f"{crashed_names} crashed")
+    return record
+
+
+async def run_servers(directory: RunDirectory, machine: str) -> None:
+    """Run the nodes of `machine` until one exits."""
+    processes = [
+        start_child(
+            NODE_MODULE,
+            [str(directory.get_node_directory(name).path)],
+            log_path=directory.logs_path / f"{name}.log",
+        )
+        for name, url in directory.read_urls().urls.items()
+        if urlsplit(url).hostname == machine
+    ]
+    if not processes:
+        sys.exit(f"the run has no node on machine {machine!r}")
+    await next(asyncio.as_completed([process.wait_for_exit() for process in processes]))
+    sys.exit(f"a node exited; see {directory.logs_path}")
+
+
+async def wait_for_servers(directory: RunDirectory) -> None:
+    async with HttpTransport(directory.read_urls().urls, directory.read_trust()) as transport:
+        unready_names = list(transport.node_urls)
+        while unready_names:
+            await asyncio.sleep(READINESS_INTERVAL_MS / 1000)
+            with suppress(UnavailableError):
+                while unready_names:
+                    await transport.call(
+                        unready_names[-1], GET_READINESS, Empty(), timeout_ms=READINESS_INTERVAL_MS
+                    )
+                    unready_names.pop()
+
+
+def print_report(path: Path, records: list[MachineRecord], as_json: bool) -> None:
+    manifest = RunDirectory(path).read_run().manifest
+    fields = Report(manifest, read_workload(path), records).build_fields()
+    print_result(fields, as_json)
+    if fields["violations"]:
+        sys.exit(1)
+
+
+def main() -> None:
+    options = parse_options()
+    path = options.directory
+    match options.step:
+        case "prepare":
+            write_workload(create_large_run(path, options), options)
+        case "servers":
+            uvloop.run(run_servers(RunDirectory(path), options.machine))
+        case "hosts":
+            uvloop.run(wait_for_servers(RunDirectory(path)))
+            share = slice(options.share[0], None, options.share[1])
+            record = uvloop.run(run_hosts(path, share, options.host_processes))
+            options.records[0].write_bytes(msgspec.msgpack.encode(record))
+        case "report":
+            decoder = msgspec.msgpack.Decoder(MachineRecord)
+            records = [decoder.decode(file.read_bytes()) for file in options.records]
+            print_report(path, records, options.json)
+        case None:
+            with tempfile.TemporaryDirectory(prefix="real-size-") as temporary_path:
+                path = path or Path(temporary_path)
+                print_report(path, [uvloop.run(run_locally(path, options))], options.json)
+
+
+if __name__ == "__main__":
+    main()
