@@ -127,6 +127,7 @@ class LedgerInterpreter:
         convicted = self._timeline.conviction_indexes.keys()
         attempt.earlier_hosts = previous.earlier_hosts.union(previous.slots)
         attempt.window_start_ms = previous.window_start_ms
+        attempt.appointments = dict(previous.appointments)
         attempt.roster = previous.roster
         if attempt.roster is None and previous.seal_index != NEVER:
             attempt.roster = frozenset(previous.slots)
@@ -139,7 +140,7 @@ class LedgerInterpreter:
 
     def _seal_round(self, attempt: RoundAttempt) -> None:
         lost = attempt.earlier_hosts.difference(attempt.slots, self._timeline.conviction_indexes)
-        message = f"it lacks the accepted hosts {sorted(lost)}"
+        message = f"it lacks {len(lost)} accepted hosts, such as {min(lost, default=None)}"
         violations = [Violation(Check.HONEST_WORK_KEPT, message)] if lost else []
         is_observed = self._log_index in self._effects.referenced_indexes
         if self._judge_effect(f"round {attempt.round_number} was sealed", is_observed, violations):
@@ -195,7 +196,7 @@ class LedgerInterpreter:
         self._rules.held_rounds.pop(header, None)
         challenges, passes = self._challenges.pop(header, []), self._rules.get_passes(header)
         disproved = {proof.party_index for proof in verdict.fraud_proofs}
-        required = disproved & {header.executor_index} if challenges else set()
+        required = disproved & {header.executor_index}
         if result is not None:
             disproved.update(item.challenger_index for item in challenges if item.result != result)
             if result == get_claimed_result(header):
