@@ -9,6 +9,7 @@ import argparse
 import asyncio
 import json
 import os
+import shutil
 import statistics
 import sys
 import tempfile
@@ -45,7 +46,7 @@ from roundledger.verify.replay import replay_export
 
 PERIOD_COUNT = 10
 # With its scale, an int8 update of this many parameters has 256 bytes.
-PARAMETER_COUNT = 255
+PARAMETER_COUNT = 254
 AUDITOR_COUNT = 6
 FAULT_SECONDS = 2
 PROGRESS_INTERVAL_ROUNDS = 100
@@ -269,9 +270,11 @@ def main() -> None:
         "--client-processes", type=int, default=max(1, count_cores() // 4), help="for participants"
     )
     options = parser.parse_args()
-    # `TMPDIR` selects the disk. The full run needs 12 GB.
-    with tempfile.TemporaryDirectory(prefix="roundledger-endurance-") as directory:
-        print_result(uvloop.run(measure_endurance(options, Path(directory))), options.json)
+    # `TMPDIR` selects the disk. The full run needs 12 GB, which a failure leaves for diagnosis.
+    directory = Path(tempfile.mkdtemp(prefix="roundledger-endurance-"))
+    print_progress(f"running in {directory}")
+    print_result(uvloop.run(measure_endurance(options, directory)), options.json)
+    shutil.rmtree(directory)
 
 
 if __name__ == "__main__":
