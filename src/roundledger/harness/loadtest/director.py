@@ -59,6 +59,7 @@ class Director:
     ) -> None:
         # By the index of the fault in the scenario, in order of injection.
         self.fault_records: dict[int, FaultRecord] = {}
+        self._active_fault_count = 0
         self._plan = plan
         self._timeline = timeline
         self._fleet = fleet
@@ -73,15 +74,13 @@ class Director:
             # Auditors enroll first, or the referee would take the first audits.
             for group in sorted(scenario.participants, key=lambda group: group.is_host):
                 scope.create_task(self._start_group(group))
-            fault_tasks = [
+            for index, fault in enumerate(scenario.faults):
                 scope.create_task(self._run_fault(index, fault, copies_directory / str(index)))
-                for index, fault in enumerate(scenario.faults)
-            ]
             await self._wait_for_completion(state)
-            while tasks := [
-                fault_tasks[index] for index in self.fault_records if not fault_tasks[index].done()
-            ]:
-                await asyncio.wait(tasks)
+            while True:
+                await asyncio.sleep(_POLL_INTERVAL_SECONDS)  # The last entry may start a fault.
+                if not self._active_fault_count:
+                    return
 
     async def _wait_for_completion(self, state: LedgerState) -> None:
         timeout_seconds = self._plan.scenario.stall_timeout_seconds or (
@@ -110,14 +109,23 @@ class Director:
         return await self._node_faults.resolve_targets(targets) if self._node_faults else []
 
     async def _run_fault(self, index: int, fault: Fault, copy_directory: Path) -> None:
-        node_faults, fleet, node_names = self._node_faults, self._fleet, []
+        node_faults, node_names = self._node_faults, []
         if node_faults and fault.copy_round:
             await self._timeline.wait_for_event(LedgerEvent.OPEN, fault.copy_round)
             node_names = await self._resolve_nodes(fault)
             await node_faults.copy_disks(node_names, copy_directory)
         await self._timeline.wait_for_event(fault.event, fault.round, fault.epoch)
         await asyncio.sleep(fault.after_seconds)
+        self._active_fault_count += 1
         node_names = node_names or await self._resolve_nodes(fault)
+        await self._inject_fault(index, fault, node_names, copy_directory)
+        self._active_fault_count -= 1
+
+    async def _inject_fault(
+        self, index: int, fault: Fault, node_names: list[str], copy_directory: Path
+    ) -> None:
+        """Return once the fault is undone, or at once if it never is."""
+        node_faults, fleet = self._node_faults, self._fleet
         group_names = [name for name in self._specs_by_group if name in fault.targets]
         specs = [spec for name in group_names for spec in self._specs_by_group[name]]
         indexes, is_pause = {spec.participant_index for spec in specs}, fault.kind == "pause"
