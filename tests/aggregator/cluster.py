@@ -63,6 +63,7 @@ class ScriptedReplica(LedgerScript):
         self.service.bind(nodes.GET_COMMIT_POSITION, self._get_position)
         self.service.bind(nodes.PROPOSE, self._propose_command)
         self.service.bind(nodes.REPORT_STRIPES, self._record_report)
+        self.service.bind(nodes.GET_SKETCH_SEED, self._get_sketch_seed)
         self.service.bind(reads.GET_ROUND, self._get_round)
 
     def append(self, command):
@@ -104,6 +105,9 @@ class ScriptedReplica(LedgerScript):
 
     async def _get_snapshot(self, _):
         return nodes.SnapshotReply(self.state.position, encode_state(self.state))
+
+    async def _get_sketch_seed(self, _):
+        return nodes.SketchSeedReply(self.state.position, bytes(32))
 
     async def _get_position(self, _):
         return Reply(self.state.position)

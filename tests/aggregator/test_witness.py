@@ -2,6 +2,7 @@ import asyncio
 from contextlib import suppress
 
 import pytest
+from msgspec.structs import replace
 
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.replies import InvalidRequestError, RequestError, UnavailableError
@@ -103,3 +104,24 @@ async def test_a_header_sent_before_its_round_opens_convicts():
     with suppress(InvalidRequestError):
         await cluster.submit_uploads(cluster.build_uploads(CHEATER))
     await expect_conviction(cluster)
+
+
+@run_simulated
+async def test_a_node_that_restarts_while_cut_off_keeps_a_header_through_another_crash():
+    cluster, _, [second] = await start_with_conflict()
+    await asyncio.sleep(0.1)
+    cluster.isolate_node(0)
+    cluster.crash_node(0)
+    cluster.start_node(0)
+    await asyncio.sleep(1)
+    forged = replace(second, header=replace(second.header, signature=bytes(64)))
+    for upload in (forged, second):
+        with pytest.raises(UnavailableError, match="catching up"):
+            await cluster.send_upload(0, upload)
+    await send_future_headers(cluster, 2 * MAX_HEADERS_PER_EXECUTOR)
+    cluster.crash_node(0)
+    await cluster.run_rounds(2, is_finalized=True)
+    cluster.network.heal()
+    cluster.start_node(0)
+    await expect_conviction(cluster)
+    await wait_until(lambda: not cluster.list_files(0, "spool"))

@@ -54,7 +54,8 @@ def test_auditor_runs_required_audits_first_and_batches_passes():
     assert sorted(event.slot.host_index for event in passes) == list(range(8))
     assert passes[0].reason is AuditReason.SAMPLE
     assert sum(batch_sizes) == 8
-    assert len(batch_sizes) <= 4
+    # The queue starts at one audit and grows with the passes.
+    assert batch_sizes == sorted(batch_sizes) and batch_sizes[-1] > 1
 
 
 def test_capped_auditor_keeps_its_pace():

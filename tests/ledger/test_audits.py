@@ -3,11 +3,17 @@ from collections import Counter
 import pytest
 
 from roundledger.ledger.duties import list_referee_audits
+from roundledger.ledger.planning import plan_audits
+from roundledger.ledger.throughput import AuditThroughput
 from roundledger.protocol import entries, orders
-from roundledger.protocol.audits import AuditReason
+from roundledger.protocol.audits import AuditPass, AuditReason
+from roundledger.protocol.digests import hash_values
 from roundledger.protocol.history import Offence
 from roundledger.protocol.manifest import MILLION, Coverage
-from tests.ledger.script import AUDITORS, ROUND_MS, SAMPLE_ONLY, LedgerScript
+from roundledger.protocol.signatures import Signed
+from tests.ledger.script import AUDITORS, ROUND_MS, SAMPLE_ONLY, SIGNATURE, LedgerScript
+
+LATEST_OF_THREE = {"coverage": Coverage.LATEST, "coverage_rounds": 3}
 
 
 def get_offences(script):
@@ -30,6 +36,54 @@ def test_beacon_spreads_audits_evenly_and_never_to_the_host():
     assert all(
         440 < count < 560 for count in Counter(item.assignees[0] for item in audits).values()
     )
+
+
+def list_first_assignees(auditors, live_auditors):
+    script = LedgerScript(40, auditors=auditors, audit={"sample_ppm": MILLION})
+    script.run_rounds(5)
+    script.assign_audits(live_auditors)
+    return [audit.assignees[0] for audit in script.state.audits.values()]
+
+
+@pytest.mark.parametrize("auditors", [tuple(range(40)), tuple(range(1000, 1008))])
+def test_auditor_that_goes_offline_moves_only_its_own_audits(auditors):
+    live_auditors = auditors[::2]
+    before, after = (list_first_assignees(auditors, item) for item in (auditors, live_auditors))
+    assert set(after) == set(live_auditors)
+    assert all(old == new for old, new in zip(before, after, strict=True) if old in live_auditors)
+
+
+def test_free_capacity_attracts_coverage_audits_but_no_sample():
+    audit_policy = {"coverage": Coverage.LATEST, "coverage_rounds": 1, "sample_ppm": 200_000}
+    script = LedgerScript(300, audit=audit_policy)
+    script.run_rounds()
+    capacities = dict(zip(AUDITORS, (1, 1, 200), strict=True))
+    script.apply(plan_audits(script.state, script.time_ms, capacities))
+    counts = Counter((item.reason, item.assignees[0]) for item in script.state.audits.values())
+    assert all(10 < counts[AuditReason.SAMPLE, index] < 30 for index in AUDITORS)
+    assert [counts[AuditReason.COVERAGE, index] for index in AUDITORS] == [0, 0, 142]
+
+
+def test_declared_capacity_counts_only_as_far_as_recent_passes_support_it():
+    throughput, declared = AuditThroughput(ROUND_MS), {0: 64, 1: 64}
+    signed_pass = Signed(AuditPass(1, 0, bytes(32), bytes(32)), SIGNATURE)
+    throughput.record_passes(entries.RecordPasses((signed_pass,) * 20), time_ms=0)
+    assert throughput.limit_capacities(declared, ROUND_MS - 1) == {0: 1, 1: 6}
+    assert throughput.limit_capacities(declared, ROUND_MS) == {0: 1, 1: 1}
+
+
+def test_public_beacon_values_predict_the_next_sample_no_better_than_chance():
+    script, hit_count = LedgerScript(100, audit={"sample_ppm": 100_000}), 0
+    for round_number in range(1, 31):
+        values = ("sample", script.state.run_id, script.state.beacon_value, round_number)
+        predicted_hosts = sorted(range(100), key=lambda host: hash_values(*values, host))[:10]
+        script.run_rounds()
+        audits = script.state.audits.values()
+        hit_count += sum(
+            item.signed_header.body.executor_index in predicted_hosts for item in audits
+        )
+        script.settle_rounds()
+    assert 15 < hit_count < 45
 
 
 def test_unanswered_audit_is_reassigned_and_only_assignees_can_pass():
@@ -57,7 +111,7 @@ def test_referee_audits_only_what_no_auditor_may():
 
 
 def test_latest_coverage_audits_the_newest_work_once_per_executor():
-    script = LedgerScript(20, audit={"coverage": Coverage.LATEST}, window_ms=0)
+    script = LedgerScript(20, audit=LATEST_OF_THREE, window_ms=0)
     script.run_rounds()
     script.pass_all_audits()
     assert script.get_finality_code() == "coverage"
@@ -74,19 +128,25 @@ def test_latest_coverage_audits_the_newest_work_once_per_executor():
     assert script.get_finality_code() is None
 
 
-def test_block_coverage_holds_every_round_of_the_block():
-    script = LedgerScript(20, audit={"coverage": Coverage.BLOCK}, window_ms=0)
+def test_block_coverage_draws_once_per_block_and_spreads_the_draws_over_the_rounds():
+    script = LedgerScript(60, audit={"coverage": Coverage.BLOCK, "coverage_rounds": 3}, window_ms=0)
     script.run_rounds(2)
     script.pass_all_audits()
     assert script.get_finality_code() == "coverage"
-    script.run_rounds()
+    drawn_executors = []
+    for _ in range(3):
+        script.run_rounds()
+        contributions = script.state.rounds[script.state.head_round].contributions
+        executors = [key for key, item in contributions.items() if item.block_audit_id is not None]
+        assert 10 < len(executors) < 30
+        drawn_executors += executors
+    assert sorted(drawn_executors) == list(range(60))
+    script.assign_audits()
+    for audit in [audit for audit in script.state.audits.values() if audit.round_number == 1]:
+        script.pass_audit(audit)
+    assert script.get_finality_code() == "coverage"
     script.settle_rounds()
-    audited = [
-        [item.host_index for item in final_round.contributions if item.is_reexecuted]
-        for final_round in script.final_rounds
-    ]
-    assert {host for hosts in audited for host in hosts} == set(range(20))
-    assert all(1 < len(hosts) < 15 for hosts in audited)
+    assert script.state.final_round == 3
 
 
 def test_best_effort_audits_do_not_delay_finality():
@@ -125,7 +185,7 @@ def test_repeat_convicts_the_host_and_the_auditor_who_passed_it():
 
 
 def test_convicted_auditor_loses_its_passes_and_their_coverage():
-    script = LedgerScript(audit={"coverage": Coverage.LATEST}, window_ms=0)
+    script = LedgerScript(audit=LATEST_OF_THREE, window_ms=0)
     script.run_rounds(3)
     script.assign_audits(AUDITORS[:1])
     audits = dict(script.state.audits)
@@ -135,6 +195,18 @@ def test_convicted_auditor_loses_its_passes_and_their_coverage():
     script.convict_participant(AUDITORS[0])
     assert script.state.audits.keys() == audits.keys()
     assert not any(item.covered_index for item in script.state.participants.values())
+
+
+def test_pass_that_replaces_a_void_one_gets_its_own_repeat_draw():
+    script = LedgerScript(1, audit={"repeat_ppm": 1}, window_ms=0)
+    script.run_rounds()
+    script.assign_audits(AUDITORS[:1])
+    script.pass_all_audits()
+    assert script.get_finality_code() is None
+    script.convict_participant(AUDITORS[0])
+    script.assign_audits()
+    script.pass_audit(*script.state.audits.values())
+    assert script.get_finality_code() == "repeats"
 
 
 def test_challenge_at_the_last_moment_holds_earlier_rounds_across_a_rollback():

@@ -6,6 +6,7 @@ from roundledger.protocol import entries
 from roundledger.protocol.api.nodes import AggregatorReport, SealResult, StripeReport
 from roundledger.protocol.api.participation import Presence
 from roundledger.protocol.checkpoints import StripeResult
+from roundledger.protocol.manifest import MILLION
 from roundledger.protocol.orders import Pause, ReplaceBeacon
 from roundledger.server.replica.clock import MAX_STEP_MS
 from roundledger.server.replica.pending_headers import PendingHeaders
@@ -169,6 +170,17 @@ def test_audits_go_only_to_live_auditors():
     leader.planner.add_presences([Presence(AUDITORS[1], 4, False)], leader.now_ms)
     assert leader.apply_plan() == [entries.AssignAudits]
     assert [audit.assignees for audit in leader.script.state.audits.values()] == [[AUDITORS[1]]]
+
+
+def test_first_auditor_to_poll_a_new_leader_attracts_no_audit():
+    script = LedgerScript(30, audit={"sample_ppm": MILLION}, audit_timeout_ms=MILLION)
+    script.run_rounds()
+    script.pass_all_audits()
+    script.run_rounds()
+    leader = ScriptedLeader(script)
+    leader.planner.add_presences([Presence(AUDITORS[0], 64, False)], leader.now_ms)
+    leader.apply_plan()
+    assert {audit.assignees[0] for audit in script.state.audits.values()} == set(AUDITORS)
 
 
 def test_missing_beacon_chain_is_reported():

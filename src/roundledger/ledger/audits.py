@@ -1,15 +1,11 @@
-"""Pending audits: who runs each one, and what a pass changes."""
+"""Which audits are pending, and what a pass changes."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 
 from roundledger.ledger.state import Audit, Contribution, LedgerState
 from roundledger.protocol.audits import AuditPass, AuditReason
 from roundledger.protocol.contributions import hash_header
-from roundledger.protocol.digests import hash_values
 from roundledger.protocol.signatures import Signed
-
-# A Mersenne prime: an affine map modulo it is a random permutation of the auditors' keys.
-_RANK_MODULUS = 2**61 - 1
 
 
 def refresh_audit(state: LedgerState, contribution: Contribution) -> None:
@@ -48,45 +44,6 @@ def get_excluded_auditors(state: LedgerState, audit: Audit) -> set[int]:
     header = audit.signed_header.body
     earlier_auditors = state.get_audited_contribution(audit).auditor_indexes
     return {header.slot.host_index, header.executor_index, *earlier_auditors}
-
-
-def list_next_auditors(
-    state: LedgerState, audit: Audit, live_auditors: Iterable[int], time_ms: int
-) -> list[int]:
-    """Return the auditors among whom the beacon would assign `audit` now. Empty if it stays."""
-    is_assigned = bool(audit.assignees) and audit.assignees[-1] in state.active_auditors
-    if is_assigned and time_ms < audit.deadline_ms:
-        return []
-    eligible = state.active_auditors.intersection(live_auditors)
-    eligible -= get_excluded_auditors(state, audit)
-    untried = sorted(eligible.difference(audit.assignees))
-    return untried or [index for index in audit.assignees[:-1] if index in eligible][:1]
-
-
-def _choose_auditor(state: LedgerState, audit: Audit, candidates: Sequence[int]) -> int:
-    """Rendezvous hashing: going on or off line can forgo an audit but cannot attract another."""
-    beacon_value = state.rounds[audit.round_number].beacon_value
-    seed = hash_values("assignment", state.run_id, beacon_value, audit.contribution_id)
-    factor, offset = int.from_bytes(seed[:8]), int.from_bytes(seed[8:16])
-    participants = state.participants
-    return min(
-        candidates,
-        key=lambda index: (participants[index].rank_key * factor + offset) % _RANK_MODULUS,
-    )
-
-
-def iterate_assignable(state: LedgerState) -> Iterable[Audit]:
-    """Yield the audits whose round has a beacon value. A screen can precede the first reveal."""
-    return (audit for audit in state.audits.values() if state.rounds[audit.round_number].draw_index)
-
-
-def assign_audits(state: LedgerState, live_auditors: Sequence[int]) -> None:
-    for audit in iterate_assignable(state):
-        if candidates := list_next_auditors(state, audit, live_auditors, state.time_ms):
-            auditor_index = _choose_auditor(state, audit, candidates)
-            audit.assignees = [index for index in audit.assignees if index != auditor_index]
-            audit.assignees.append(auditor_index)
-            audit.deadline_ms = state.time_ms + state.policy.audit_timeout_ms
 
 
 def find_answered_audit(state: LedgerState, audit_pass: AuditPass) -> Audit | None:

@@ -90,10 +90,11 @@ def is_coverage_due(state: LedgerState, round_: Round, time_ms: int) -> bool:
         return True
     if open_round:
         return time_ms >= open_round.deadline_ms + state.policy.round_ms
+    is_oldest = round_.round_number == state.final_round + 1
     return last_sealed == state.last_opened_round and (
         state.is_paused
         or last_sealed == state.last_round
-        or len(state.rounds) >= state.policy.history_bound
+        or (is_oldest and len(state.rounds) >= state.policy.history_bound)
     )
 
 
@@ -113,10 +114,8 @@ def _is_covered(state: LedgerState, round_: Round) -> bool:
         case Coverage.LATEST:
             return next(iterate_uncovered(state, round_), None) is None
         case Coverage.BLOCK:
-            return round_.block_end is not None and not any(
-                audit.is_required and audit.round_number <= round_.block_end
-                for audit in state.audits.values()
-            )
+            audit_ids = (item.block_audit_id for item in round_.contributions.values())
+            return all(key is not None and key not in state.audits for key in audit_ids)
 
 
 def find_finality_blocker(state: LedgerState, round_: Round, time_ms: int) -> Blocker | None:

@@ -4,7 +4,13 @@ from collections.abc import Iterator
 
 from roundledger.ledger.audits import extend_coverage, refresh_audit
 from roundledger.ledger.rollback import apply_convictions
-from roundledger.ledger.state import Contribution, Dispute, LedgerState, RejectedCommandError
+from roundledger.ledger.state import (
+    ChallengeLimitError,
+    Contribution,
+    Dispute,
+    LedgerState,
+    RejectedCommandError,
+)
 from roundledger.protocol.audits import Challenge, get_claimed_result
 from roundledger.protocol.contributions import Header
 from roundledger.protocol.entries import OpenDispute
@@ -63,7 +69,7 @@ def check_challenge(state: LedgerState, command: OpenDispute) -> None:
     if command.final_slot is None and state.find_contribution(header) is None:
         raise RejectedCommandError(f"round {round_number} does not hold the challenged header")
     if not all(dispute.is_assigned for dispute in own_disputes):
-        raise RejectedCommandError(f"auditor {challenger} already has an unassigned challenge open")
+        raise ChallengeLimitError(f"auditor {challenger} already has an unassigned challenge open")
 
 
 def open_dispute(state: LedgerState, command: OpenDispute) -> None:
@@ -121,14 +127,23 @@ def _list_convictions(state: LedgerState, verdict: Verdict) -> list[Conviction]:
     return list(convictions.values())
 
 
+def needs_reexecution(state: LedgerState, header: Header) -> bool:
+    """Return whether a fraud proof against the executor would leave another question open."""
+    disputes = state.list_disputes(header)
+    challengers_disagree = len({dispute.challenge.body.result for dispute in disputes}) > 1
+    return challengers_disagree or any(item.is_final or item.auditor_indexes for item in disputes)
+
+
 def check_verdict(state: LedgerState, verdict: Verdict) -> None:
     header = verdict.header.body
     disputes = state.list_disputes(header)
     if verdict.reexecution is None:
         if all(proof.party_index != header.executor_index for proof in verdict.fraud_proofs):
             raise RejectedCommandError("only a re-execution can clear the executor")
-        if any(dispute.needs_reexecution for dispute in disputes):
-            raise RejectedCommandError("a pass or a final round needs a re-execution")
+        if needs_reexecution(state, header):
+            raise RejectedCommandError(
+                "a pass, a final round or a disagreement between challengers needs a re-execution"
+            )
     completes_audit = verdict.reexecution is not None and any(
         contribution.contribution_id in state.audits
         for contribution in _list_contributions(state, header)

@@ -29,6 +29,8 @@ def refresh_roles(state: LedgerState, participant_index: int) -> None:
             members.add(participant_index)
         else:
             members.discard(participant_index)
+    if is_barred:
+        state.audit_capacities.pop(participant_index, None)
 
 
 def check_enrollment(state: LedgerState, enrollment: Enrollment) -> None:

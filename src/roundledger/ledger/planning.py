@@ -7,12 +7,18 @@ from collections import Counter, deque
 from collections.abc import Iterable, Iterator, Mapping
 from itertools import islice
 
-from roundledger.ledger.audits import iterate_assignable, list_next_auditors
+from roundledger.ledger.assignment import count_free_capacities, list_due_audits
 from roundledger.ledger.conditions import find_finality_blocker, is_coverage_due, iterate_uncovered
 from roundledger.ledger.rounds import can_substitute, is_substitute_due
-from roundledger.ledger.selection import find_due_block
-from roundledger.ledger.state import Audit, Contribution, LedgerState, Round
-from roundledger.protocol.entries import Appointment, AppointSubstitutes, AssignAudits, AuditTarget
+from roundledger.ledger.selection import list_undrawn_rounds
+from roundledger.ledger.state import Contribution, LedgerState, Round
+from roundledger.protocol.entries import (
+    Appointment,
+    AppointSubstitutes,
+    AssignAudits,
+    AuditCapacity,
+    AuditTarget,
+)
 from roundledger.protocol.manifest import Coverage
 
 # The queue length of the referee while the run has no auditor.
@@ -23,7 +29,7 @@ def needs_beacon(state: LedgerState, time_ms: int) -> bool:
     """Return whether a draw is due. Repeats wait for the next seal unless they delay finality."""
     if any(round_.is_sealed and not round_.is_sample_drawn for round_ in state.rounds.values()):
         return True
-    if find_due_block(state, time_ms):
+    if any(is_coverage_due(state, round_, time_ms) for round_ in list_undrawn_rounds(state)):
         return True
     oldest = state.rounds.get(state.final_round + 1)
     if oldest is None or not state.undrawn_repeats:
@@ -84,10 +90,11 @@ def _iterate_best_effort_targets(state: LedgerState) -> Iterator[AuditTarget]:
                 yield AuditTarget(round_.round_number, host_index)
 
 
-def _count_free_capacity(audits: Iterable[Audit], capacities: Mapping[int, int]) -> int:
-    """Count per auditor, so that one who never answers cannot use up the others' capacity."""
-    queue_lengths = Counter(audit.assignees[-1] for audit in audits if audit.assignees)
-    return sum(max(0, capacity - queue_lengths[index]) for index, capacity in capacities.items())
+def _list_capacity_changes(
+    state: LedgerState, capacities: Mapping[int, int]
+) -> tuple[AuditCapacity, ...]:
+    indexes = {index for index, _ in state.audit_capacities.items() ^ capacities.items()}
+    return tuple(AuditCapacity(index, capacities.get(index, 0)) for index in sorted(indexes))
 
 
 def plan_audits(
@@ -95,8 +102,7 @@ def plan_audits(
 ) -> AssignAudits | None:
     """Return the entry that keeps the live auditors busy, or None if it would change nothing.
 
-    Capacity decides how many audits start, never who gets them. Starting a coverage audit late
-    lets it cover more rounds.
+    A coverage audit starts only when it can run soon, because a later target covers more rounds.
     """
     capacities = {
         index: capacity
@@ -105,14 +111,10 @@ def plan_audits(
     }
     if state.active_auditors and not capacities:
         return None
-    moved_audits = [
-        audit
-        for audit in iterate_assignable(state)
-        if list_next_auditors(state, audit, capacities, time_ms)
-    ]
+    moved_audits = list_due_audits(state, capacities.keys(), time_ms)
     required_audits = [audit for audit in state.audits.values() if audit.is_required]
     if capacities:
-        coverage_count = _count_free_capacity(required_audits, capacities)
+        coverage_count = count_free_capacities(required_audits, capacities).total()
     else:
         coverage_count = REFEREE_AUDIT_CAPACITY - len(required_audits)
     coverage_count -= sum(audit.is_required for audit in moved_audits)
@@ -120,12 +122,12 @@ def plan_audits(
 
     # During re-derivation, auditors' cores are better spent on substituting.
     is_rederiving = state.head_round + 1 < state.last_opened_round
-    idle_count = _count_free_capacity(state.audits.values(), capacities)
+    idle_count = count_free_capacities(state.audits.values(), capacities).total()
     idle_count = 0 if is_rederiving else max(0, idle_count - len(moved_audits) - len(coverage))
     best_effort = tuple(islice(_iterate_best_effort_targets(state), idle_count))
     if not (moved_audits or coverage or best_effort):
         return None
-    return AssignAudits(tuple(sorted(capacities)), coverage, best_effort)
+    return AssignAudits(_list_capacity_changes(state, capacities), coverage, best_effort)
 
 
 def plan_substitutes(
@@ -146,7 +148,7 @@ def plan_substitutes(
     # Dedicated auditors come first: they have no slot of their own to recompute.
     idle_candidates = deque(
         sorted(
-            (index for index in candidates if not workloads[index]),
+            {index for index in candidates if not workloads[index]},
             key=lambda index: (index in round_.host_indexes, index),
         )
     )

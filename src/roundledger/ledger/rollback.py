@@ -57,6 +57,9 @@ def _void_passes(state: LedgerState) -> None:
             contribution.auditor_indexes = tuple(
                 index for index in contribution.auditor_indexes if index not in state.convictions
             )
+            if not contribution.auditor_indexes:
+                # The next auditor must not know that nobody will repeat its pass.
+                contribution.needs_repeat = contribution.needs_repeat or None
             extend_coverage(state, contribution)
             refresh_audit(state, contribution)
 

@@ -70,8 +70,8 @@ def accept_headers(state: LedgerState, headers: Sequence[SignedHeader]) -> None:
         round_.host_indexes.add(host_index)
         if header.executor_index != host_index:
             round_.substitute_indexes.add(header.executor_index)
-        # New work gets a full window and its own coverage draw.
-        round_.window_start_ms = round_.block_end = None
+        # New work gets a full window.
+        round_.window_start_ms = None
 
 
 def is_substitute_due(state: LedgerState, round_: Round, host_index: int, time_ms: int) -> bool:

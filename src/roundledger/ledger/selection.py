@@ -46,6 +46,7 @@ def _draw_sample(state: LedgerState, round_: Round) -> None:
     )
     new_hosts = [host for host in ranking if contributions[host].accept_index > round_.draw_index]
     round_.beacon_value, round_.draw_index = state.beacon_value, state.log_index
+    round_.probe_modulus = max(state.participants) + 1
     for host in new_hosts[: compute_sample_size(len(new_hosts), sample_ppm)]:
         _select_contribution(state, round_, host, AuditReason.SAMPLE)
     unsampled = [host for host in ranking if contributions[host].audit_reason != AuditReason.SAMPLE]
@@ -57,32 +58,39 @@ def _draw_sample(state: LedgerState, round_: Round) -> None:
     }
 
 
-def find_due_block(state: LedgerState, time_ms: int) -> list[Round]:
-    """Return the rounds that a reveal at `time_ms` would draw block coverage for."""
-    block = [
+def list_undrawn_rounds(state: LedgerState) -> list[Round]:
+    """Return the sealed rounds under block coverage in which some executor awaits its draw."""
+    return [
         round_
         for round_ in state.rounds.values()
         if round_.is_sealed
         and round_.audit_policy.coverage is Coverage.BLOCK
-        and round_.block_end is None
+        and any(item.block_audit_id is None for item in round_.contributions.values())
     ]
-    return block if block and is_coverage_due(state, block[0], time_ms) else []
 
 
-def _draw_block(state: LedgerState, block: Sequence[Round]) -> None:
-    """Draw one contribution per executor. A sampled one is a uniform draw already."""
+def _draw_blocks(state: LedgerState) -> None:
+    """Draw one contribution for each executor whose block has ended.
+
+    Executors' blocks end in different rounds, so the audit load is even. A sampled contribution
+    does not replace the draw, or its executor would know the rest of its block to be safer.
+    """
+    rounds = list_undrawn_rounds(state)
     slots: defaultdict[int, list[tuple[Round, int]]] = defaultdict(list)
-    sampled_executors = set()
-    for round_ in block:
-        round_.block_end = block[-1].round_number
+    for round_ in rounds:
         for host_index, contribution in sorted(round_.contributions.items()):
-            slots[contribution.header.executor_index].append((round_, host_index))
-            if contribution.audit_reason is AuditReason.SAMPLE:
-                sampled_executors.add(contribution.header.executor_index)
+            if contribution.block_audit_id is None:
+                slots[contribution.header.executor_index].append((round_, host_index))
     for executor_index, candidates in slots.items():
-        if executor_index not in sampled_executors:
-            draw = _draw_number(state, "block", block[-1].round_number, executor_index)
-            _select_contribution(state, *candidates[draw % len(candidates)], AuditReason.COVERAGE)
+        first, last_number = candidates[0][0], rounds[-1].round_number
+        phase = state.participants[executor_index].rank_key - first.round_number
+        end_number = first.round_number + phase % first.audit_policy.coverage_rounds
+        if end_number <= last_number or is_coverage_due(state, first, state.time_ms):
+            draw = _draw_number(state, "block", last_number, executor_index) % len(candidates)
+            _select_contribution(state, *candidates[draw], AuditReason.COVERAGE)
+            block = [round_.contributions[host_index] for round_, host_index in candidates]
+            for contribution in block:
+                contribution.block_audit_id = block[draw].contribution_id
 
 
 def _draw_repeats(state: LedgerState) -> None:
@@ -103,7 +111,7 @@ def reveal_beacon(state: LedgerState, value: Digest) -> None:
     for round_ in state.rounds.values():
         if round_.is_sealed and not round_.is_sample_drawn:
             _draw_sample(state, round_)
-    _draw_block(state, find_due_block(state, state.time_ms))
+    _draw_blocks(state)
 
 
 def record_screens(state: LedgerState, seal_index: int, host_indexes: Sequence[int]) -> None:

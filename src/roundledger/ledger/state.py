@@ -27,6 +27,10 @@ class RejectedCommandError(RoundledgerError):
     """A command's precondition does not hold. It is raised before anything changes."""
 
 
+class ChallengeLimitError(RejectedCommandError):
+    """The challenge can open once the auditor's earlier one has a verdict."""
+
+
 class Participant(Struct, array_like=True, gc=False):
     public_key: PublicKey
     enroll_index: int
@@ -52,6 +56,8 @@ class Contribution(Struct, array_like=True, gc=False):
     is_passed_by_referee: bool = False
     # None until the beacon has decided whether a second auditor repeats the pass.
     needs_repeat: bool | None = None
+    # Under block coverage: the id of the contribution that the beacon drew from its block.
+    block_audit_id: int | None = None
 
     @property
     def header(self) -> Header:
@@ -97,11 +103,6 @@ class Dispute(Struct):
     def header(self) -> Header:
         return self.challenge.body.header.body
 
-    @property
-    def needs_reexecution(self) -> bool:
-        """Whether more than the two parties depends on the truth of the header."""
-        return self.is_final or bool(self.auditor_indexes)
-
 
 class Substitution(Struct):
     executor_indexes: list[int]
@@ -141,9 +142,9 @@ class Round(Struct):
     # The reveal that drew its latest sample. That value also assigns the round's audits.
     beacon_value: bytes = b""
     draw_index: int = 0
+    # One more than the highest participant index at that reveal.
+    probe_modulus: int = 1
     is_screened: bool = False
-    # Under block coverage: the last round of its block, once the block is drawn.
-    block_end: int | None = None
     # The hosts whose contributions nothing has selected, as a set in beacon order.
     unselected_hosts: dict[int, None] = field(default_factory=dict)
 
@@ -214,6 +215,8 @@ class LedgerState(Struct):
     audits: dict[int, Audit] = field(default_factory=dict)
     # Required audits that have passed and await the beacon's decision about a repeat.
     undrawn_repeats: dict[int, Audit] = field(default_factory=dict)
+    # By the index of each live, active auditor. See `AuditCapacity`.
+    audit_capacities: dict[int, int] = field(default_factory=dict)
     disputes: list[Dispute] = field(default_factory=list)
 
     @property

@@ -8,7 +8,7 @@ are checked when a request arrives, and again offline with `authentication`.
 from dataclasses import dataclass
 from typing import assert_never
 
-from roundledger.ledger import audits, disputes, participants, rounds, selection
+from roundledger.ledger import assignment, audits, disputes, participants, rounds, selection
 from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.protocol import entries
 from roundledger.protocol.audits import AuditReason
@@ -68,10 +68,10 @@ def _apply_command(state: LedgerState, command: Command) -> FinalRound | None:
             selection.reveal_beacon(state, value)
         case entries.RecordScreens(seal_index, host_indexes):
             selection.record_screens(state, seal_index, host_indexes)
-        case entries.AssignAudits(live_auditors, coverage, best_effort):
+        case entries.AssignAudits(capacity_changes, coverage, best_effort):
             selection.select_targets(state, coverage, AuditReason.COVERAGE)
             selection.select_targets(state, best_effort, AuditReason.BEST_EFFORT)
-            audits.assign_audits(state, live_auditors)
+            assignment.assign_audits(state, capacity_changes)
         case entries.RecordPasses(passes):
             audits.record_passes(state, passes)
 

@@ -53,14 +53,20 @@ class ParentCheckpoint:
 def load_parent_checkpoint(path: Path, owner_key: PublicKey) -> ParentCheckpoint:
     """Verify a fetched checkpoint. Refuse it unless it is final and free of advisories."""
     loaded = load_checkpoint(path, owner_key)
-    if advisories := loaded.get_certificate().finalization.advisories:
+    certificate = loaded.get_certificate()
+    if advisories := certificate.finalization.advisories:
         first_round = min(advisory.slot.round_number for advisory in advisories)
         raise ConfigurationError(
             f"{path} has an advisory: round {first_round} holds a fake update; "
             "fetch the checkpoint of an earlier round"
         )
     return ParentCheckpoint(
-        ParentLink(loaded.run.run_id, loaded.round_number, loaded.checkpoint.compute_digest()),
+        ParentLink(
+            loaded.run.run_id,
+            loaded.round_number,
+            loaded.checkpoint.compute_digest(),
+            certificate.unaudited_count,
+        ),
         loaded.run.manifest.recipe,
         np.concatenate(list(loaded.weights.get_stripes())),
     )

@@ -75,10 +75,16 @@ class AuditTarget(Record, frozen=True):
     host_index: Unsigned
 
 
+class AuditCapacity(Record, frozen=True):
+    auditor_index: Unsigned
+    # The queue length below which the auditor gets coverage audits. 0: it is not live.
+    capacity: Unsigned
+
+
 class AssignAudits(Record, frozen=True, tag="assign"):
     """Adds audits, then lets the beacon assign each unassigned or overdue one."""
 
-    live_auditors: tuple[Unsigned, ...]
+    capacity_changes: tuple[AuditCapacity, ...]
     coverage: tuple[AuditTarget, ...]
     best_effort: tuple[AuditTarget, ...]
 

@@ -31,7 +31,9 @@ class Coverage(StrEnum):
     NONE = "none"
     # The executor passed an audit of this contribution or of one accepted later.
     LATEST = "latest"
-    # The beacon draws one contribution per executor from each block of rounds.
+    # The beacon draws one contribution per executor from each block of rounds. With few auditors
+    # that halves a timed cheater's escapes. It is off because a host that starts to cheat within
+    # a block finalizes fakes; choose it if hardware is reliable. See journal/coverage-rule.md.
     BLOCK = "block"
 
 
@@ -41,8 +43,9 @@ class AuditPolicy(Record, frozen=True):
     sample_ppm: PartsPerMillion = 50_000
     screen_count: Unsigned = 10
     coverage: Coverage = Coverage.LATEST
-    # The number of rounds that accumulate before coverage audits start on them.
-    coverage_rounds: Positive = 3
+    # The number of rounds that accumulate before coverage audits start on them. A higher one
+    # leaves more capacity to unpredictable audits, and delays finality.
+    coverage_rounds: Positive = 6
     repeat_ppm: PartsPerMillion = 100_000
     best_effort: bool = True
 
@@ -70,6 +73,8 @@ class ParentLink(Record, frozen=True):
     run_id: Digest
     round_number: Unsigned
     checkpoint_digest: Digest
+    # The contributions to it, in that run and in those before, that nobody re-executed.
+    unaudited_count: Unsigned
 
 
 class Manifest(Statement, frozen=True):

@@ -72,7 +72,7 @@ class StatisticsCollector:
         """`stripe_sum` is the sum of the sealed set, and must not change during collection.
 
         Sketches are comparable only under one `sketch_seed`, so all stripes and rounds of a run
-        use the same one.
+        use the same one. Whoever knows it can move a sketch far with a small change to an update.
         """
         self._codec = create_codec(recipe.update_codec)
         self._first_parameter = recipe.stripe_bounds[stripe_index]

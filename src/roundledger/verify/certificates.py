@@ -23,9 +23,10 @@ class VerifiedCertificate:
 
     @property
     def unaudited_count(self) -> int:
-        """The number of contributions in the whole lineage that nobody re-executed."""
-        finalization = self.finalization
-        return finalization.lineage_contribution_count - finalization.lineage_reexecuted_count
+        """The contributions that nobody re-executed, including those of parent runs."""
+        finalization, parent = self.finalization, self.run.manifest.parent
+        own_count = finalization.lineage_contribution_count - finalization.lineage_reexecuted_count
+        return own_count + (parent.unaudited_count if parent else 0)
 
 
 def _derive_replica_keys(run: Run, key_replacements: Sequence[Signed[Order]]) -> list[PublicKey]:

@@ -105,6 +105,11 @@ async def _select_checkpoint(
     session: Session, run: Run, selection: Selection
 ) -> tuple[int, Checkpoint, VerifiedCertificate | None]:
     reader, round_number = Reader(session), selection.round_number
+    if selection.fully_verified and (parent := run.manifest.parent) and parent.unaudited_count:
+        raise CheckpointRefusedError(
+            f"the run continues from a checkpoint with {parent.unaudited_count} contributions "
+            "that nobody re-executed, so none of its rounds is fully verified"
+        )
     if round_number is None and selection.allow_non_final:
         round_number = (await reader.fetch_status()).head_round or None
     if round_number and (commit := await _find_non_final_commit(reader, round_number)):

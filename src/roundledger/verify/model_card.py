@@ -70,8 +70,8 @@ def format_model_card(loaded: LoadedCheckpoint) -> str:
     }
     if parent := manifest.parent:
         facts["Continues"] = (
-            f"round {parent.round_number} of run {parent.run_id.hex()}, whose audits are not "
-            "counted below"
+            f"round {parent.round_number} of run {parent.run_id.hex()}, whose "
+            f"{parent.unaudited_count:,} unaudited contributions are not counted below"
         )
     lines = [
         f"# Checkpoint of round {loaded.round_number}",

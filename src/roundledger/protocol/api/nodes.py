@@ -70,6 +70,10 @@ class SnapshotReply(Reply, frozen=True):
     encoded_state: bytes
 
 
+class SketchSeedReply(Reply, frozen=True):
+    seed: Digest
+
+
 class ReexecuteRequest(Message, frozen=True):
     header: SignedHeader
     stripe_weights: tuple[Digest, ...]
@@ -98,6 +102,9 @@ GET_COMMIT_POSITION = Endpoint(
     Empty,
     Reply,
     "A position that includes every entry committed before the request.",
+)
+GET_SKETCH_SEED = Endpoint(
+    "get_sketch_seed", Empty, SketchSeedReply, "The secret seed of the near-duplicate screen."
 )
 REEXECUTE_STRIPE = Endpoint(
     "reexecute_stripe",

@@ -1,4 +1,4 @@
-"""The file in which the witness keeps its headers. It is rewritten whenever it has doubled."""
+"""A file of headers that are kept as evidence. It is rewritten whenever it has doubled."""
 
 import asyncio
 from collections.abc import Callable
@@ -12,7 +12,6 @@ from roundledger.storage.disk import Disk, MissingFileError
 from roundledger.storage.segment import SegmentFile
 from roundledger.storage.snapshot import replace_segment
 
-FILE_NAME = "headers.segment"
 MIN_REWRITE_RECORD_COUNT = 1024
 
 
@@ -23,8 +22,11 @@ class KeptHeader(Record, frozen=True):
 
 
 class HeaderLog:
-    def __init__(self, disk: Disk, list_kept_headers: Callable[[], list[KeptHeader]]) -> None:
+    def __init__(
+        self, disk: Disk, file_name: str, list_kept_headers: Callable[[], list[KeptHeader]]
+    ) -> None:
         self._disk = disk
+        self._file_name = file_name
         self._list_kept_headers = list_kept_headers
         self._unwritten: list[KeptHeader] = []
         # How many more records may be appended. At 0, the next write replaces the file.
@@ -33,7 +35,7 @@ class HeaderLog:
 
     async def recover(self) -> list[KeptHeader]:
         def read_file() -> list[KeptHeader]:
-            with suppress(MissingFileError), SegmentFile(self._disk, FILE_NAME) as segment:
+            with suppress(MissingFileError), SegmentFile(self._disk, self._file_name) as segment:
                 payloads = [record.payload for record in segment.scan()]
                 return [decode(payload, KeptHeader) for payload in payloads if payload]
             return []
@@ -67,10 +69,10 @@ class HeaderLog:
         self._append_allowance = allowance
 
     def _append_records(self, records: list[KeptHeader]) -> None:
-        with convert_storage_errors(), SegmentFile(self._disk, FILE_NAME) as segment:
+        with convert_storage_errors(), SegmentFile(self._disk, self._file_name) as segment:
             segment.append(list(map(encode, records)))
             segment.sync()
 
     def _replace_records(self, records: list[KeptHeader]) -> None:
-        with convert_storage_errors(), replace_segment(self._disk, FILE_NAME) as segment:
+        with convert_storage_errors(), replace_segment(self._disk, self._file_name) as segment:
             segment.append(list(map(encode, records)))

@@ -16,6 +16,7 @@ from roundledger.server.aggregator import endpoints
 from roundledger.server.aggregator.archive import Archive
 from roundledger.server.aggregator.downloads import select_range
 from roundledger.server.aggregator.endpoints import StatisticsReply, StatisticsRequest
+from roundledger.server.aggregator.header_spool import HeaderSpool
 from roundledger.server.aggregator.ledger_view import LedgerView
 from roundledger.server.aggregator.member import GroupMember, SharedComponents
 from roundledger.server.aggregator.reporter import Reporter
@@ -60,6 +61,7 @@ class Aggregator:
             ChangeSignal(),
             load_initial_weights or partial(create_initial_stripe, load_program(manifest.recipe)),
         )
+        self._spool = HeaderSpool(context.disk, ledger, shared.witness)
         # By stripe index.
         self.members = {
             index: GroupMember(Stripe(context, settings, ledger, archive, index), shared)
@@ -73,6 +75,7 @@ class Aggregator:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.ledger.run())
+            tasks.create_task(self._spool.log.run())
             await asyncio.to_thread(load_kernels, self._context.run.manifest.recipe)
             await self._recover()
             witness = self._shared.witness
@@ -80,6 +83,7 @@ class Aggregator:
             self.ledger.reset_listeners.append(witness.observe_reset)
             self._is_started = True
             tasks.create_task(witness.run())
+            tasks.create_task(self._spool.run_after_catch_up(self._settings.retry_interval_ms))
             tasks.create_task(self._reporter.run())
             for member in self.members.values():
                 tasks.create_task(member.run())
@@ -112,6 +116,7 @@ class Aggregator:
         while True:
             try:
                 await asyncio.to_thread(check_format, self._context.disk)
+                await self._spool.recover()
                 await self.ledger.synchronize()
                 await run_concurrently(member.recover() for member in self.members.values())
                 await self._shared.witness.recover()
@@ -143,6 +148,8 @@ class Aggregator:
 
         async def handle_request(request: RequestT) -> ReplyT:
             if not self._is_started:
+                if isinstance(request, stripes.StripeUpload):
+                    await self._spool.keep_header(request.header)
                 raise UnavailableError("this aggregator is catching up", retry_after_ms=retry_ms)
             try:
                 return await handler(request)

@@ -5,6 +5,8 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 from roundledger.client.concurrency import run_concurrently
+from roundledger.protocol.api.common import Empty
+from roundledger.protocol.api.nodes import GET_SKETCH_SEED
 from roundledger.protocol.entries import RecordScreens
 from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.replies import NotFoundError, RequestError
@@ -52,12 +54,12 @@ class StatisticsProvider:
         if commit.seal_index != request.seal_index:
             raise NotFoundError(f"seal_index={request.seal_index} was abandoned")
         host_batches = stripe.split_batches([item.body.slot.host_index for item in content.headers])
+        seed = (await stripe.ledger.call_replica(GET_SKETCH_SEED, Empty())).seed
         await self._deriver.wait_for_commit(commit)
         async with self._permits:
             latest = self._deriver.latest_sum
             total = latest[1] if latest and latest[0] == commit else await stripe.sum_round(commit)
-            run_id = stripe.ledger.state.run_id
-            collector = StatisticsCollector(stripe.recipe, stripe.index, total, sketch_seed=run_id)
+            collector = StatisticsCollector(stripe.recipe, stripe.index, total, sketch_seed=seed)
             async for payloads in stripe.iterate_payloads(commit):
                 await asyncio.to_thread(collector.add_payloads, next(host_batches), payloads)
         return self._replies.put(commit.seal_index, StatisticsReply(collector.build_statistics()))

@@ -26,6 +26,7 @@ from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS, ChangeSignal
 from roundledger.server.node import NodeContext
 
+FILE_NAME = "headers.segment"
 # Slots that an executor may fill in a non-final round do not count: the ledger bounds those.
 MAX_HEADERS_PER_EXECUTOR = 16
 MAX_FORWARDED_HEADERS = 1024
@@ -38,7 +39,7 @@ class HeaderWitness:
         self._ledger = ledger
         self._retry_interval_ms = settings.retry_interval_ms
         self._group = PeerGroup(context, 0, settings.peer_timeout_ms)
-        self._log = HeaderLog(context.disk, self._list_kept_headers)
+        self._log = HeaderLog(context.disk, FILE_NAME, self._list_kept_headers)
         self._changes = ChangeSignal()
         # By executor index, oldest first.
         self._headers: dict[int, dict[Slot, SignedHeader]] = {}
@@ -92,6 +93,9 @@ class HeaderWitness:
         self.offer_header(header)
         with suppress(UnavailableError):
             await self._log.flush()
+
+    async def flush_headers(self) -> None:
+        await self._log.flush()
 
     async def handle_forwarded(self, request: WitnessRequest) -> Empty:
         self.add_headers(request.headers, is_settled=True)

@@ -8,6 +8,7 @@ from functools import partial
 
 from roundledger.dispute.game import Game
 from roundledger.ledger.authentication import get_public_key
+from roundledger.ledger.disputes import needs_reexecution
 from roundledger.ledger.duties import list_referee_audits
 from roundledger.ledger.state import Dispute
 from roundledger.protocol.api.disputes import GET_QUESTION, MAX_MOVE_BYTES, SUBMIT_MOVE
@@ -123,9 +124,8 @@ class Referee:
     async def _close_dispute(self, dispute: Dispute, game: Game) -> None:
         """A proof against the challenger alone leaves the rest of the executor's trace open."""
         header, result = dispute.header, None
-        if all(proof.party_index != header.executor_index for proof in game.fraud_proofs) or any(
-            other.needs_reexecution for other in self._follower.state.list_disputes(header)
-        ):
+        is_proved = any(proof.party_index == header.executor_index for proof in game.fraud_proofs)
+        if not is_proved or needs_reexecution(self._follower.state, header):
             result = await self._compute_result(header.slot, dispute.stripe_weights)
         await self._propose_verdict(
             Verdict(dispute.challenge.body.header, game.fraud_proofs, result, game.exchange_count)

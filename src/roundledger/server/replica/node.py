@@ -5,7 +5,10 @@ from collections.abc import Sequence
 from functools import partial
 
 from roundledger.protocol.api import browsing, nodes, participation, reads
+from roundledger.protocol.api.common import Empty
 from roundledger.protocol.beacon import BeaconChain
+from roundledger.protocol.digests import hash_bytes
+from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.rpc import Service
 from roundledger.protocol.signatures import SigningKey
 from roundledger.server.node import NodeContext
@@ -43,6 +46,7 @@ class Replica:
     ) -> None:
         run, snapshot = context.run, load_snapshot(context.run, context.disk)
         self.state = snapshot.state
+        self._beacons = beacons
         self.service = Service(lambda: self.state.position)
         self.log = ReplicatedLog(
             context.node_index,
@@ -110,6 +114,16 @@ class Replica:
             "roundledger_accepted_contributions_total": self.state.next_contribution_id,
         }
 
+    async def _get_sketch_seed(self, _: Empty) -> nodes.SketchSeedReply:
+        """Derive it from the beacon's seed, which all replicas share and no host knows."""
+        for beacon in self._beacons:
+            if beacon.commitment == self.state.beacon_commitment:
+                seed = hash_bytes("sketch-seed", beacon.anchors[-1])
+                return nodes.SketchSeedReply(self.state.position, seed)
+        raise UnavailableError(
+            f"this replica lacks the beacon chain {self.state.beacon_commitment.hex()}"
+        )
+
     def _bind_public_endpoints(self) -> None:
         bind = self.service.bind
         bind(participation.ENROLL, self._writes.enroll)
@@ -143,6 +157,7 @@ class Replica:
         bind(nodes.FOLLOW_LEDGER, self._feed.follow_ledger)
         bind(nodes.GET_SNAPSHOT, self._feed.get_snapshot)
         bind(nodes.GET_COMMIT_POSITION, self._feed.get_commit_position)
+        bind(nodes.GET_SKETCH_SEED, self._get_sketch_seed)
         bind(peer_api.LEADER_PROPOSE, self._leader.propose)
         bind(peer_api.LEADER_REPORT_STRIPES, self._leader.report_stripes)
         bind(peer_api.LEADER_REPORT_LIVENESS, self._leader.report_liveness)

@@ -11,6 +11,7 @@ import msgspec
 
 from roundledger.ledger import conditions, planning
 from roundledger.ledger.state import LedgerState
+from roundledger.ledger.throughput import AuditThroughput
 from roundledger.ledger.transition import Outcome
 from roundledger.protocol import entries
 from roundledger.protocol.api.nodes import AggregatorReport
@@ -26,8 +27,14 @@ from roundledger.server.replica.settings import ReplicaSettings
 
 # A participant or node counts as live for this long after a replica reported it.
 LIVENESS_TIMEOUT_MS = 2_500
+# After a failover, an outage or a pause, the auditors that the ledger lists as live stay so for
+# this long, which exceeds a client's longest backoff. Otherwise the first to poll would get every
+# audit.
+RECONNECT_TIMEOUT_MS = 4_000
 # Scheduling audits scans every non-final contribution, so its interval grows with the fleet.
 PARTICIPANTS_PER_SCHEDULING_MS = 100
+# A gap of this length between two schedulings means that the leader was not serving.
+MAX_SCHEDULING_GAP_MS = 1_000
 
 
 class Planner:
@@ -52,9 +59,11 @@ class Planner:
         self._headers = PendingHeaders(state)
         # In order of expiry.
         self._presence_expiry_ms: dict[Presence, int] = {}
+        self._throughput = AuditThroughput(state.policy.round_ms)
+        self._reconnect_end_ms = 0
         # None until a majority of each group has reported, and again after any outage.
         self._grace_end_ms: int | None = None
-        self._last_scheduling_ms = 0
+        self._last_scheduling_ms = -MAX_SCHEDULING_GAP_MS
         self._needs_scheduling = True
 
     def add_report(self, report: AggregatorReport, now_ms: int) -> None:
@@ -78,6 +87,9 @@ class Planner:
             case entries.OpenRound() | entries.AppointSubstitutes() | entries.ApplyOrder():
                 self._headers.reconsider_headers()
                 self._needs_scheduling = True
+            case entries.RecordPasses() as command:
+                self._throughput.record_passes(command, self._state.time_ms)
+                self._needs_scheduling = True
             case entries.Tick() | entries.AssignAudits():
                 pass
             case _:
@@ -100,6 +112,8 @@ class Planner:
         commands: list[Command] = []
         # A beacon value must precede any seal of this plan, or it would draw that seal's sample.
         if now_ms >= self._compute_scheduling_due_ms():
+            if now_ms - self._last_scheduling_ms >= MAX_SCHEDULING_GAP_MS:
+                self._reconnect_end_ms = now_ms + RECONNECT_TIMEOUT_MS
             self._last_scheduling_ms, self._needs_scheduling = now_ms, False
             commands += [*self._plan_finality(), *self._plan_assignments(now_ms)]
         if signed_headers := self._headers.take_admissible():
@@ -181,6 +195,10 @@ class Planner:
             for presence in expiries_ms
             if presence.audit_capacity
         }
+        capacities = self._throughput.limit_capacities(capacities, self.clock.time_ms)
+        if now_ms < self._reconnect_end_ms:
+            for index, capacity in self._state.audit_capacities.items():
+                capacities[index] = max(capacity, capacities.get(index, 0))
         candidates = (item.participant_index for item in expiries_ms if item.accepts_substitution)
         if audits := planning.plan_audits(self._state, self.clock.time_ms, capacities):
             yield audits

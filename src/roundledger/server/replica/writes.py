@@ -10,7 +10,7 @@ from roundledger.ledger import disputes, participants
 from roundledger.ledger.audits import find_answered_audit
 from roundledger.ledger.authentication import get_public_key, verify_command_signatures
 from roundledger.ledger.certification import build_final_slot
-from roundledger.ledger.state import Audit, RejectedCommandError
+from roundledger.ledger.state import Audit, ChallengeLimitError, RejectedCommandError
 from roundledger.protocol import entries
 from roundledger.protocol.api import participation
 from roundledger.protocol.api.common import Reply
@@ -32,6 +32,7 @@ from roundledger.server.waiting import Batcher
 VERIFICATIONS_PER_ITERATION = 32
 # A command is built again if another entry got in before it and the ledger rejected it.
 MAX_PROPOSAL_ATTEMPTS = 3
+CHALLENGE_RETRY_MS = 1_000
 
 
 class WriteService:
@@ -125,6 +126,9 @@ class WriteService:
         for _ in range(MAX_PROPOSAL_ATTEMPTS):
             try:
                 command = await build_command()
+            except ChallengeLimitError as error:
+                # An auditor that gave up would leave a known fake without a challenge.
+                raise UnavailableError(str(error), retry_after_ms=CHALLENGE_RETRY_MS) from error
             except RejectedCommandError as error:
                 raise InvalidRequestError(str(error)) from error
             if command is None or (rejection := await self._propose(command)) is None:

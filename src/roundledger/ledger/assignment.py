@@ -1,0 +1,106 @@
+"""Who runs each audit.
+
+The beacon ranks all auditors for each audit, and the first candidate in that ranking gets it.
+Going on or off line can therefore forgo an audit, but cannot attract another.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence, Set
+
+from roundledger.ledger.audits import get_excluded_auditors
+from roundledger.ledger.state import Audit, LedgerState
+from roundledger.protocol.audits import AuditReason
+from roundledger.protocol.digests import hash_values
+from roundledger.protocol.entries import AuditCapacity
+from roundledger.protocol.manifest import Coverage
+
+# A Mersenne prime: an affine map modulo it is a random permutation.
+_RANK_MODULUS = 2**61 - 1
+# A ranking starts with this many random indexes. If most participants audit, one of those is a
+# candidate, and the others need not be ranked.
+_PROBE_COUNT = 16
+
+
+def list_due_audits(state: LedgerState, live_auditors: Set[int], time_ms: int) -> list[Audit]:
+    """Return the unassigned and overdue audits that another of `live_auditors` may run."""
+
+    def is_due(audit: Audit) -> bool:
+        is_assigned = bool(audit.assignees) and audit.assignees[-1] in state.active_auditors
+        return (
+            not (is_assigned and time_ms < audit.deadline_ms)
+            # A screen can precede the round's first beacon value.
+            and state.rounds[audit.round_number].draw_index > 0
+            and not live_auditors <= {*get_excluded_auditors(state, audit), *audit.assignees[-1:]}
+        )
+
+    return list(filter(is_due, state.audits.values()))
+
+
+def count_free_capacities(audits: Iterable[Audit], capacities: Mapping[int, int]) -> Counter[int]:
+    """Return, by auditor, how far its share of `audits` is below its capacity, if it is."""
+    return Counter(capacities) - Counter(audit.assignees[-1] for audit in audits if audit.assignees)
+
+
+def _rank_first(state: LedgerState, audit: Audit, pool: Set[int], skipped: Set[int]) -> int:
+    """Return the member of `pool - skipped` that comes first in the ranking for `audit`."""
+    round_ = state.rounds[audit.round_number]
+    seed = hash_values("assignment", state.run_id, round_.beacon_value, audit.contribution_id)
+    factor, offset = int.from_bytes(seed[:8]), int.from_bytes(seed[8:16])
+    for probe_number in range(_PROBE_COUNT):
+        index = (probe_number * factor + offset) % _RANK_MODULUS % round_.probe_modulus
+        if index in pool and index not in skipped:
+            return index
+    participants = state.participants
+    return min(
+        pool - skipped,
+        key=lambda index: (participants[index].rank_key * factor + offset) % _RANK_MODULUS,
+    )
+
+
+def _assign_audit(state: LedgerState, audit: Audit, preferred_auditors: Set[int]) -> int:
+    """Prefer auditors that have not had `audit`. Failing that, return it to the earliest one."""
+    live_auditors, excluded = state.audit_capacities.keys(), get_excluded_auditors(state, audit)
+    skipped = excluded.union(audit.assignees)
+    pool = live_auditors if preferred_auditors <= skipped else preferred_auditors
+    if pool <= skipped:
+        auditor_index = next(index for index in audit.assignees if index in pool - excluded)
+        audit.assignees.remove(auditor_index)
+    else:
+        auditor_index = _rank_first(state, audit, pool, skipped)
+    audit.assignees.append(auditor_index)
+    audit.deadline_ms = state.time_ms + state.policy.audit_timeout_ms
+    return auditor_index
+
+
+def _balances_load(state: LedgerState, audit: Audit) -> bool:
+    """Return whether `audit` goes to an auditor with free capacity, which a colluder always has.
+
+    Its target is predictable, so a host that could collude would simply not fake it.
+    """
+    coverage = state.rounds[audit.round_number].audit_policy.coverage
+    is_predictable = audit.reason is AuditReason.COVERAGE and coverage is Coverage.LATEST
+    return is_predictable and not audit.assignees
+
+
+def assign_audits(state: LedgerState, capacity_changes: Sequence[AuditCapacity]) -> None:
+    capacities = state.audit_capacities
+    for change in capacity_changes:
+        if change.capacity and change.auditor_index in state.active_auditors:
+            capacities[change.auditor_index] = change.capacity
+        else:
+            capacities.pop(change.auditor_index, None)
+    balanced_audits = []
+    for audit in list_due_audits(state, capacities.keys(), state.time_ms):
+        if _balances_load(state, audit):
+            balanced_audits.append(audit)
+        else:
+            _assign_audit(state, audit, capacities.keys())
+    if not balanced_audits:
+        return
+    required_audits = (audit for audit in state.audits.values() if audit.is_required)
+    free_capacities = count_free_capacities(required_audits, capacities)
+    for audit in balanced_audits:
+        auditor_index = _assign_audit(state, audit, free_capacities.keys())
+        free_capacities[auditor_index] -= 1
+        if free_capacities[auditor_index] <= 0:
+            del free_capacities[auditor_index]

@@ -1,0 +1,1 @@
+"""What a run will achieve and cost, computed before it starts."""

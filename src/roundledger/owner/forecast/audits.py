@@ -1,0 +1,101 @@
+"""What an audit capacity buys: pace, finality lag, rollback depth and escaped fakes."""
+
+import math
+from bisect import bisect_left
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from statistics import fmean
+
+from msgspec import Struct
+
+from roundledger.owner.forecast.model import LedgerModel, TracedContribution, TracedRound, Workload
+from roundledger.protocol.audits import AuditReason
+from roundledger.protocol.manifest import Policy
+
+# In history bounds: the rounds before the steady state, which are not measured.
+WARM_UP_FACTOR = 2
+# Enough for a standard error of half a percentage point in the escape rates.
+DEFAULT_CONTRIBUTION_COUNT = 40_000
+MAX_DEFAULT_ROUND_COUNT = 1_000
+# A timing that occurs less often would look safest through noise alone.
+MIN_TIMING_COUNT = 300
+
+
+class AuditForecast(Struct, frozen=True):
+    audits_per_round: float
+    # The achieved round rate over the scheduled one.
+    pace: float
+    # The mean time from commit to finality, in round lengths.
+    finality_lag_rounds: float
+    # The mean number of committed rounds that a conviction abandons.
+    rollback_depth_rounds: float
+    # The chance that one fake which no screen selects becomes final: in any round, and in the
+    # round that is safest for a cheater who reads the ledger.
+    escape_rate: float
+    timed_escape_rate: float
+    # The mean number of fakes that one key finalizes: if it times each and awaits its finality
+    # (None if no such fake was caught), and if it fakes every round from a random one on.
+    timed_fakes_finalized: float | None
+    persistent_fakes_finalized: float
+    ledger_bytes_per_round: int
+
+
+def forecast_audits(
+    policy: Policy, workload: Workload, round_count: int | None = None, seed: int = 0
+) -> AuditForecast:
+    """Measure `round_count` rounds of the steady state."""
+    warm_up_count = WARM_UP_FACTOR * policy.history_bound
+    if round_count is None:
+        sufficient_count = DEFAULT_CONTRIBUTION_COUNT // workload.host_count
+        round_count = max(2 * warm_up_count, min(sufficient_count, MAX_DEFAULT_ROUND_COUNT))
+    last_round = warm_up_count + round_count
+    trace = LedgerModel(policy, workload, seed).trace_rounds(last_round)
+    before, *rounds = trace[warm_up_count - 1 : last_round]
+
+    contributions = [item for round_ in rounds for item in round_.contributions.values()]
+    escape_rate = _compute_escape_rate(contributions)
+    timings = (
+        [item for item in contributions if item.follows_pass],
+        [item for item in contributions if item.follows_sample],
+    )
+    timed_rates = [
+        _compute_escape_rate(items) for items in timings if len(items) >= MIN_TIMING_COUNT
+    ]
+    timed_rate = max([escape_rate, *timed_rates])
+    scheduled_ms = round_count * policy.round_ms
+    lag_ms = fmean(round_.final_ms - round_.commit_ms for round_ in rounds)
+    measured_rounds = range(warm_up_count + 1, last_round + 1)
+    return AuditForecast(
+        audits_per_round=workload.audits_per_round,
+        pace=scheduled_ms / max(scheduled_ms, rounds[-1].commit_ms - before.commit_ms),
+        finality_lag_rounds=lag_ms / policy.round_ms,
+        rollback_depth_rounds=fmean(depth for round_ in rounds for depth in round_.rollback_depths),
+        escape_rate=escape_rate,
+        timed_escape_rate=timed_rate,
+        timed_fakes_finalized=timed_rate / (1 - timed_rate) if timed_rate < 1 else None,
+        persistent_fakes_finalized=fmean(_iterate_persistent_counts(trace, measured_rounds)),
+        ledger_bytes_per_round=(rounds[-1].ledger_bytes - before.ledger_bytes) // round_count,
+    )
+
+
+def _compute_escape_rate(contributions: Iterable[TracedContribution]) -> float:
+    escapes = [
+        item.audit_ms == math.inf
+        for item in contributions
+        if item.first_reason is not AuditReason.SCREEN
+    ]
+    return fmean(escapes) if escapes else 0
+
+
+def _iterate_persistent_counts(trace: Sequence[TracedRound], first_rounds: range) -> Iterator[int]:
+    """For each contribution of `first_rounds`, count the final fakes if cheating starts there."""
+    histories: defaultdict[int, list[TracedContribution]] = defaultdict(list)
+    for round_ in trace:
+        for host_index, contribution in round_.contributions.items():
+            histories[host_index].append(contribution)
+    for history in histories.values():
+        caught_ms = math.inf
+        for start in reversed(range(len(history))):
+            caught_ms = min(caught_ms, history[start].audit_ms)
+            if history[start].round_number in first_rounds:
+                yield bisect_left(history, caught_ms, start, key=lambda item: item.final_ms) - start
