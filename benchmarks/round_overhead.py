@@ -57,11 +57,19 @@ class RoundRecorder:
                 role: sum(sum(process.cpu_times()[:2]) for process in processes)
                 for role, processes in self.processes.items()
             }
+            self.cpu_seconds[number]["one_aggregator_event_loop"] = statistics.mean(
+                map(read_main_thread_seconds, self.processes[NodeRole.AGGREGATOR])
+            )
 
     def record_peak_memory(self) -> None:
         """Add up each server's own peak, which is at least the peak of their sum."""
         servers = [process for role in NodeRole for process in self.processes[role]]
         self.peak_server_bytes = sum(read_peak_resident_bytes(item.pid) for item in servers)
+
+
+def read_main_thread_seconds(process: psutil.Process) -> float:
+    thread = next(thread for thread in process.threads() if thread.id == process.pid)
+    return thread.user_time + thread.system_time
 
 
 def read_peak_resident_bytes(pid: int) -> int:
@@ -115,7 +123,7 @@ def measure_rounds(options: argparse.Namespace) -> dict[str, object]:
     durations = sorted(starts[number + 1] - starts[number] for number in range(first, last))
     cpu_per_round = {
         role: (cpu_seconds[last][role] - cpu_seconds[first][role]) / options.rounds
-        for role in recorder.processes
+        for role in cpu_seconds[last]
     }
     return {
         "hosts": options.hosts,
