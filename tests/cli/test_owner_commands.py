@@ -75,6 +75,11 @@ def test_draft_init_and_bulk_invites(tmp_path):
     assert "600 was never invited" in run_failing("revoke", path, 600, "--output", tmp_path / "x")
 
 
+def test_empty_run_file_is_not_signed_as_the_defaults(tmp_path):
+    (tmp_path / "run.toml").touch()
+    assert "run.toml is empty" in run_failing("init", tmp_path)
+
+
 def check_orders(path, tmp_path):
     run_json("revoke", path, 0)
     wait_for_status(path, lambda status: status["host_count"] == 0)

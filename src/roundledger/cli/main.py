@@ -4,6 +4,7 @@ Importing Typer alone takes about 0.2 s, so the list of commands is printed with
 """
 
 import importlib
+import io
 import sys
 
 from roundledger.protocol.errors import RoundledgerError
@@ -62,6 +63,8 @@ def _run_command(name: str, arguments: list[str]) -> None:
     from roundledger.network.runtime import limit_blas_threads
 
     limit_blas_threads()
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(errors="backslashreplace")
     module_name, attribute = COMMANDS[name][0].split(":")
     target = getattr(importlib.import_module(f"roundledger.cli.{module_name}"), attribute)
     # Typer's own tracebacks can print local variables, which may hold keys.

@@ -6,6 +6,8 @@ import resource
 import sys
 
 MAX_OPEN_FILES = 1_048_576
+# Just below the ceiling of glibc's dynamic mmap threshold; see mallopt(3).
+_MALLOC_THRESHOLD_BYTES = 31 * 1024 * 1024
 # Work is spread over processes, so a thread pool in each BLAS would only oversubscribe the cores.
 SINGLE_THREAD_ENVIRONMENT = dict.fromkeys(
     ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS", "VECLIB_MAXIMUM_THREADS"), "1"
@@ -34,3 +36,6 @@ def tune_garbage_collector() -> None:
     """Call after start-up. With the default thresholds, every burst rescans all connections."""
     gc.freeze()
     gc.set_threshold(50_000, 20, 20)
+    # glibc returns freed heap memory above twice the largest mapped block freed so far, at first
+    # 128 KiB, so every burst faults its pages in again. See journal/http-engine.md.
+    bytes(_MALLOC_THRESHOLD_BYTES)

@@ -34,6 +34,8 @@ def read_settings(path: Path, settings_type: type[StructT]) -> StructT:
     """Parse and validate a TOML file, which may have CRLF line ends and a byte-order mark."""
     try:
         text = read_file(path, MAX_SETTINGS_BYTES).decode("utf-8-sig")
+        if not text.strip():
+            raise ConfigurationError(f"{path} is empty")
         if _DEEP_KEY.search(text):
             raise ValueError(f"a key has more than {MAX_KEY_DEPTH} parts")
         document = tomllib.loads(text)
