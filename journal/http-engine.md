@@ -1,0 +1,56 @@
+# The HTTP engine
+
+## Problem
+
+A host makes three requests per round: a poll, an upload and a delta download. A 600-host round
+should take about 0.15 s, in which each of three aggregators serves 200 uploads and 200 downloads
+of 100 KB on one core.
+
+## Options
+
+A survey with trivial handlers and 5 KB POSTs gave 11,900 requests/s for aiohttp, 9,700 for uvicorn
+with Starlette, 19,000 for granian (2-3x slower on downloads) and 58,600 for raw frames. aiohttp's
+client cost 230 us per request, and httpx's 1,210 us.
+
+1. **aiohttp's low-level server and its client.** Built first; commit `514097c` holds it. HTTP alone
+   cost an aggregator 200 x (202 + 173) us = 75 ms per round, half of the budget, while a small call
+   on the peer transport cost 25 us. Typed errors for malformed HTTP and slow-client deadlines also
+   needed a subclass of aiohttp's request handler.
+2. **llhttp (httptools) directly on the event loop.** The parser is the one that aiohttp and uvicorn
+   use. One class adds limits and flow control for both server and client. Chosen.
+
+`python -m benchmarks.transport`, 600 connections, plaintext loopback, three alternating runs on a
+shared 32-core EPYC with a load average of 28 or more. CPU microseconds per request, median (range):
+
+| Request | Server, aiohttp | Server, llhttp | Client, aiohttp | Client, llhttp |
+|---|---|---|---|---|
+| Connect and first POST | 200 (167-217) | 67 (50-100) | 418 (413-424) | 272 (196-304) |
+| POST 200 B | 121 (104-123) | 52 (48-56) | 181 (165-223) | 73 (63-73) |
+| POST 100 KB | 202 (201-214) | 162 (159-162) | 241 (234-256) | 112 (111-114) |
+| GET 100 KB | 173 (157-175) | 97 (88-100) | 283 (250-304) | 155 (129-197) |
+| POST 20 MB | 18,400 | 15,800 | 26,100 | 20,600 |
+| GET 20 MB | 8,400 | 10,600 | 24,500 | 14,900 |
+
+The server got slower on 20 MB downloads; the cause was not found. With 10,000 connections (one run)
+a small POST cost the server 58 us, and it held 105 MB. The price is our own connection handling
+with no pipelining, upgrades or `100 Continue`. 6,000 requests with up to three random mutations,
+split and cut off at random, produced no logged exception and left no connection or byte counted.
+
+## The allocator
+
+The 100 KB POST gained least. glibc trims the heap after each burst, and the next burst faults the
+pages in again. Three more alternating runs, server CPU for that request:
+
+| Variant | Microseconds |
+|---|---|
+| Default | 152 (141-185) |
+| `MALLOC_TRIM_THRESHOLD_` 256 MiB and `MALLOC_MMAP_THRESHOLD_` 32 MiB | 97 (88-137) |
+| Free one 31 MiB block at start, which raises glibc's own dynamic thresholds | 92 (87-136) |
+
+The last needs no foreign call and keeps at most 62 MiB per arena, so it is used. It does nothing
+for 20 MB bodies. For those, the 256 MiB threshold saved the client 13-22% in the first series.
+
+## TLS
+
+A handshake costs the server 4.5 ms, and a 100 KB POST 206 us. Idle connections live for 15 minutes,
+so that connections to standby nodes are still there at a failover.
