@@ -30,4 +30,4 @@ names confines a stolen one to its own host.
 
 The same keys sign a challenge on every connection, which authenticates plaintext loopback too. With
 five replicas, five aggregators, three referees and 1 s rounds on loopback addresses, a replica's
-keys were replaced and all 13 nodes restarted in turn. Rounds kept becoming final throughout.
+keys were replaced and all 13 nodes restarted in turn. The final round went from 3 to 52 meanwhile.
