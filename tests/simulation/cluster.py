@@ -119,6 +119,9 @@ class SimulatedCluster:
             self.disks[name].crash()
         process.kill()
 
+    def is_ready(self, name):
+        return name in self.nodes and self.processes[name].call(self.nodes[name].is_ready)
+
     def isolate_nodes(self, names):
         """Drop all messages between `names` and every other process, until `network.heal()`."""
         others = [

@@ -28,6 +28,7 @@ TRIGGER_COMMANDS = (
 )
 CLOCK_STEP_SECONDS = 3_600
 DAMAGE_MARKER_BYTES = 12
+TAIL_BYTES = 500
 # Long enough for a restarted replica to read its log.
 STARTUP_MS = 50
 
@@ -41,6 +42,7 @@ class FaultInjector:
         self.durability = simulation.monitor.durability
         self.healed = asyncio.Event()
         self._partitions = []
+        self._last_names = []
 
     async def hold_fault(self, duration_ms=None):
         """Wait for `duration_ms`, by default a random one, or until the faults end."""
@@ -70,13 +72,15 @@ class FaultInjector:
         return [name for name in self.simulation.node_names if name.endswith(suffix)]
 
     def draw_nodes(self):
-        """Return one node, one machine or any subset. The leader is preferred."""
+        """Return one node, one machine or any subset. The leader and the last result recur."""
         simulation, random = self.simulation, self.random
         names = [name for name in simulation.node_names if name not in simulation.destroyed_names]
         if random.random() < 0.15:
             return random.sample(names, random.randint(2, len(names)))
-        name = (random.random() < 0.3 and simulation.find_leader()) or random.choice(names)
-        return random.choice([[name], self.list_machine(name)])
+        if not self._last_names or random.random() < 0.75:
+            name = (random.random() < 0.3 and simulation.find_leader()) or random.choice(names)
+            self._last_names = random.choice([[name], self.list_machine(name)])
+        return self._last_names
 
     def draw_participants(self):
         names = list(self.simulation.participant_indexes)
@@ -115,6 +119,17 @@ class FaultInjector:
             other_names = [*simulation.node_names, *simulation.participant_indexes]
         links = list(itertools.product(names, set(other_names).difference(names)))
         return links + [link[::-1] for link in links if is_two_way]
+
+    def draw_links(self, names, *, is_two_way):
+        node_names = self.simulation.node_names
+        # In the second case, clients reach both sides. In the third, so do some nodes.
+        some_names = self.random.sample(node_names, len(node_names) // 2)
+        other_names = self.random.choice([None, node_names, some_names])
+        links = self.list_links(names, other_names, is_two_way=is_two_way)
+        is_reversed = self.random.random() < 0.5
+        arrow = "<->" if is_two_way else "<-" if is_reversed else "->"
+        logger.info("blocking %s %s %s", names, arrow, other_names or "all")
+        return [link[::-1] for link in links] if is_reversed else links
 
     def replace_disk(self, name, kind, image):
         """Kill a node and give it the disk content `image`, if the fault model allows that."""
@@ -231,18 +246,12 @@ async def kill_referees(injector):
 
 
 async def partition_network(injector):
-    simulation, random = injector.simulation, injector.random
+    random = injector.random
     names, is_two_way = injector.draw_nodes(), random.random() < 0.6
     if random.random() < 0.3:
         names = names + injector.draw_participants()
-    # In the second case, clients reach both sides. In the third, so do some nodes.
-    other_names = random.choice([None, simulation.node_names, injector.draw_nodes()])
-    links = injector.list_links(names, other_names, is_two_way=is_two_way)
-    if is_reversed := random.random() < 0.5:
-        links = [link[::-1] for link in links]
-    kind = "partition" if is_two_way else "one_way_partition"
-    injector.record_fault(kind, names, other_names, is_reversed)
-    with injector.block_links(links):
+    injector.record_fault("partition" if is_two_way else "one_way_partition")
+    with injector.block_links(injector.draw_links(names, is_two_way=is_two_way)):
         await injector.hold_fault()
 
 
@@ -276,8 +285,16 @@ async def step_clocks(injector):
 
 
 async def slow_down_disks(injector):
-    names, delay_ms = injector.draw_nodes(), injector.random.choice([20, 100, 600])
-    injector.record_fault("slow_disk", names, delay_ms)
+    await _delay_threads(injector, "slow_disk", injector.draw_nodes())
+
+
+async def slow_down_participants(injector):
+    await _delay_threads(injector, "slow_participant", injector.draw_participants())
+
+
+async def _delay_threads(injector, kind, names):
+    delay_ms = injector.random.choice([20, 100, 600])
+    injector.record_fault(kind, names, delay_ms)
     processes = [item for name in names if (item := injector.simulation.processes.get(name))]
     for process in processes:
         process.thread_delay_ms = (0, delay_ms)
@@ -332,36 +349,59 @@ async def delete_files(injector):
     await _replace_disks(injector, "missing_file", images)
 
 
+def _flip_bit(injector, name, *, is_near_end):
+    disk, random = injector.simulation.disks[name], injector.random
+    sizes = {file_name: len(data) for file_name, data in disk.copy_image().items() if data}
+    if sizes and injector.durability.can_lose_data(name):
+        file_name = max(sizes, key=sizes.get) if is_near_end else random.choice(list(sizes))
+        first_offset = max(0, sizes[file_name] - TAIL_BYTES) if is_near_end else 0
+        offset = random.randrange(first_offset, sizes[file_name])
+        injector.record_fault("bit_flip", name, file_name, offset)
+        injector.durability.record_data_loss(name)
+        disk.flip_bit(file_name, offset)
+        window = slice(max(0, offset - DAMAGE_MARKER_BYTES), offset + DAMAGE_MARKER_BYTES)
+        injector.durability.record_damage(name, disk.copy_image()[file_name][window])
+
+
 async def flip_bits(injector):
-    for name in _draw_disk_owners(injector):
-        disk = injector.simulation.disks[name]
-        sizes = {file_name: len(data) for file_name, data in disk.copy_image().items() if data}
-        if sizes and injector.durability.can_lose_data(name):
-            file_name = injector.random.choice(sorted(sizes))
-            offset = injector.random.randrange(sizes[file_name])
-            injector.record_fault("bit_flip", name, file_name, offset)
-            injector.durability.record_data_loss(name)
-            disk.flip_bit(file_name, offset)
-            window = slice(max(0, offset - DAMAGE_MARKER_BYTES), offset + DAMAGE_MARKER_BYTES)
-            injector.durability.record_damage(name, disk.copy_image()[file_name][window])
+    names = _draw_disk_owners(injector)
+    for name in names * injector.random.choice([1, 1, 4]):
+        _flip_bit(injector, name, is_near_end=injector.random.random() < 0.3)
+    # Recovery, and not the scrubber, should sometimes be the first to read the damage.
+    if injector.random.random() < 0.4:
+        injector.kill_processes(names, loses_power=True)
+        injector.start_processes(names)
 
 
 async def wipe_quorum_intersection(injector):
-    """Commit on a bare majority, then connect a majority in which only a wiped disk had that."""
+    """Write to a bare majority, then connect a majority in which only a wiped disk had that."""
     simulation, random = injector.simulation, injector.random
     if not await injector.wait_for_command(entries.OpenRound):
         return
-    names = random.sample(simulation.replica_names, len(simulation.replica_names))
+    group = random.choice([simulation.replica_names, simulation.run.manifest.list_group_names(0)])
+    names = random.sample(group, len(group))
     names.sort(key=lambda name: name == simulation.find_leader())
     minority_count = len(names) // 2
     lagging_names, [wiped_name, *holder_names] = names[:minority_count], names[minority_count:]
     image = random.choice([{}, simulation.disks[wiped_name].copy_image()])
-    with injector.block_links(injector.list_links(lagging_names, names)):
+    with injector.block_links(injector.list_links(lagging_names)):
         await injector.hold_fault(random.choice([100, 500]))
     with injector.block_links(injector.list_links(holder_names, names)):
         injector.replace_disk(wiped_name, "loss_in_quorum_intersection", image)
         injector.start_processes([wiped_name])
-        await injector.hold_fault(DURATIONS_MS[-2])
+        await injector.hold_fault(random.choice(DURATIONS_MS[-2:]))
+
+
+async def damage_uncommitted_entries(injector):
+    """A cut-off leader appends entries, a bit in them flips, and then all nodes lose power."""
+    if not await injector.wait_for_command(entries.OpenRound):
+        return
+    if name := injector.simulation.find_leader():
+        with injector.block_links(injector.list_links([name], injector.simulation.replica_names)):
+            await injector.hold_fault(500)
+            _flip_bit(injector, name, is_near_end=True)
+            injector.kill_processes([name], loses_power=True)
+        await cut_all_power(injector)
 
 
 async def destroy_machine(injector):
@@ -404,6 +444,40 @@ def _is_suspended(simulation, replica_name):
     )
 
 
+@contextmanager
+def disable_minority(injector):
+    """Keep one fault on a minority of each group, which must not stop the run."""
+    simulation, random, names = injector.simulation, injector.random, []
+    for name in _draw_disk_owners(injector):
+        if name in simulation.nodes and injector.durability.can_lose_data(*names, name):
+            names.append(name)
+    kind = random.choice(["pause", "full_disk", "write_errors", "slow_disk", *["partition"] * 3])
+    injector.record_fault("progress_despite_minority_fault", kind, names)
+    links = []
+    for name in names:
+        disk, process = simulation.disks[name], simulation.processes[name]
+        simulation.monitor.replies.failing_disk_names.add(name)
+        match kind:
+            case "pause":
+                process.pause()
+            case "full_disk":
+                disk.capacity_bytes = disk.get_used_bytes()
+            case "write_errors":
+                disk.failure_rate = random.choice([0.3, 1.0])
+            case "slow_disk":
+                process.thread_delay_ms = (0, random.choice([600, 5_000]))
+            case "partition":
+                links += injector.draw_links([name], is_two_way=random.random() < 0.4)
+    with injector.block_links(links):
+        yield
+    for name in names:
+        disk = simulation.disks[name]
+        disk.capacity_bytes, disk.failure_rate = DEFAULT_CAPACITY_BYTES, 0.0
+        if process := simulation.processes.get(name):
+            process.thread_delay_ms = DEFAULT_THREAD_DELAY_MS
+            process.resume()
+
+
 FAULTS = (
     crash_nodes,
     crash_during_write,
@@ -418,11 +492,13 @@ FAULTS = (
     degrade_network,
     step_clocks,
     slow_down_disks,
+    slow_down_participants,
     fail_writes,
     wipe_disks,
     restore_old_disks,
     delete_files,
     flip_bits,
     wipe_quorum_intersection,
+    damage_uncommitted_entries,
     destroy_machine,
 )

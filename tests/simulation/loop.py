@@ -10,6 +10,7 @@ import asyncio
 import contextvars
 import heapq
 import itertools
+import math
 import random
 from collections import deque
 from contextlib import suppress
@@ -119,6 +120,10 @@ class SimulatedLoop(asyncio.AbstractEventLoop):
         self.is_in_thread = False
         # Called whenever all callbacks of one instant have run; invariant checks go here.
         self.after_step = None
+        # Events this close together run in one iteration, as they do on a busy event loop.
+        self.batching_ms = 0
+        # The share of the delay of `to_thread` work that passes between the work and its result.
+        self.result_delay_share = 0
         self._now = 0.0
         self._timers = []
         self._timer_ids = itertools.count()
@@ -172,13 +177,15 @@ class SimulatedLoop(asyncio.AbstractEventLoop):
         raise SimulationStalledError(f"busy loop at {self._now:.6f} s in {handle.callback}")
 
     def _advance_time(self):
-        while self._timers:
-            deadline, _, handle = heapq.heappop(self._timers)
+        timers, batch_end = self._timers, math.inf
+        while timers and (timers[0][0] < batch_end or not self.ready_handles):
+            deadline, _, handle = heapq.heappop(timers)
             if handle.callback is not None:
                 self._now = max(self._now, deadline)
                 self.ready_handles.append(handle)
-                return
-        raise SimulationStalledError(f"deadlock at {self._now:.6f} s: nothing is scheduled")
+                batch_end = min(batch_end, deadline + self.batching_ms / 1000)
+        if not self.ready_handles:
+            raise SimulationStalledError(f"deadlock at {self._now:.6f} s: nothing is scheduled")
 
     def close(self):
         self._is_closed = True
@@ -243,6 +250,8 @@ class SimulatedLoop(asyncio.AbstractEventLoop):
         future = self.create_future()
         process = CURRENT_PROCESS.get()
         delay_range_ms = process.thread_delay_ms if process else DEFAULT_THREAD_DELAY_MS
+        delay_ms = self.random.uniform(*delay_range_ms)
+        result_delay_ms = max(DEFAULT_THREAD_DELAY_MS[0], delay_ms * self.result_delay_share)
 
         def run_work():
             self.is_in_thread = True
@@ -254,11 +263,9 @@ class SimulatedLoop(asyncio.AbstractEventLoop):
                 resolve, outcome = future.set_exception, error
             finally:
                 self.is_in_thread = False
-            self.call_later(
-                DEFAULT_THREAD_DELAY_MS[0] / 1000, lambda: future.done() or resolve(outcome)
-            )
+            self.call_later(result_delay_ms / 1000, lambda: future.done() or resolve(outcome))
 
-        self.call_later(self.random.uniform(*delay_range_ms) / 1000, run_work)
+        self.call_later(delay_ms * (1 - self.result_delay_share) / 1000, run_work)
         return future
 
     def call_exception_handler(self, context):

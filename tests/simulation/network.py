@@ -34,6 +34,8 @@ class SimulatedNetwork:
         self.long_delay_ms = (100.0, 3000.0)
         # The range of the delay after which a call that lost a message fails. None: it times out.
         self.reset_delay_ms = None
+        # Whether a handler is cancelled when its caller gives up, as by a closed connection.
+        self.cancels_handlers = False
         self.blocked_links = set()  # (source name, target name)
         # Called with (source, target, endpoint, request, reply or error) when a handler ends.
         self.observe_call = None
@@ -81,7 +83,13 @@ class SimulatedNetwork:
     def receive_request(self, future, source, target, endpoint, data):
         service, process = self._nodes.get(target, (None, None))
         if process and process.is_alive:
-            process.start(self._serve_request(service, source, target, endpoint, data, future))
+            handler = self._serve_request(service, source, target, endpoint, data, future)
+            task = process.start(handler)
+            if self.cancels_handlers:
+                future.add_done_callback(
+                    lambda _: task.done() or self._schedule_arrival(self.delay_ms, task.cancel),
+                    context=self._unowned_context,
+                )
         else:
             # To model a machine that is off and answers nothing, block its links too.
             error = UnavailableError(f"{target} refused the connection")

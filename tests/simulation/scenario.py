@@ -2,10 +2,11 @@
 
 import asyncio
 import logging
+from contextlib import nullcontext
 from random import Random
 
 from tests.simulation.configuration import draw_configuration
-from tests.simulation.faults import FAULTS, TRIGGER_COMMANDS, FaultInjector
+from tests.simulation.faults import FAULTS, TRIGGER_COMMANDS, FaultInjector, disable_minority
 from tests.simulation.simulation import Simulation
 from tests.simulation.workload import INTERVENTIONS, RandomClient, read_every_copy, replay_offline
 
@@ -33,11 +34,18 @@ class Scenario:
         logger.info("%s", simulation.configuration)
         simulation.network.delay_ms = random.choice([(0.1, 0.5), (0.1, 2.0), (0.1, 15.0)])
         simulation.network.reset_delay_ms = None if random.random() < 0.2 else (100, 2_000)
+        simulation.network.cancels_handlers = random.random() < 0.6
+        simulation.loop.batching_ms = random.choice([0, 1, 5])
+        simulation.loop.result_delay_share = random.choice([0, 0.5, 0.9])
         simulation.start_processes()
         client = asyncio.create_task(RandomClient(simulation, simulation.create_random()).run())
         await self._inject_faults()
         client.cancel()
-        await simulation.check_progress()
+        # A replica that has not rejoined cannot stand in for one that fails next.
+        await simulation.wait_until_healthy(self._find_inactive_replica, "progress")
+        with disable_minority(self._injector) if random.random() < 0.4 else nullcontext():
+            await simulation.check_progress()
+        await simulation.check_completion()
         if random.random() < 0.2:
             logger.info("restarting every node, so that reads come from the disks")
             self._injector.kill_processes(simulation.node_names, loses_power=True)
@@ -49,15 +57,26 @@ class Scenario:
             await replay_offline(simulation)
             simulation.monitor.counts["offline_replay"] += 1
 
+    def _find_inactive_replica(self):
+        simulation = self.simulation
+        names = [
+            name for name in simulation.replica_names if name not in simulation.destroyed_names
+        ]
+        return next(
+            (f"{name} is not ready" for name in names if not simulation.is_ready(name)), None
+        )
+
     async def _inject_faults(self):
         random, loop = self._random, self.simulation.loop
         end_seconds, mean_interval_seconds = random.uniform(3, 8), random.choice([0.25, 0.5, 1.0])
+        end_seconds *= 3 if random.random() < 0.05 else 1
         tasks = []
         # Most seeds let the run start first, so that there is data to lose.
         await asyncio.sleep(random.uniform(0, 2))
         while loop.time() < end_seconds:
             tasks.append(loop.create_process("faults").start(self._inject_fault()))
-            await asyncio.sleep(min(1.5, random.expovariate(1 / mean_interval_seconds)))
+            interval_seconds = 0.01 if random.random() < 0.3 else mean_interval_seconds
+            await asyncio.sleep(min(1.5, random.expovariate(1 / interval_seconds)))
         logger.info("healing")
         self._injector.healed.set()
         await self.simulation.limit_duration(asyncio.gather(*tasks), "the owner's orders")

@@ -209,7 +209,7 @@ class Simulation(SimulatedCluster):
 
         await self.wait_for_ledger(have_all_contributed, f"updates of hosts {host_indexes}")
         await self.limit_duration(self.submit_order(EndRun()), "the order to end the run")
-        await self.check_completion()
+        await self.wait_for_ledger(lambda: self.monitor.state.is_run_complete, "the last round")
 
     async def check_completion(self):
         """The last round becomes final, equivocators are convicted, and copies are repaired."""
@@ -225,11 +225,14 @@ class Simulation(SimulatedCluster):
         await self.wait_for_repair()
 
     async def wait_for_repair(self):
+        await self.wait_until_healthy(self._find_defect, "repair")
+
+    async def wait_until_healthy(self, find_defect, promise):
         for _ in range(PROGRESS_TIMEOUT_MS // POLL_INTERVAL_MS):
-            if not (defect := self._find_defect()):
+            if not (defect := find_defect()):
                 return
             await asyncio.sleep(POLL_INTERVAL_MS / 1000)
-        raise ViolationError("repair", defect)
+        raise ViolationError(promise, defect)
 
     def _find_defect(self):
         expected = self.monitor.state

@@ -8,7 +8,7 @@ from pathlib import Path
 from msgspec import structs
 
 from roundledger.protocol import entries
-from roundledger.protocol.api import reads, stripes
+from roundledger.protocol.api import browsing, reads, stripes
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.orders import AmendAuditPolicy, Pause, Reinstate, Resume, Revoke
 from roundledger.protocol.replies import RequestError
@@ -73,6 +73,9 @@ class RandomClient:
             (reads.LIST_ROUNDS, reads.RoundsRead(**conditions)),
             (reads.READ_ENTRIES, reads.EntriesRead(max(1, log_index - 2), **conditions)),
             (reads.GET_ROUND, reads.RoundRead(round_number, **conditions)),
+            (reads.GET_PARTICIPANT, reads.ParticipantRead(round_number, **conditions)),
+            (browsing.LIST_ROUND_SLOTS, browsing.RoundSlotsRead(round_number, **conditions)),
+            (browsing.LIST_HOST_SLOTS, browsing.HostSlotsRead(0, **conditions)),
             (reads.GET_CERTIFICATE, reads.CertificateRead(**conditions)),
             (reads.GET_INCLUSION_PROOF, reads.InclusionRead(round_number, 0, **conditions)),
         ]

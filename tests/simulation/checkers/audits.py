@@ -30,7 +30,8 @@ class AuditChecker:
         self._window_starts = {}
         # By header digest.
         self._passing_auditors = defaultdict(set)
-        self._referee_passes = set()
+        # Headers that the referee passed, or whose round became final with a pass.
+        self._irrevocable_passes = set()
         # By disputed header: the last round that its challenges hold.
         self._held_rounds = {}
 
@@ -63,7 +64,7 @@ class AuditChecker:
     def check_finalization(self, production_round, time_ms):
         """`production_round` supplies only which contributions were selected, and by what value."""
         round_ = self._lineage.rounds[production_round.round_number]
-        policy, subject = self._seal_policies[round_.seal_index], f"final round {round_.number}"
+        subject = f"final round {round_.number}"
         elapsed_ms = time_ms - self._window_starts[round_.number][1]
         has_elapsed = elapsed_ms >= self._policy.window_ms
         require_condition(has_elapsed, "P6", "%s had a window of %d ms", subject, elapsed_ms)
@@ -76,8 +77,11 @@ class AuditChecker:
         require_condition(is_secret, "P6", "the beacon value of %s preceded its seal", subject)
         is_screened = not self._awaits_screens(round_)
         require_condition(is_screened, "P6", "%s was not screened", subject)
-
         reasons = {host: item.audit_reason for host, item in production_round.contributions.items()}
+        self._check_passes(round_, reasons)
+
+    def _check_passes(self, round_, reasons):
+        policy, subject = self._seal_policies[round_.seal_index], f"final round {round_.number}"
         sample_size = max(bool(reasons), len(reasons) * policy.sample_ppm / MILLION)
         is_sampled = list(reasons.values()).count(AuditReason.SAMPLE) >= sample_size
         require_condition(is_sampled, "P6", "%s has too small a sample: %s", subject, reasons)
@@ -95,6 +99,11 @@ class AuditChecker:
                 is_unseen = self._honest_indexes.isdisjoint(self._list_auditors(header))
                 require_condition(is_unseen, "P4", "an honest auditor passed the fake %s", header)
                 self._counts["unaudited_fake_finalized"] += 1
+        self._irrevocable_passes.update(
+            header
+            for header in self._lineage.accept_indexes
+            if header.slot.round_number == round_.number and self._has_passed(header)
+        )
 
     def _start_window(self, round_, state):
         start_index, _ = self._window_starts.get(round_.number, (-1, None))
@@ -109,7 +118,7 @@ class AuditChecker:
             expected = self._oracle.compute_result(header.slot)
             require_equal(verdict.reexecution, expected, "P7", "the referee's result")
             if not self._oracle.is_fake(header):
-                self._referee_passes.add(header)
+                self._irrevocable_passes.add(header)
 
     def _list_auditors(self, header):
         auditors = self._passing_auditors[hash_header(self._run.run_id, header)]
@@ -117,7 +126,9 @@ class AuditChecker:
         return auditors - parties - self._lineage.convicted_indexes
 
     def _has_passed(self, header, auditor_count=1):
-        return header in self._referee_passes or len(self._list_auditors(header)) >= auditor_count
+        return (
+            header in self._irrevocable_passes or len(self._list_auditors(header)) >= auditor_count
+        )
 
     def _is_covered(self, header, coverage):
         if coverage is Coverage.NONE or self._has_passed(header):

@@ -53,10 +53,10 @@ class DurabilityChecker:
     def has_lost_data(self, name):
         return bool(self._lost_contents[name])
 
-    def can_lose_data(self, name):
-        """Return whether the fault model allows the disk of `name` to lose data now."""
+    def can_lose_data(self, *names):
+        """Return whether the fault model allows the disks of `names` to lose data now."""
         self._degraded_names = set(filter(self.find_missing_data, self._degraded_names))
-        degraded_names = self._degraded_names | {name}
+        degraded_names = self._degraded_names.union(names)
         return all(2 * len(degraded_names & set(group)) < len(group) for group in self._groups)
 
     def record_data_loss(self, name):
@@ -69,8 +69,8 @@ class DurabilityChecker:
 
     def find_missing_data(self, name, *, ignores_damage=False):
         """Return why `name` has not recovered, or None. Damage may be in bytes nobody needs."""
-        node, disk = self._cluster.nodes.get(name), self._cluster.disks[name]
-        if node is None or not self._cluster.processes[name].call(node.is_ready):
+        disk = self._cluster.disks[name]
+        if not self._cluster.is_ready(name):
             return f"{name} is not ready"
         if not ignores_damage and any(map(disk.is_durable, self._damage_markers[name])):
             return f"{name} has a flipped bit"

@@ -87,7 +87,7 @@ class LineageModel:
                 self._finalize_round(seal_index)
         if new_indexes := state.convictions.keys() - self.convicted_indexes:
             self._convict_participants(new_indexes)
-        self._check_evidence(command)
+        self._check_evidence(command, state)
         self.views.append(self._build_view())
         self._compare_state(state)
 
@@ -175,12 +175,16 @@ class LineageModel:
                 round_.phase, round_.seal_index, round_.results = Phase.ABANDONED, None, None
             round_.headers = kept_headers
 
-    def _check_evidence(self, command):
+    def _check_evidence(self, command, state):
         match command:
             case entries.RecordEquivocation(proof):
                 offender_index = proof.first.body.executor_index
             case entries.RecordVerdict(verdict) if self._oracle.is_fake(verdict.header.body):
-                offender_index = verdict.header.body.executor_index
+                header, slot = verdict.header.body, verdict.header.body.slot
+                offender_index, round_ = header.executor_index, self.rounds[slot.round_number]
+                if round_.phase is Phase.FINAL and header in round_.headers.values():
+                    has_advisory = any(advisory.slot == slot for advisory in state.advisories)
+                    require_condition(has_advisory, "P4", "the final fake %s has no advisory", slot)
             case _:
                 return
         is_convicted = offender_index in self.convicted_indexes

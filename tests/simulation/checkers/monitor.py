@@ -10,7 +10,7 @@ from roundledger.ledger.conditions import find_open_blocker
 from roundledger.ledger.state import create_state
 from roundledger.ledger.transition import apply_entry
 from roundledger.protocol import entries
-from roundledger.protocol.api.nodes import GET_COMMIT_POSITION
+from roundledger.protocol.api.nodes import GET_COMMIT_POSITION, PROPOSE, REPORT_STRIPES
 from roundledger.protocol.api.stripes import UPLOAD_STRIPE
 from roundledger.protocol.replies import RequestError, build_error
 from roundledger.protocol.rpc import NodeRole
@@ -168,6 +168,8 @@ class _CheckedService:
         if endpoint is UPLOAD_STRIPE:
             monitor.oracle.observe_upload(request)
         min_log_index = len(monitor.log) if endpoint is GET_COMMIT_POSITION else self._start_index
+        if endpoint in (PROPOSE, REPORT_STRIPES):
+            min_log_index = 0  # The position in a forwarded reply is the leader's.
         check = monitor.replies.check_reply, self._node_name, endpoint, request
         try:
             reply = await self._service.dispatch(endpoint, request)
