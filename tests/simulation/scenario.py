@@ -6,7 +6,8 @@ from contextlib import nullcontext
 from random import Random
 
 from tests.simulation.configuration import draw_configuration
-from tests.simulation.faults import FAULTS, TRIGGER_COMMANDS, FaultInjector, disable_minority
+from tests.simulation.faults import FAULTS, TRIGGER_COMMANDS, disable_minority
+from tests.simulation.injector import FaultInjector
 from tests.simulation.simulation import Simulation
 from tests.simulation.workload import INTERVENTIONS, RandomClient, read_every_copy, replay_offline
 

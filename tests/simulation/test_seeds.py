@@ -1,0 +1,43 @@
+"""A few fixed seeds, and the runner. `.ci/run` runs many more seeds."""
+
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.simulation.scenario import Scenario
+
+REPOSITORY_DIRECTORY = Path(__file__).parents[2]
+
+
+def run_simulator(*arguments, hash_seed=0):
+    result = subprocess.run(
+        [sys.executable, "-m", "tests.simulation", "--json", *arguments],
+        cwd=REPOSITORY_DIRECTORY,
+        env=os.environ | {"PYTHONHASHSEED": str(hash_seed)},
+        stdout=subprocess.PIPE,
+    )
+    return result.returncode, json.loads(result.stdout)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_seed_keeps_every_promise(seed):
+    Scenario(seed).run()
+
+
+def test_seed_gives_the_same_run_in_any_process():
+    """In the first process, each seed follows others. In the second, each has a fresh process."""
+    seeds = "--first-seed=100", "--seed-count=6"
+    exit_code, first = run_simulator(*seeds, "--process-count=1", hash_seed=1)
+    _, second = run_simulator(*seeds, "--process-count=6", hash_seed=2)
+    assert (exit_code, first["seed_count"], first["failed_seeds"]) == (0, 6, [])
+    assert first["trace_digest"] == second["trace_digest"]
+
+
+def test_runner_reports_failed_seeds():
+    bug = "--planted-bug=acknowledge_entries_before_fsync"
+    exit_code, report = run_simulator("--first-seed=7", "--seed-count=2", bug)
+    assert (exit_code, report["failed_seeds"]) == (1, [7, 8])
