@@ -7,12 +7,20 @@ reach states that a little of everything does not.
 from dataclasses import dataclass, field
 
 from roundledger.consensus.settings import LogSettings
-from roundledger.harness.behaviors import CorruptOperation, Equivocate, Leave, Straggle
+from roundledger.harness.behaviors import (
+    ChallengeFalsely,
+    CorruptOperation,
+    Equivocate,
+    IgnoreAudits,
+    Leave,
+    PassFakes,
+    Straggle,
+)
 from roundledger.protocol.manifest import MILLION, AuditPolicy, Coverage, Policy
 from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.server.replica.settings import ReplicaSettings
 from roundledger.training.layout import compute_stripe_groups
-from tests.simulation.adversaries import ChallengeFalsely, IgnoreAudits, PassFakes, SendSecondUpdate
+from tests.simulation.adversaries import SendSecondUpdate
 
 # Hosts below this index are honest, fast and stay to the end.
 RELIABLE_HOST_COUNT = 2

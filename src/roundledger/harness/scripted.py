@@ -6,13 +6,19 @@ from random import Random
 
 from msgspec import Struct
 
+from roundledger.client.concurrency import TaskScope
 from roundledger.client.context import ParticipantSettings, RunResources
 from roundledger.client.events import Event, ParticipantEvent
 from roundledger.client.executor import ComputePool, ProgramExecutor
 from roundledger.client.invitation import Invitation
 from roundledger.client.participant import Departure, Participant
 from roundledger.harness.behaviors import AnyBehavior
-from roundledger.harness.behaviors.base import BehaviorContext, FakeCreated, TransportWrapper
+from roundledger.harness.behaviors.base import (
+    BehaviorContext,
+    FakeCreated,
+    ForgeryAnswered,
+    TransportWrapper,
+)
 from roundledger.protocol.digests import hash_bytes
 from roundledger.protocol.enrollment import build_enrollment
 from roundledger.protocol.rpc import Transport
@@ -24,7 +30,7 @@ class ParticipantEnded(Event, frozen=True):
     departure: Departure | None
 
 
-HarnessEvent = ParticipantEvent | FakeCreated | ParticipantEnded
+HarnessEvent = ParticipantEvent | FakeCreated | ForgeryAnswered | ParticipantEnded
 
 
 class ParticipantSpec(Struct, frozen=True):
@@ -82,11 +88,13 @@ class ScriptedParticipant:
             executor=ProgramExecutor(resources.program, pool),
             emit_event=on_event,
             stop_participant=self.stop,
+            audit_contribution=lambda *slot: self.participant.audit_contribution(*slot),
         )
         context.transport = self._pausable_transport = _PausableTransport(context)
         self.install_behaviors(spec, context)
+        self._jobs = context.jobs
         invite_key = SigningKey(spec.invitation.invite_key_seed)
-        self.participant = Participant(
+        self.participant: Participant = Participant(
             resources,
             build_enrollment(resources.run, spec.invitation.invite, invite_key, signing_key),
             signing_key,
@@ -105,7 +113,10 @@ class ScriptedParticipant:
         """Run as a task of its own, which `stop` cancels."""
         self._task = asyncio.current_task()
         try:
-            departure = await self.participant.run()
+            async with TaskScope() as scope:
+                for job in self._jobs:
+                    scope.create_task(job())
+                departure = await self.participant.run()
         except asyncio.CancelledError:
             self._on_event(ParticipantEnded(None))
             raise

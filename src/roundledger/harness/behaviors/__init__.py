@@ -1,11 +1,101 @@
-"""Declarative deviations from the honest client.
+"""Declarative deviations from the honest client. docs/loadtest.md lists them.
 
 To add one, subclass `base.Behavior` with a new tag and list it in `AnyBehavior`.
 """
 
-from roundledger.harness.behaviors.availability import Leave, Straggle
-from roundledger.harness.behaviors.hosts import CorruptOperation, Equivocate
+from roundledger.harness.behaviors.auditors import (
+    ChallengeFalsely,
+    CopyPasses,
+    GuessPasses,
+    IgnoreAudits,
+    PassFakes,
+)
+from roundledger.harness.behaviors.availability import Leave, SkipRounds, Straggle
+from roundledger.harness.behaviors.disputes import (
+    AuditHost,
+    ContradictCommitment,
+    DelayMoves,
+    StaySilent,
+)
+from roundledger.harness.behaviors.hosts import (
+    CorruptOperation,
+    FalsifyCommitment,
+    FlipBit,
+    SkipStep,
+    UseStaleWeights,
+    UseWrongShard,
+)
+from roundledger.harness.behaviors.messages import (
+    Equivocate,
+    ForceRollback,
+    ReplayUploads,
+    SignOtherSlot,
+)
+from roundledger.harness.behaviors.updates import (
+    BlendBackdoor,
+    CopyUpdate,
+    GrindSample,
+    RandomizeUpdate,
+    ScaleUpdate,
+)
 
-AnyBehavior = CorruptOperation | Equivocate | Leave | Straggle
+AnyBehavior = (
+    AuditHost
+    | BlendBackdoor
+    | ChallengeFalsely
+    | ContradictCommitment
+    | CopyPasses
+    | CopyUpdate
+    | CorruptOperation
+    | DelayMoves
+    | Equivocate
+    | FalsifyCommitment
+    | FlipBit
+    | ForceRollback
+    | GrindSample
+    | GuessPasses
+    | IgnoreAudits
+    | Leave
+    | PassFakes
+    | RandomizeUpdate
+    | ReplayUploads
+    | ScaleUpdate
+    | SignOtherSlot
+    | SkipRounds
+    | SkipStep
+    | StaySilent
+    | Straggle
+    | UseStaleWeights
+    | UseWrongShard
+)
 
-__all__ = ["AnyBehavior", "CorruptOperation", "Equivocate", "Leave", "Straggle"]
+__all__ = [
+    "AnyBehavior",
+    "AuditHost",
+    "BlendBackdoor",
+    "ChallengeFalsely",
+    "ContradictCommitment",
+    "CopyPasses",
+    "CopyUpdate",
+    "CorruptOperation",
+    "DelayMoves",
+    "Equivocate",
+    "FalsifyCommitment",
+    "FlipBit",
+    "ForceRollback",
+    "GrindSample",
+    "GuessPasses",
+    "IgnoreAudits",
+    "Leave",
+    "PassFakes",
+    "RandomizeUpdate",
+    "ReplayUploads",
+    "ScaleUpdate",
+    "SignOtherSlot",
+    "SkipRounds",
+    "SkipStep",
+    "StaySilent",
+    "Straggle",
+    "UseStaleWeights",
+    "UseWrongShard",
+]

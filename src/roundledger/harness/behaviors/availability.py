@@ -1,6 +1,10 @@
-"""Honest participants that leave or are slow."""
+"""Honest participants that leave, are absent or are slow."""
 
 import asyncio
+from random import Random
+from typing import Annotated
+
+from msgspec import Meta, structs
 
 from roundledger.harness.behaviors.base import (
     Behavior,
@@ -11,6 +15,7 @@ from roundledger.harness.behaviors.base import (
 )
 from roundledger.protocol.api.participation import Duties
 from roundledger.protocol.contributions import Slot
+from roundledger.protocol.rpc import RequestT
 from roundledger.training.dataset import Dataset
 from roundledger.training.execution import Execution
 from roundledger.training.weights import Weights
@@ -57,3 +62,29 @@ class _SlowExecutor(ExecutorWrapper):
         if self._behavior.includes_round(slot.round_number):
             await asyncio.sleep(end_time - loop.time())
         return execution
+
+
+class SkipRounds(RoundRangeBehavior, frozen=True, tag="skip_rounds"):
+    """Stays enrolled, but fills no slot in a random `share` of the rounds."""
+
+    share: Annotated[float, Meta(ge=0, le=1)] = 1
+
+    def install_wrappers(self, context: BehaviorContext) -> None:
+        context.transport = _SkippingTransport(context, self)
+
+
+class _SkippingTransport(TransportWrapper):
+    def __init__(self, context: BehaviorContext, behavior: SkipRounds) -> None:
+        super().__init__(context)
+        self._seed = context.random.getrandbits(64)
+        self._behavior = behavior
+
+    def edit_message(self, message: RequestT) -> RequestT:
+        if (
+            isinstance(message, Duties)
+            and message.assignment
+            and self._behavior.includes_round(message.assignment.round_number)
+            and Random(self._seed + message.assignment.round_number).random() < self._behavior.share
+        ):
+            return structs.replace(message, open_slots=())
+        return message

@@ -1,18 +1,24 @@
-"""How a behaviour changes a participant: by wrapping its executor or its transport."""
+"""How a behaviour changes a participant: by wrapping its executor or transport, or by a job."""
 
-from collections.abc import Callable
-from dataclasses import dataclass
+from collections.abc import Callable, Coroutine, Iterator, Sequence
+from dataclasses import dataclass, field
+from itertools import count, takewhile
 from random import Random
+from typing import Any
 
 from msgspec import Struct
 
 from roundledger.client.context import RunResources
 from roundledger.client.events import Event
 from roundledger.client.executor import ComputePool, Executor
-from roundledger.client.host import build_header
+from roundledger.client.reader import Reader
+from roundledger.client.session import Session
+from roundledger.harness.observer import LedgerObserver
 from roundledger.protocol.contributions import Header, Slot
+from roundledger.protocol.manifest import Run
+from roundledger.protocol.replies import RequestError
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport
-from roundledger.protocol.signatures import SigningKey
+from roundledger.protocol.signatures import Signed, SigningKey, StatementT
 from roundledger.training.dataset import Dataset
 from roundledger.training.execution import Execution
 from roundledger.training.program import Program
@@ -23,6 +29,14 @@ class FakeCreated(Event, frozen=True):
     """Ground truth for `fakes_finalized`: `header` differs from the honest result of its slot."""
 
     header: Header
+
+
+class ForgeryAnswered(Event, frozen=True):
+    """A node answered a request that no honest client sends."""
+
+    description: str
+    # The code and message of the error. None: the request succeeded.
+    refusal: str | None
 
 
 @dataclass
@@ -36,13 +50,52 @@ class BehaviorContext:
     random: Random
     transport: Transport
     executor: Executor
-    emit_event: Callable[[FakeCreated], None]
+    emit_event: Callable[[FakeCreated | ForgeryAnswered], None]
     # Cancels the participant, as if its process had ended.
     stop_participant: Callable[[], object]
+    # `Participant.audit_contribution`.
+    audit_contribution: Callable[[int, int], Coroutine[Any, Any, bool]]
+    # They run for as long as the participant does.
+    jobs: list[Callable[[], Coroutine[Any, Any, None]]] = field(default_factory=list)
 
-    def report_fake(self, slot: Slot, execution: Execution) -> None:
-        run_id = self.resources.run.run_id
-        self.emit_event(FakeCreated(build_header(run_id, slot, self.participant_index, execution)))
+    @property
+    def run(self) -> Run:
+        return self.resources.run
+
+    def sign_statement(self, statement: StatementT) -> Signed[StatementT]:
+        return self.signing_key.sign(self.run.run_id, statement)
+
+    def create_session(self) -> Session:
+        return Session(self.transport, self.run.manifest.list_replica_names(), self.random)
+
+    def follow_ledger(self) -> LedgerObserver:
+        """Return an observer that runs as a job, so call it during installation."""
+        observer = LedgerObserver(self.run, Reader(self.create_session()))
+        self.jobs.append(observer.run)
+        return observer
+
+
+class ForgerySender:
+    """Sends requests through the transport that `context` has at construction."""
+
+    def __init__(self, context: BehaviorContext) -> None:
+        self.context = context
+        self.session = context.create_session()
+
+    async def send_request(
+        self,
+        description: str,
+        endpoint: Endpoint[RequestT, ReplyT],
+        request: RequestT,
+        node_names: Sequence[str] | None = None,
+    ) -> None:
+        """Report the first definite answer of `node_names`, by default the replicas."""
+        refusal = None
+        try:
+            await self.session.call(node_names or self.session.replica_names, endpoint, request)
+        except RequestError as error:
+            refusal = f"{error.code}: {error}"
+        self.context.emit_event(ForgeryAnswered(description, refusal))
 
 
 class Behavior(Struct, frozen=True, forbid_unknown_fields=True, tag_field="kind"):
@@ -59,6 +112,9 @@ class RoundRangeBehavior(Behavior, frozen=True, kw_only=True):
 
     def includes_round(self, round_number: int) -> bool:
         return self.first_round <= round_number <= (self.last_round or round_number)
+
+    def iterate_rounds(self) -> Iterator[int]:
+        return takewhile(self.includes_round, count(self.first_round))
 
 
 class ExecutorWrapper:
@@ -81,7 +137,7 @@ class ExecutorWrapper:
 
 
 class TransportWrapper:
-    """Delegates to the transport that `context` has at construction. Override either hook."""
+    """Delegates to the transport that `context` has at construction. Override any hook."""
 
     def __init__(self, context: BehaviorContext) -> None:
         self.context = context
@@ -96,9 +152,14 @@ class TransportWrapper:
         timeout_ms: int,
     ) -> ReplyT:
         await self.intercept_request(node_name, request)
+        request = self.edit_message(request)
         reply = await self.inner.call(node_name, endpoint, request, timeout_ms=timeout_ms)
         await self.intercept_reply(node_name, request, reply)
-        return reply
+        return self.edit_message(reply)
+
+    def edit_message(self, message: RequestT) -> RequestT:
+        """Return the request to send, or the reply to show to the participant."""
+        return message
 
     async def intercept_request(self, node_name: str, request: object) -> None:
         """Run before the request is sent."""

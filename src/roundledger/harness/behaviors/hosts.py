@@ -1,94 +1,94 @@
-"""Hosts that sign false results."""
+"""Hosts whose computation is wrong."""
 
-from contextlib import suppress
+from dataclasses import replace
+from functools import partial
+from typing import Annotated
 
-from msgspec import structs
+from msgspec import Meta, structs
 
-from roundledger.client.executor import ProgramExecutor
-from roundledger.client.session import Session
-from roundledger.harness.behaviors.base import (
-    BehaviorContext,
-    ExecutorWrapper,
-    FakeCreated,
-    RoundRangeBehavior,
-    TransportWrapper,
-)
-from roundledger.harness.faulty_program import corrupt_operation
-from roundledger.protocol.api.stripes import UPLOAD_STRIPE, StripeUpload
-from roundledger.protocol.contributions import Header, Slot
+from roundledger.client.transfers import Downloader
+from roundledger.harness import faulty_program
+from roundledger.harness.behaviors.base import BehaviorContext
+from roundledger.harness.behaviors.forgery import Forgery, ForgeryTarget, ForgingExecutor
+from roundledger.harness.behaviors.published import retry_until_found
 from roundledger.protocol.digests import hash_bytes
-from roundledger.protocol.replies import RequestError
-from roundledger.training.dataset import Dataset
+from roundledger.protocol.encoding import Unsigned
 from roundledger.training.execution import Execution
 from roundledger.training.program import Program
-from roundledger.training.weights import Weights
 
 
-class CorruptOperation(RoundRangeBehavior, frozen=True, tag="corrupt_operation"):
-    """Falsifies the output of one operation, and defends the resulting trace in a dispute."""
+class CorruptOperation(Forgery, frozen=True, tag="corrupt_operation"):
+    """Falsifies the whole output of one operation."""
 
-    step_index: int = 0
-    operation_index: int = 0
+    step_index: Unsigned = 0
+    operation_index: Unsigned = 0
 
-    def install_wrappers(self, context: BehaviorContext) -> None:
-        context.executor = _CorruptingExecutor(context, self)
-
-
-class _CorruptingExecutor(ExecutorWrapper):
-    def __init__(self, context: BehaviorContext, behavior: CorruptOperation) -> None:
-        super().__init__(context)
-        self._behavior = behavior
-        program = corrupt_operation(
-            context.resources.program, behavior.step_index, behavior.operation_index
+    async def build_program(self, target: ForgeryTarget) -> Program:
+        return faulty_program.corrupt_operation(
+            target.program, self.step_index, self.operation_index
         )
-        self._faulty_executor = ProgramExecutor(program, context.pool)
-
-    async def execute_slot(self, slot: Slot, weights: Weights, dataset: Dataset) -> Execution:
-        honest_execution = await self.inner.execute_slot(slot, weights, dataset)
-        if not self._behavior.includes_round(slot.round_number):
-            return honest_execution
-        execution = await self._faulty_executor.execute_slot(slot, weights, dataset)
-        if execution != honest_execution:
-            self.context.report_fake(slot, execution)
-        return execution
-
-    def get_dispute_program(self, header: Header) -> Program:
-        is_own = header.executor_index == self.context.participant_index
-        if is_own and self._behavior.includes_round(header.slot.round_number):
-            return self._faulty_executor.program
-        return self.inner.get_dispute_program(header)
 
 
-class Equivocate(RoundRangeBehavior, frozen=True, tag="equivocate"):
-    """Before each honest upload, sends another aggregator a header with a false commitment."""
+class FlipBit(Forgery, frozen=True, tag="flip_bit"):
+    """Flips one bit in the output of one operation."""
+
+    step_index: Unsigned = 0
+    operation_index: Unsigned = 0
+    # A higher bit could take a value out of its range, which the host's own program refuses.
+    bit_index: Annotated[int, Meta(ge=0, le=15)] = 0
+
+    async def build_program(self, target: ForgeryTarget) -> Program:
+        flip_bit = partial(faulty_program.flip_bit, self.bit_index)
+        return faulty_program.corrupt_operation(
+            target.program, self.step_index, self.operation_index, flip_bit
+        )
+
+
+class SkipStep(Forgery, frozen=True, tag="skip_step"):
+    """Omits the last training step. The program needs at least two."""
+
+    async def build_program(self, target: ForgeryTarget) -> Program:
+        return faulty_program.skip_step(target.program, target.program.step_count - 2)
+
+
+class UseWrongShard(Forgery, frozen=True, tag="use_wrong_shard"):
+    """Trains on the data of `source_index`, which duplicates that host's update of the round."""
+
+    source_index: Unsigned = 0
+
+    async def build_program(self, target: ForgeryTarget) -> Program:
+        context = target.context
+        await context.resources.load_dataset(
+            Downloader(context.create_session(), context.run.manifest),
+            structs.replace(target.slot, host_index=self.source_index),
+        )
+        return faulty_program.replace_host(target.program, self.source_index)
+
+
+class UseStaleWeights(Forgery, frozen=True, tag="use_stale_weights"):
+    """Trains on the right data, but from the base of the previous round."""
+
+    async def build_program(self, target: ForgeryTarget) -> Program:
+        resources, reader = target.context.resources, target.create_reader()
+        manifest, round_number = resources.run.manifest, max(0, target.slot.round_number - 2)
+        checkpoint = await retry_until_found(
+            partial(reader.fetch_checkpoint, manifest, round_number)
+        )
+        weights = await resources.weights_cache.load_weights(
+            Downloader(reader.session, manifest), round_number, checkpoint.stripe_weights
+        )
+        return faulty_program.replace_base(target.program, weights)
+
+
+class FalsifyCommitment(Forgery, frozen=True, tag="falsify_commitment"):
+    """Submits the honest update with a trace commitment that it cannot open."""
 
     def install_wrappers(self, context: BehaviorContext) -> None:
-        context.transport = _EquivocatingTransport(context, self)
+        context.executor = _CommitmentForger(context, self)
 
 
-class _EquivocatingTransport(TransportWrapper):
-    def __init__(self, context: BehaviorContext, behavior: Equivocate) -> None:
-        super().__init__(context)
-        self._behavior = behavior
-        self._session = Session(self.inner, (), context.random)
-        self._last_slot: Slot | None = None
-
-    async def intercept_request(self, node_name: str, request: object) -> None:
-        if not isinstance(request, StripeUpload):
-            return
-        header, run = request.header.body, self.context.resources.run
-        if header.slot == self._last_slot or not self._behavior.includes_round(
-            header.slot.round_number
-        ):
-            return
-        self._last_slot = header.slot
-        commitment = hash_bytes("false-commitment", header.trace_commitment)
-        fake = structs.replace(header, trace_commitment=commitment)
-        self.context.emit_event(FakeCreated(fake))
-        signed_fake = self.context.signing_key.sign(run.run_id, fake)
-        group_names = run.manifest.list_group_names(request.proof.leaf_index)
-        other_names = [name for name in group_names if name != node_name] or group_names
-        with suppress(RequestError):
-            await self._session.call(
-                other_names, UPLOAD_STRIPE, structs.replace(request, header=signed_fake, wait_ms=0)
-            )
+class _CommitmentForger(ForgingExecutor):
+    async def forge_result(self, target: ForgeryTarget) -> tuple[Program, Execution]:
+        execution = target.honest_execution
+        digests = tuple(hash_bytes("false-step", digest) for digest in execution.step_digests)
+        return target.program, replace(execution, step_digests=digests)

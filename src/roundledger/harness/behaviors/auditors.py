@@ -1,0 +1,186 @@
+"""Auditors that approve without executing, collude, accuse falsely or never answer."""
+
+import asyncio
+
+from msgspec import structs
+
+from roundledger.client.executor import Executor, ProgramExecutor
+from roundledger.harness.behaviors.base import (
+    BehaviorContext,
+    ExecutorWrapper,
+    ForgerySender,
+    RoundRangeBehavior,
+    TransportWrapper,
+)
+from roundledger.harness.faulty_program import corrupt_operation
+from roundledger.ledger.transition import Outcome
+from roundledger.protocol.api.participation import (
+    SUBMIT_PASSES,
+    AuditTask,
+    Duties,
+    PassesRequest,
+    PresentedPass,
+)
+from roundledger.protocol.audits import (
+    AuditPass,
+    AuditReason,
+    compute_knowledge_digest,
+    get_claimed_result,
+)
+from roundledger.protocol.contributions import Header, hash_header
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import Unsigned
+from roundledger.protocol.entries import RecordPasses
+from roundledger.protocol.rpc import RequestT
+from roundledger.protocol.signatures import Signed
+from roundledger.training.dataset import Dataset
+from roundledger.training.execution import Execution
+from roundledger.training.program import Program
+from roundledger.training.weights import Weights
+
+
+class _AuditDiverter(TransportWrapper):
+    """Hides audit tasks from the honest auditor, and queues each once for a behaviour."""
+
+    def __init__(self, context: BehaviorContext, behavior: RoundRangeBehavior) -> None:
+        super().__init__(context)
+        self.tasks: asyncio.Queue[AuditTask] = asyncio.Queue()
+        self._sender = ForgerySender(context)
+        self._behavior = behavior
+        self._seen_ids: set[int] = set()
+
+    def edit_message(self, message: RequestT) -> RequestT:
+        if not isinstance(message, Duties):
+            return message
+        visible_tasks = []
+        for task in message.audits:
+            if not self._behavior.includes_round(task.header.body.slot.round_number):
+                visible_tasks.append(task)
+            elif task.contribution_id not in self._seen_ids:
+                self._seen_ids.add(task.contribution_id)
+                self.tasks.put_nowait(task)
+        return structs.replace(message, audits=tuple(visible_tasks))
+
+    def guess_step_digests(self, public_digest: Digest) -> tuple[Digest, ...]:
+        return (public_digest,) * (self.context.resources.program.step_count - 1)
+
+    async def send_pass(
+        self, description: str, audit_pass: Signed[AuditPass], step_digests: tuple[Digest, ...]
+    ) -> None:
+        request = PassesRequest((PresentedPass(audit_pass, step_digests),))
+        await self._sender.send_request(description, SUBMIT_PASSES, request)
+
+
+class IgnoreAudits(RoundRangeBehavior, frozen=True, tag="ignore_audits"):
+    """Keeps asking for audits, and never answers one."""
+
+    def install_wrappers(self, context: BehaviorContext) -> None:
+        context.transport = _AuditDiverter(context, self)
+
+
+class GuessPasses(RoundRangeBehavior, frozen=True, tag="guess_passes"):
+    """Signs a pass for each audit without executing it."""
+
+    def install_wrappers(self, context: BehaviorContext) -> None:
+        context.transport = diverter = _AuditDiverter(context, self)
+        run_id, own_index = context.run.run_id, context.participant_index
+
+        async def guess_passes() -> None:
+            while task := await diverter.tasks.get():
+                step_digests = diverter.guess_step_digests(task.header.body.trace_commitment)
+                audit_pass = AuditPass(
+                    own_index,
+                    task.contribution_id,
+                    hash_header(run_id, task.header.body),
+                    compute_knowledge_digest(run_id, own_index, step_digests),
+                )
+                await diverter.send_pass(
+                    "guessed_pass", context.sign_statement(audit_pass), step_digests
+                )
+
+        context.jobs.append(guess_passes)
+
+
+class CopyPasses(RoundRangeBehavior, frozen=True, tag="copy_passes"):
+    """Answers a repeat with the pass that the ledger shows, as it is and under its own key."""
+
+    def install_wrappers(self, context: BehaviorContext) -> None:
+        observer = context.follow_ledger()
+        context.transport = diverter = _AuditDiverter(context, self)
+        # By contribution id.
+        passes: dict[int, Signed[AuditPass]] = {}
+
+        def record_passes(outcome: Outcome) -> None:
+            if isinstance(outcome.command, RecordPasses):
+                passes.update((item.body.contribution_id, item) for item in outcome.command.passes)
+
+        async def copy_pass(contribution_id: int) -> None:
+            await observer.wait_for_state(lambda _: contribution_id in passes)
+            original = passes[contribution_id]
+            step_digests = diverter.guess_step_digests(original.body.knowledge_digest)
+            copied = structs.replace(original.body, auditor_index=context.participant_index)
+            await diverter.send_pass("replayed_pass", original, step_digests)
+            await diverter.send_pass("copied_pass", context.sign_statement(copied), step_digests)
+
+        async def copy_passes() -> None:
+            while task := await diverter.tasks.get():
+                if task.reason is AuditReason.REPEAT:
+                    await copy_pass(task.contribution_id)
+
+        observer.listeners.append(record_passes)
+        context.jobs.append(copy_passes)
+
+
+class _FaultyAuditBehavior(RoundRangeBehavior, frozen=True):
+    step_index: Unsigned = 0
+    operation_index: Unsigned = 0
+
+
+class _FaultyAuditor(ExecutorWrapper):
+    def __init__(self, context: BehaviorContext, behavior: _FaultyAuditBehavior) -> None:
+        super().__init__(context)
+        self._behavior = behavior
+        position = behavior.step_index, behavior.operation_index
+        self._faulty_executor = ProgramExecutor(
+            corrupt_operation(context.resources.program, *position), context.pool
+        )
+
+    def choose_executor(self, header: Header) -> Executor:
+        is_faulty = self._behavior.includes_round(header.slot.round_number)
+        return self._faulty_executor if is_faulty else self.inner
+
+
+class ChallengeFalsely(_FaultyAuditBehavior, frozen=True, tag="challenge_falsely"):
+    """Falsifies one operation in each audit, challenges the header and defends its own trace."""
+
+    def install_wrappers(self, context: BehaviorContext) -> None:
+        context.executor = _FalseChallenger(context, self)
+
+
+class _FalseChallenger(_FaultyAuditor):
+    async def reexecute_header(
+        self, header: Header, weights: Weights, dataset: Dataset
+    ) -> Execution:
+        return await self.choose_executor(header).reexecute_header(header, weights, dataset)
+
+    def get_dispute_program(self, header: Header) -> Program:
+        return self.choose_executor(header).get_dispute_program(header)
+
+
+class PassFakes(_FaultyAuditBehavior, frozen=True, tag="pass_fakes"):
+    """Colludes with every `CorruptOperation` of the same position, and audits others honestly."""
+
+    def install_wrappers(self, context: BehaviorContext) -> None:
+        context.executor = _Colluder(context, self)
+
+
+class _Colluder(_FaultyAuditor):
+    async def reexecute_header(
+        self, header: Header, weights: Weights, dataset: Dataset
+    ) -> Execution:
+        execution = await self.choose_executor(header).reexecute_header(header, weights, dataset)
+        if execution.compute_result(self.context.run.run_id, header.slot) == get_claimed_result(
+            header
+        ):
+            return execution
+        return await self.inner.reexecute_header(header, weights, dataset)
