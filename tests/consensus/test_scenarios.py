@@ -209,6 +209,17 @@ def test_cold_start_does_not_wait_for_a_suspended_replica():
     assert c.is_active and c.core.own.nonce != old_nonce
 
 
+def test_late_ticks_of_a_busy_leader_do_not_delay_a_suspension():
+    group, a, _, c = start_group(suspend_timeout_ms=1000)
+    c.stop()
+    for _ in range(10):
+        group.now_ms += 2 * group.settings.heartbeat_interval_ms
+        assert "suspend(C)" not in group.format_committed()
+        a.tick()
+        group.settle()
+    assert group.format_committed().endswith("suspend(C) confirm_suspend(C)")
+
+
 def test_suspension_leaves_a_majority():
     group, a, b, c = start_group(suspend_timeout_ms=100)
     b.stop()

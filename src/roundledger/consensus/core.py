@@ -78,6 +78,7 @@ class Consensus:
         # The term and the nonce of the latest leader that this replica knows of.
         self._leader_term, self._leader_nonce = 0, UNUSED_NONCE
         self._tick_count = 0
+        self._last_tick_ms: float = 0
         self._settled_change_count = 0
         self._start_incarnation(replica_index)
         if replica_count == 1:
@@ -118,9 +119,10 @@ class Consensus:
     def tick(self, now_ms: float) -> None:
         """Call this every `heartbeat_interval_ms`. Do not make up for missed ticks."""
         self._tick_count += 1
+        elapsed_ms, self._last_tick_ms = round(now_ms - self._last_tick_ms), now_ms
         is_expired = self.timer.advance()
         if isinstance(self.role, Leadership):
-            self._tick_leader(self.role, is_expired, now_ms)
+            self._tick_leader(self.role, is_expired, now_ms, elapsed_ms)
         elif is_expired and self.log.is_durable:
             self._start_campaign(is_pre_vote=True)
             self._advance_state()
@@ -244,7 +246,9 @@ class Consensus:
             elif self.own.is_active:
                 self._start_incarnation(self.own.replica_index)
 
-    def _tick_leader(self, leadership: Leadership, is_expired: bool, now_ms: float) -> None:
+    def _tick_leader(
+        self, leadership: Leadership, is_expired: bool, now_ms: float, elapsed_ms: int
+    ) -> None:
         tick_ms = self._settings.heartbeat_interval_ms
         if leadership.is_predecessor_alive:
             self.timer.back_off()
@@ -256,7 +260,9 @@ class Consensus:
         else:
             if has_quorum:
                 self.timer.restart()
-                leadership.suspend_absent_replicas(tick_ms)
+                # A busy leader's ticks are late. Counting them would delay the suspension.
+                absence_ms = min(max(tick_ms, elapsed_ms), self.timer.contact_timeout_ms)
+                leadership.suspend_absent_replicas(absence_ms)
             is_report_due = self._tick_count % TICKS_PER_HEALTH_REPORT == 0
             leadership.request_heartbeat(self.get_health(now_ms) if is_report_due else ())
 
