@@ -107,6 +107,21 @@ def test_substitute_timeout_doubles_and_nobody_loses_eligibility():
     assert all(list_open_slots(script.state, index) == (1,) for index in (1, *AUDITORS))
 
 
+def test_substitutes_are_chosen_in_the_order_in_which_they_filled_their_own_slots():
+    script = LedgerScript()
+    script.run_rounds(2)
+    script.convict_participant(0)
+    script.run_rounds()
+    script.open_round()
+    script.accept_hosts([3, 2])
+    substitutes = []
+    for timeout_ms in (100, 200, 400):
+        script.time_ms += timeout_ms
+        (appointment,) = script.appoint_substitutes([*AUDITORS, 2, 3])
+        substitutes.append(appointment.substitute_index)
+    assert substitutes == [3, 2, AUDITORS[0]]
+
+
 def test_revoked_host_is_substituted_at_once_and_keeps_the_credit():
     script = build_script_with_absent_host()
     script.apply_order(orders.Revoke((1,)))

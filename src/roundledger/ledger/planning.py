@@ -130,6 +130,21 @@ def plan_audits(
     return AssignAudits(_list_capacity_changes(state, capacities), coverage, best_effort)
 
 
+def _rank_substitutes(state: LedgerState, round_: Round, candidates: Iterable[int]) -> list[int]:
+    """Prefer whoever filled a slot first, since the round waits for its slowest substitute.
+
+    Dedicated auditors follow. Last are hosts that missed the round, because they were slow or gone.
+    """
+    first_ids: dict[int, int] = {}
+    for contribution in round_.contributions.values():
+        first_ids.setdefault(contribution.header.executor_index, contribution.contribution_id)
+    unused_id = state.next_contribution_id
+    return sorted(
+        candidates,
+        key=lambda index: (first_ids.get(index, unused_id), index in state.active_hosts, index),
+    )
+
+
 def plan_substitutes(
     state: LedgerState, time_ms: int, candidates: Iterable[int]
 ) -> AppointSubstitutes | None:
@@ -145,12 +160,8 @@ def plan_substitutes(
     for host_index in unfilled_hosts:
         if substitution := round_.substitutions.get(host_index):
             workloads.update(substitution.executor_indexes)
-    # Dedicated auditors come first: they have no slot of their own to recompute.
     idle_candidates = deque(
-        sorted(
-            {index for index in candidates if not workloads[index]},
-            key=lambda index: (index in round_.host_indexes, index),
-        )
+        _rank_substitutes(state, round_, {index for index in candidates if not workloads[index]})
     )
     appointments = []
     for host_index in due_hosts:
