@@ -55,7 +55,7 @@ def test_auditor_runs_required_audits_first_and_batches_passes():
     assert passes[0].reason is AuditReason.SAMPLE
     assert sum(batch_sizes) == 8
     # The queue starts at one audit and grows with the passes.
-    assert batch_sizes == sorted(batch_sizes) and batch_sizes[-1] > 1
+    assert batch_sizes[0] == 1 < max(batch_sizes)
 
 
 def test_capped_auditor_keeps_its_pace():

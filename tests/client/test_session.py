@@ -16,6 +16,7 @@ from roundledger.protocol.replies import (
     Position,
     UnavailableError,
 )
+from roundledger.protocol.rpc import progress_listener
 from tests.simulation.loop import SimulatedLoop
 
 NAMES = ["a", "b", "c", "d", "e"]
@@ -74,7 +75,7 @@ def test_clients_spread_evenly_also_after_a_failure(loop, transport):
 def test_silent_nodes_are_hedged_avoided_and_tried_again_later(loop, transport, session):
     transport.latencies_ms |= {"a": SILENT_MS, "b": SILENT_MS}
     read_status(loop, session)
-    assert loop.time() == pytest.approx(0.301)
+    assert loop.time() == pytest.approx(0.201)
     transport.latencies_ms["a"] = 1
     read_status(loop, session)
     loop.run_until_complete(asyncio.sleep(60))
@@ -96,6 +97,40 @@ def test_hedging_stops_when_every_node_is_slow(loop, transport, session):
     for _ in range(10):
         read_status(loop, session)
     assert transport.called_names == ["a"] * 10
+
+
+def test_slow_client_passes_a_silent_minority_before_its_deadline(loop, transport, session):
+    transport.latencies_ms = dict.fromkeys(NAMES, 450)
+    session.record_success("a", GET_STATUS.name, 450)
+    transport.latencies_ms |= {"a": SILENT_MS, "b": SILENT_MS}
+    deadline_ms = 1000 * loop.time() + 2_500
+    loop.run_until_complete(session.call(NAMES, GET_STATUS, Read(), deadline_ms=deadline_ms))
+    assert 1000 * loop.time() < deadline_ms
+    assert transport.called_names == ["a", "b", "c"]
+
+
+def test_overdue_nodes_of_a_cancelled_call_are_avoided(loop, transport, session):
+    transport.latencies_ms |= {"a": SILENT_MS, "b": SILENT_MS}
+    with pytest.raises(TimeoutError):
+        loop.run_until_complete(asyncio.wait_for(session.call_replica(GET_STATUS, Read()), 0.15))
+    read_status(loop, session)
+    assert transport.called_names == ["a", "b", "b", "c"]
+
+
+@pytest.mark.parametrize(("moving_ms", "expected_names"), [(1_000, ["a"]), (500, ["a", "b"])])
+def test_first_transfer_is_hedged_only_if_it_stops_moving(
+    loop, transport, session, moving_ms, expected_names
+):
+    transport.latencies_ms["a"], call = 1_000, transport.call
+
+    def call_with_progress(*arguments, **options):
+        for time_ms in range(0, moving_ms, 50):
+            loop.call_later(time_ms / 1000, progress_listener.get(), 0)
+        return call(*arguments, **options)
+
+    transport.call = call_with_progress
+    read_status(loop, session)
+    assert transport.called_names == expected_names
 
 
 def test_retries_back_off_and_end_at_the_retry_timeout(loop, transport, session):

@@ -47,6 +47,8 @@ MAX_HEDGE_MS = 3_000
 MAX_IDLE_POLL_HEDGES = 16
 # A shorter suspicion would send the first delta read of every round to the same dead machine.
 MIN_SUSPICION_ROUNDS = 4
+# After an outage, the deadline approaches again while a host still waits for its next attempt.
+MAX_BACKOFF_ROUND_FRACTION = 1 / 10
 
 
 class Departure(StrEnum):
@@ -77,6 +79,9 @@ class Participant:
         session.min_hedge_ms = min(MAX_HEDGE_MS, max(MIN_HEDGE_MS, hedge_ms))
         session.suspicion_ms = max(
             session.suspicion_ms, MIN_SUSPICION_ROUNDS * manifest.policy.round_ms
+        )
+        session.max_backoff_ms = min(
+            session.max_backoff_ms, MAX_BACKOFF_ROUND_FRACTION * manifest.policy.round_ms
         )
         session.on_retry = self._report_failure
         downloader = Downloader(session, manifest)

@@ -17,7 +17,7 @@ from msgspec import Struct, structs
 from roundledger.client.concurrency import get_time_ms
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import NotFoundError, Position, RequestError, UnavailableError
-from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport
+from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport, progress_listener
 
 DEFAULT_MIN_HEDGE_MS = 1_000
 # An attempt fails after this long without progress, beyond the request's own `wait_ms`.
@@ -29,6 +29,8 @@ BACKOFF_FRACTION = 1 / 3
 DEFAULT_SUSPICION_MS = 20_000
 LATENCY_SAMPLE_COUNT = 7
 HEDGE_LATENCY_FACTOR = 3
+# Until one attempt must have reached a live node, each gets this share of the time to the deadline.
+DEADLINE_HEDGE_FRACTION = 1 / 3
 
 
 class Session:
@@ -53,7 +55,8 @@ class Session:
         self.random = random
         self.retry_timeout_ms = retry_timeout_ms
         self.min_hedge_ms: float = DEFAULT_MIN_HEDGE_MS
-        # A node that failed or lost a hedge is tried last for one to two times this long.
+        self.max_backoff_ms: float = MAX_BACKOFF_MS
+        # A node that failed or is overdue is tried last for one to two times this long.
         self.suspicion_ms = DEFAULT_SUSPICION_MS
         self.position = Position(epoch=0, log_index=0)
         # Called with each failed attempt that will be retried.
@@ -74,6 +77,7 @@ class Session:
         request: RequestT,
         *,
         hedge_ms: float | None = None,
+        deadline_ms: float = math.inf,
         rotation: int = 0,
         verify_reply: Callable[[ReplyT], object] | None = None,
     ) -> ReplyT:
@@ -81,10 +85,13 @@ class Session:
 
         The request's `min_log_index` is raised to the highest index seen. A second node is asked
         after `hedge_ms`, by default the request's `wait_ms` plus `min_hedge_ms`, or later if
-        recent calls were slow. `rotation` shifts the preferred node.
+        recent calls were slow and the time `deadline_ms` allows it. `rotation` shifts the preferred
+        node.
         """
         ordered_names = self._order_nodes(node_names, rotation)
-        return await _Call(self, ordered_names, endpoint, request, hedge_ms, verify_reply).run()
+        return await _Call(
+            self, ordered_names, endpoint, request, hedge_ms, deadline_ms, verify_reply
+        ).run()
 
     def observe_position(self, position: Position | None) -> None:
         if position is not None and position.log_index > self.position.log_index:
@@ -126,6 +133,7 @@ class _Call(Generic[RequestT, ReplyT]):
         endpoint: Endpoint[RequestT, ReplyT],
         request: RequestT,
         hedge_ms: float | None,
+        deadline_ms: float,
         verify_reply: Callable[[ReplyT], object] | None,
     ) -> None:
         self._session = session
@@ -136,9 +144,10 @@ class _Call(Generic[RequestT, ReplyT]):
         self._wait_end_ms: float = now_ms + getattr(request, "wait_ms", 0)
         # Before this time, silence is no sign of a failure.
         self._reply_due_ms = self._wait_end_ms if hedge_ms is None else now_ms
-        self._hedge_ms = max(
-            hedge_ms or 0, session.min_hedge_ms, session.estimate_slow_latency_ms(endpoint.name)
-        )
+        self._slow_latency_ms = session.estimate_slow_latency_ms(endpoint.name)
+        self._hedge_ms = max(hedge_ms or 0, session.min_hedge_ms, self._slow_latency_ms)
+        self._deadline_ms = deadline_ms
+        self._minority_count = max(1, (len(node_names) - 1) // 2)
         self._next_attempt_ms = now_ms
         # The earliest time of the next attempt at each node that has none in flight.
         self._idle_nodes = dict.fromkeys(node_names, now_ms)
@@ -165,6 +174,7 @@ class _Call(Generic[RequestT, ReplyT]):
     async def _wait_for_attempt(self) -> asyncio.Task[ReplyT | Exception]:
         """Start attempts as they become due, until one has ended."""
         while True:
+            planned_ms = self._next_attempt_ms
             node_name = min(self._idle_nodes, key=self._idle_nodes.__getitem__, default=None)
             delay_seconds = None
             if node_name is not None:
@@ -179,19 +189,39 @@ class _Call(Generic[RequestT, ReplyT]):
             for task in self._attempts:
                 if task.done():
                     return task
-            if node_name is not None:
+            if node_name is not None and self._next_attempt_ms == planned_ms:
                 self._start_attempt(node_name)
 
     def _start_attempt(self, node_name: str) -> None:
         now_ms = get_time_ms()
         del self._idle_nodes[node_name]
-        hedge_ms = self._hedge_ms * 2 ** len(self._attempts)
-        self._next_attempt_ms = max(now_ms, self._reply_due_ms) + hedge_ms
+        # Not only once the hedge wins: the call may be cancelled, and others start meanwhile.
+        for overdue_name, _ in self._attempts.values():
+            self._session.suspect_node(overdue_name)
+        self._next_attempt_ms = max(now_ms, self._reply_due_ms) + self._compute_hedge_ms(now_ms)
         self._attempts[asyncio.create_task(self._send_request(node_name))] = (node_name, now_ms)
+
+    def _compute_hedge_ms(self, now_ms: float) -> float:
+        """Get past a silent minority in time. Beyond one, silence means overload, so back off."""
+        excess_count = len(self._attempts) + 1 - self._minority_count
+        if excess_count > 0:
+            return self._hedge_ms * (1 << excess_count)
+        if now_ms >= self._deadline_ms:
+            return self._hedge_ms
+        urgent_ms = DEADLINE_HEDGE_FRACTION * (self._deadline_ms - now_ms)
+        min_ms = max(self._session.min_hedge_ms, self._slow_latency_ms / 2)
+        return min(self._hedge_ms, max(urgent_ms, min_ms))
+
+    def _postpone_hedge(self, cap_delay_ms: float) -> None:
+        """A second transfer would only share this client's slow link with the first."""
+        if cap_delay_ms or not self._slow_latency_ms:
+            hedge_time_ms = get_time_ms() + cap_delay_ms + self._hedge_ms
+            self._next_attempt_ms = max(self._next_attempt_ms, hedge_time_ms)
 
     async def _send_request(self, node_name: str) -> ReplyT | Exception:
         """Return errors, because nobody retrieves the exception of an attempt that lost."""
         session, request = self._session, self._request
+        progress_listener.set(self._postpone_hedge)
         wait_ms = max(0, math.ceil(self._wait_end_ms - get_time_ms()))
         changes: dict[str, Any] = {}
         if getattr(request, "min_log_index", math.inf) < session.position.log_index:
@@ -213,15 +243,12 @@ class _Call(Generic[RequestT, ReplyT]):
         return reply
 
     def _record_winner(self, winner: asyncio.Task[ReplyT | Exception]) -> None:
-        for task, (node_name, start_ms) in self._attempts.items():
-            if task is winner:
-                # A long poll that ends early says nothing about latency.
-                latency_ms = get_time_ms() - max(start_ms, self._reply_due_ms)
-                self._session.record_success(
-                    node_name, self._endpoint.name, latency_ms if latency_ms >= 0 else None
-                )
-                return
-            self._session.suspect_node(node_name)
+        node_name, start_ms = self._attempts.pop(winner)
+        # A long poll that ends early says nothing about latency.
+        latency_ms = get_time_ms() - max(start_ms, self._reply_due_ms)
+        self._session.record_success(
+            node_name, self._endpoint.name, latency_ms if latency_ms >= 0 else None
+        )
 
     def _handle_failure(self, node_name: str, error: Exception) -> None:
         """Schedule the next attempt, or raise if no attempt can succeed."""
@@ -250,7 +277,9 @@ class _Call(Generic[RequestT, ReplyT]):
                 raise UnavailableError(
                     f"{self._endpoint.name} failed for {elapsed_ms / 1000:.1f} s: {error}"
                 ) from error
-            backoff_ms = min(MAX_BACKOFF_MS, max(MIN_BACKOFF_MS, elapsed_ms * BACKOFF_FRACTION))
+            backoff_ms = max(
+                MIN_BACKOFF_MS, min(session.max_backoff_ms, elapsed_ms * BACKOFF_FRACTION)
+            )
             self._next_attempt_ms = now_ms + backoff_ms * session.random.uniform(0.5, 1.5)
         retry_after_ms = getattr(error, "retry_after_ms", None) or MIN_BACKOFF_MS
         self._idle_nodes[node_name] = now_ms + retry_after_ms * session.random.uniform(1, 1.5)

@@ -80,7 +80,12 @@ class Upload:
         )
         group_names = self._manifest.list_group_names(stripe_index)
         reply = await self._session.call(
-            group_names, UPLOAD_STRIPE, request, hedge_ms=hedge_ms, rotation=rotation
+            group_names,
+            UPLOAD_STRIPE,
+            request,
+            hedge_ms=hedge_ms,
+            deadline_ms=get_time_ms() + self._get_remaining_ms(),
+            rotation=rotation,
         )
         return reply.status
 

@@ -12,6 +12,7 @@ from roundledger.network.bandwidth import PACED_CHUNK_BYTES, BandwidthLimit
 from roundledger.network.http_stream import WRITE_CHUNK_BYTES, HttpStream, format_head
 from roundledger.network.tls import ServerTrust, get_client_context
 from roundledger.protocol.errors import DecodingError
+from roundledger.protocol.rpc import progress_listener
 
 # Shorter than the servers' default `idle_timeout_ms`, so that a request never meets their close.
 MAX_IDLE_SECONDS = 840
@@ -154,5 +155,7 @@ class Exchange:
     async def _record_progress(self, byte_count: int, limit: BandwidthLimit | None) -> None:
         delay = limit.reserve_delay(byte_count) if limit else 0.0
         self.timeout.reschedule(self._connection.loop.time() + delay + self._timeout_ms / 1000)
+        if listener := progress_listener.get():
+            listener(1000 * delay)
         if delay:
             await asyncio.sleep(delay)

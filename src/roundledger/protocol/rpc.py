@@ -5,6 +5,7 @@ production and a seeded in-memory network implements both in the simulator.
 """
 
 from collections.abc import Awaitable, Callable
+from contextvars import ContextVar
 from dataclasses import dataclass, field
 from enum import StrEnum
 from typing import Any, Generic, Literal, Protocol, TypeVar
@@ -16,6 +17,12 @@ RequestT = TypeVar("RequestT")
 ReplyT = TypeVar("ReplyT")
 
 DEFAULT_MAX_REQUEST_BYTES = 64 * 1024
+
+# A task may set this before a call. The transport calls it whenever part of a message has moved,
+# with the milliseconds for which the caller's own bandwidth cap now holds the transfer back.
+progress_listener: ContextVar[Callable[[float], None] | None] = ContextVar(
+    "progress_listener", default=None
+)
 
 
 class NodeRole(StrEnum):
