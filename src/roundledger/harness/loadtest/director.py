@@ -87,11 +87,14 @@ class Director:
             MIN_STALL_TIMEOUT_SECONDS + STALL_TIMEOUT_ROUNDS * self._plan.round_seconds
         )
         last_progress, deadline = "", float("inf")
-        while (state.disputes or not state.is_run_complete) and time.monotonic() < deadline:
+        while state.disputes or not state.is_run_complete:
             progress = f"epoch {state.epoch}: head {state.head_round}, final {state.final_round}"
             if progress != last_progress:
                 last_progress, deadline = progress, time.monotonic() + timeout_seconds
                 self._report_progress(progress)
+            elif time.monotonic() > deadline:
+                self._report_progress(f"stalled for stall_timeout_seconds={timeout_seconds}")
+                return
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
 
     async def _start_group(self, group: ParticipantGroup) -> None:

@@ -237,9 +237,11 @@ class _LoadTest:
         session.transport = self._transport
         entries = await _read_ledger(Reader(session), find_highest_index(self._history))
         write_records(self._history / history.LEDGER_FILE, entries)
+        # Faults from outside may have hit any node.
+        node_names = list_recovered_targets(faults) if self._node_faults else self._plan.node_urls
         problems = await find_unrepaired_copies(
             self._transport,
-            list_recovered_targets(faults),
+            node_names,
             entries,
             [final_round.commit for final_round in self._observer.final_rounds],
             ExportDirectory(export_path, self._run),

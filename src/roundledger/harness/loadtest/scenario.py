@@ -185,12 +185,18 @@ class Scenario(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 def read_scenario(
-    path: Path, *, replica_count: int | None = None, seed: int | None = None
+    path: Path,
+    *,
+    replica_count: int | None = None,
+    seed: int | None = None,
+    machines: list[str] | None = None,
 ) -> Scenario:
     """Parse and validate a scenario file. Arguments other than None override its settings."""
     document = to_builtins(read_settings(path, Scenario))
     if replica_count is not None:
         document["run"]["cluster"]["replica_count"] = replica_count
+    if machines is not None:
+        document["run"]["cluster"]["machines"] = machines
     if seed is not None:
         document["seed"] = seed
     return convert_settings(document, Scenario, f"{path} with overrides")
