@@ -1,7 +1,6 @@
 """Carries the questions of running games to their parties, and the answers back."""
 
 import asyncio
-import hmac
 from dataclasses import dataclass, field
 
 from roundledger.dispute.game import Game
@@ -15,7 +14,7 @@ from roundledger.protocol.api.disputes import (
     QuestionReply,
 )
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.signatures import Signature, verify_signature
+from roundledger.protocol.signatures import verify_signature
 from roundledger.server.follower import LedgerFollower
 from roundledger.server.waiting import ChangeNotifier
 
@@ -26,9 +25,8 @@ class _Exchange:
 
     question: Question | None = None
     asked_parties: tuple[int, ...] = ()
-    # Both by party index.
+    # By party index.
     answers: dict[int, Answer] = field(default_factory=dict)
-    verified_credentials: dict[int, Signature] = field(default_factory=dict)
 
 
 class ExchangeRouter:
@@ -63,15 +61,14 @@ class ExchangeRouter:
         return QuestionReply(self._follower.state.position, find_question())
 
     async def submit_move(self, move: MoveRequest) -> Reply:
-        state, credential = self._follower.state, move.credential
+        follower, credential = self._follower, move.credential
         header_digest, party_index = credential.body.header_digest, credential.body.party_index
+        if party_index not in follower.state.participants:
+            await follower.synchronize()
+        state = follower.state
+        verify_signature(state.run_id, credential, get_public_key(state, party_index))
         if self._find_question(header_digest, party_index) == move.question:
-            exchange = self._exchanges[header_digest]
-            verified_signature = exchange.verified_credentials.get(party_index, b"")
-            if not hmac.compare_digest(credential.signature, verified_signature):
-                verify_signature(state.run_id, credential, get_public_key(state, party_index))
-                exchange.verified_credentials[party_index] = credential.signature
-            exchange.answers[party_index] = move.answer
+            self._exchanges[header_digest].answers[party_index] = move.answer
             self._changes.notify()
         return Reply(state.position)
 
