@@ -1,6 +1,6 @@
 """Endpoints through which aggregators and referees reach the replicas."""
 
-from roundledger.protocol.api.common import Empty, Reply
+from roundledger.protocol.api.common import Empty, Read, Reply
 from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
@@ -104,7 +104,7 @@ GET_COMMIT_POSITION = Endpoint(
     "A position that includes every entry committed before the request.",
 )
 GET_SKETCH_SEED = Endpoint(
-    "get_sketch_seed", Empty, SketchSeedReply, "The secret seed of the near-duplicate screen."
+    "get_sketch_seed", Read, SketchSeedReply, "The secret seed of the near-duplicate screen."
 )
 REEXECUTE_STRIPE = Endpoint(
     "reexecute_stripe",

@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 from roundledger.client.concurrency import run_concurrently
-from roundledger.protocol.api.common import Empty
+from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.nodes import GET_SKETCH_SEED
 from roundledger.protocol.entries import RecordScreens
 from roundledger.protocol.history import CommittedRound
@@ -54,7 +54,8 @@ class StatisticsProvider:
         if commit.seal_index != request.seal_index:
             raise NotFoundError(f"seal_index={request.seal_index} was abandoned")
         host_batches = stripe.split_batches([item.body.slot.host_index for item in content.headers])
-        seed = (await stripe.ledger.call_replica(GET_SKETCH_SEED, Empty())).seed
+        read = Read(min_log_index=request.commit_index)
+        seed = (await stripe.ledger.call_replica(GET_SKETCH_SEED, read)).seed
         await self._deriver.wait_for_commit(commit)
         async with self._permits:
             latest = self._deriver.latest_sum
@@ -74,6 +75,7 @@ class Screener:
         first_stripe: Stripe,
         get_local_statistics: Callable[[StatisticsRequest], Awaitable[StatisticsReply]],
     ) -> None:
+        self._first_stripe = first_stripe
         self._ledger = first_stripe.ledger
         self._get_local_statistics = get_local_statistics
         self._groups = [
@@ -90,7 +92,8 @@ class Screener:
     async def reconcile(self) -> None:
         loop = asyncio.get_running_loop()
         while commits := self._list_unscreened():
-            due_time = loop.time() + self._rank * TAKEOVER_DELAY_MS / 1000
+            delay_ms = self._first_stripe.estimate_distribution_ms()
+            due_time = loop.time() + (delay_ms + self._rank * TAKEOVER_DELAY_MS) / 1000
             self._due_times = {
                 commit.seal_index: self._due_times.get(commit.seal_index, due_time)
                 for commit in commits

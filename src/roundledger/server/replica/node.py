@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from functools import partial
 
 from roundledger.protocol.api import browsing, nodes, participation, reads
-from roundledger.protocol.api.common import Empty
+from roundledger.protocol.api.common import Read
 from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.digests import hash_bytes
 from roundledger.protocol.replies import UnavailableError
@@ -18,6 +18,7 @@ from roundledger.server.replica.browsing import BrowsingService
 from roundledger.server.replica.certificates import CertificateService
 from roundledger.server.replica.cluster import Cluster
 from roundledger.server.replica.duties import DutyService
+from roundledger.server.replica.event_logger import EventLogger
 from roundledger.server.replica.feed import FeedService
 from roundledger.server.replica.final_rounds import FinalRounds
 from roundledger.server.replica.history import HistoryStore
@@ -71,6 +72,7 @@ class Replica:
         self._certificates = CertificateService(run, keys, cluster, applier, final_rounds)
         self._browsing = BrowsingService(self.log, applier, history)
         self._feed = FeedService(cluster, applier, self._liveness)
+        applier.entry_listeners.append(EventLogger(self.state, self.log.is_ready_leader).log_entry)
         self._bind_public_endpoints()
         self._bind_node_endpoints()
 
@@ -99,6 +101,7 @@ class Replica:
             "roundledger_replica_term": self.log.term,
             "roundledger_replica_parked_polls": self._duties.count_parked_polls(),
             "roundledger_replica_history_repairs_total": self._history.repair_count,
+            "roundledger_inactive_nodes": sum(node.state != "active" for node in status.nodes),
             "roundledger_log_index": status.position.log_index,
             "roundledger_epoch": status.position.epoch,
             "roundledger_head_round": status.head_round,
@@ -114,8 +117,9 @@ class Replica:
             "roundledger_accepted_contributions_total": self.state.next_contribution_id,
         }
 
-    async def _get_sketch_seed(self, _: Empty) -> nodes.SketchSeedReply:
+    async def _get_sketch_seed(self, read: Read) -> nodes.SketchSeedReply:
         """Derive it from the beacon's seed, which all replicas share and no host knows."""
+        await self.applier.prepare_read(read)
         for beacon in self._beacons:
             if beacon.commitment == self.state.beacon_commitment:
                 seed = hash_bytes("sketch-seed", beacon.anchors[-1])
