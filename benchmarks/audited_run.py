@@ -9,6 +9,7 @@ from pathlib import Path
 
 from benchmarks.reporting import count_cores
 from roundledger.client.context import ParticipantSettings
+from roundledger.harness.behaviors import AnyBehavior
 from roundledger.harness.fleet import Fleet
 from roundledger.harness.fleet_messages import FleetEvent, FleetSettings
 from roundledger.harness.local_run import LocalRun, start_local_run
@@ -22,7 +23,7 @@ from roundledger.training.sequential import compute_checkpoints
 from roundledger.training.warmup import compile_kernels
 
 BEACON_LENGTH = 2**14
-TIMEOUT_SECONDS = 900
+TIMEOUT_SECONDS = 3600
 HOSTS_PER_AUDITOR = 100
 HOST_PROCESSES_PER_AUDITOR_PROCESS = 5
 MAX_ORACLE_THREADS = 8
@@ -34,6 +35,9 @@ async def start_audited_run(
     process_count: int,
     on_event: Callable[[FleetEvent], None] = lambda _: None,
     event_types: Iterable[type] = (),
+    *,
+    get_behaviors: Callable[[int], tuple[AnyBehavior, ...]] = lambda _: (),
+    audits_per_round: float | None = None,
 ) -> AsyncIterator[tuple[LocalRun, Fleet, list[ParticipantSpec]]]:
     """Start `start_host_count` hosts in a temporary directory, which `TMPDIR` selects.
 
@@ -44,7 +48,10 @@ async def start_audited_run(
     with tempfile.TemporaryDirectory(prefix="roundledger-benchmark-") as directory:
         owner = create_run(Path(directory) / "run", settings, text=load_default_text())
         compile_kernels([owner.run.manifest.recipe.update_codec])
-        host_specs = list(map(ParticipantSpec, owner.create_invitations(host_count)))
+        host_specs = [
+            ParticipantSpec(invitation, get_behaviors(index))
+            for index, invitation in enumerate(owner.create_invitations(host_count))
+        ]
         auditor_invitations = owner.create_invitations(
             max(3, host_count // HOSTS_PER_AUDITOR), is_host=False, is_auditor=True
         )
@@ -62,7 +69,11 @@ async def start_audited_run(
                 settings=fleet_settings,
             ) as auditor_fleet,
         ):
-            auditor_settings = ParticipantSettings(audit_capacity=MAX_AUDIT_CAPACITY)
+            auditor_settings = ParticipantSettings(
+                audit_capacity=MAX_AUDIT_CAPACITY,
+                max_audits_per_round=audits_per_round
+                and audits_per_round / len(auditor_invitations),
+            )
             await auditor_fleet.start_participants(
                 ParticipantSpec(item, settings=auditor_settings) for item in auditor_invitations
             )

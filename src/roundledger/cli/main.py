@@ -22,6 +22,7 @@ _SECTIONS = {
         "audit": ("participate:audit_run", "Re-execute the contributions of others."),
     },
     "Own a run": {
+        "plan": ("plan:plan_run", "Forecast pace, escaped fakes, bandwidth and storage."),
         "init": ("creation:initialize_run", "Create and sign a run."),
         "up": ("nodes:start_cluster", "Run all nodes on this machine."),
         "node": ("nodes:start_node", "Run one node."),

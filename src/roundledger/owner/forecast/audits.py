@@ -10,10 +10,12 @@ from msgspec import Struct
 
 from roundledger.owner.forecast.model import LedgerModel, TracedContribution, TracedRound, Workload
 from roundledger.protocol.audits import AuditReason
+from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import Policy
 
 # In history bounds: the rounds before the steady state, which are not measured.
 WARM_UP_FACTOR = 2
+MAX_HISTORY_BOUND = 128
 # Enough for a standard error of half a percentage point in the escape rates.
 DEFAULT_CONTRIBUTION_COUNT = 40_000
 MAX_DEFAULT_ROUND_COUNT = 1_000
@@ -22,7 +24,6 @@ MIN_TIMING_COUNT = 300
 
 
 class AuditForecast(Struct, frozen=True):
-    audits_per_round: float
     # The achieved round rate over the scheduled one.
     pace: float
     # The mean time from commit to finality, in round lengths.
@@ -44,10 +45,14 @@ def forecast_audits(
     policy: Policy, workload: Workload, round_count: int | None = None, seed: int = 0
 ) -> AuditForecast:
     """Measure `round_count` rounds of the steady state."""
+    if policy.history_bound > MAX_HISTORY_BOUND:
+        raise ConfigurationError(
+            f"history_bound={policy.history_bound} exceeds the forecast's limit of {MAX_HISTORY_BOUND}"
+        )
     warm_up_count = WARM_UP_FACTOR * policy.history_bound
     if round_count is None:
         sufficient_count = DEFAULT_CONTRIBUTION_COUNT // workload.host_count
-        round_count = max(2 * warm_up_count, min(sufficient_count, MAX_DEFAULT_ROUND_COUNT))
+        round_count = max(warm_up_count, min(sufficient_count, MAX_DEFAULT_ROUND_COUNT))
     last_round = warm_up_count + round_count
     trace = LedgerModel(policy, workload, seed).trace_rounds(last_round)
     before, *rounds = trace[warm_up_count - 1 : last_round]
@@ -66,7 +71,6 @@ def forecast_audits(
     lag_ms = fmean(round_.final_ms - round_.commit_ms for round_ in rounds)
     measured_rounds = range(warm_up_count + 1, last_round + 1)
     return AuditForecast(
-        audits_per_round=workload.audits_per_round,
         pace=scheduled_ms / max(scheduled_ms, rounds[-1].commit_ms - before.commit_ms),
         finality_lag_rounds=lag_ms / policy.round_ms,
         rollback_depth_rounds=fmean(depth for round_ in rounds for depth in round_.rollback_depths),

@@ -26,10 +26,14 @@ from roundledger.protocol.contributions import Header, Slot, hash_header
 from roundledger.protocol.digests import DIGEST_BYTES, hash_values
 from roundledger.protocol.encoding import encode
 from roundledger.protocol.enrollment import Enrollment, Invite
+from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import Manifest, Policy, Run
 from roundledger.protocol.signatures import Signed
 from roundledger.training.registry import build_recipe
 
+MAX_PARTICIPANT_COUNT = 20_000
+# A repeat of an auditing host's work needs a third auditor. The model has no referee.
+MIN_AUDITOR_COUNT = 3
 TICKS_PER_ROUND = 20
 BEACON_SEGMENT_COUNT = 16
 # The transition checks neither.
@@ -41,7 +45,6 @@ class Workload:
     host_count: int
     # Of all auditors together, per `Policy.round_ms`.
     audits_per_round: float
-    # At least 3, so that a repeat of an auditing host's work has an eligible auditor.
     auditor_count: int
     # The chance that a host misses a round.
     dropout_rate: float
@@ -49,6 +52,25 @@ class Workload:
     uses_volunteers: bool = False
     # The share of the auditors that would pass a fake.
     colluder_rate: float = 0
+
+    def __post_init__(self) -> None:
+        for name, value, minimum, maximum in (
+            ("hosts", self.host_count, 1, MAX_PARTICIPANT_COUNT),
+            ("audits-per-round", self.audits_per_round, 1, 10 * MAX_PARTICIPANT_COUNT),
+            ("auditors", self.auditor_count, MIN_AUDITOR_COUNT, MAX_PARTICIPANT_COUNT),
+            ("dropout", self.dropout_rate, 0, 0.9),
+        ):
+            if not minimum <= value <= maximum:
+                raise ConfigurationError(f"--{name}={value} is not in {minimum}..{maximum}")
+
+    @property
+    def auditor_indexes(self) -> range:
+        first_index = 0 if self.uses_volunteers else self.host_count
+        return range(first_index, first_index + self.auditor_count)
+
+    @property
+    def participant_count(self) -> int:
+        return max(self.host_count, self.auditor_indexes.stop)
 
 
 @dataclass(slots=True)
@@ -104,8 +126,7 @@ class LedgerModel:
 
         audit_rate = workload.audits_per_round / workload.auditor_count
         self._audit_duration_ms = policy.round_ms / audit_rate
-        first_index = 0 if workload.uses_volunteers else workload.host_count
-        indexes = range(first_index, first_index + workload.auditor_count)
+        indexes = workload.auditor_indexes
         colluders = indexes[: round(workload.colluder_rate * len(indexes))]
         self._auditors = [_Auditor(index, index not in colluders) for index in indexes]
         # A queue is refilled only once per tick, so it must last longer than that.
@@ -114,7 +135,7 @@ class LedgerModel:
         )
         self._throughput = AuditThroughput(policy.round_ms)
         self._capacities = dict.fromkeys(indexes, capacity)
-        for index in range(max(workload.host_count, indexes.stop)):
+        for index in range(workload.participant_count):
             key = index.to_bytes(DIGEST_BYTES)
             invite = Signed(
                 Invite(index, index < workload.host_count, index in indexes, key), _SIGNATURE

@@ -1,0 +1,103 @@
+"""`plan`."""
+
+import math
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from msgspec.structs import asdict
+from rich.filesize import decimal as format_bytes
+
+from roundledger.cli.options import JsonOption
+from roundledger.cli.output import print_report
+from roundledger.owner.directory import RunDirectory
+from roundledger.owner.forecast.audits import AuditForecast, forecast_audits
+from roundledger.owner.forecast.model import MIN_AUDITOR_COUNT, Workload
+from roundledger.owner.forecast.resources import ResourceForecast, forecast_resources
+from roundledger.owner.settings import RunSettings
+from roundledger.storage.settings_files import read_settings
+
+DEFAULT_HOSTS_PER_AUDIT = 4
+DEFAULT_HOSTS_PER_AUDITOR = 100
+
+
+def plan_run(
+    source: Annotated[
+        Path | None, typer.Argument(help="A run file or its directory. Default: default settings.")
+    ] = None,
+    hosts: Annotated[int, typer.Option(help="The number of enrolled hosts.")] = 600,
+    audits_per_round: Annotated[
+        float | None,
+        typer.Option(help="What all auditors can re-execute in one round. Default: hosts / 4."),
+    ] = None,
+    auditors: Annotated[
+        int | None,
+        typer.Option(help="The auditors that share it. Default: hosts / 100, at least 3."),
+    ] = None,
+    dropout: Annotated[float, typer.Option(help="The chance that a host misses a round.")] = 0.08,
+    as_json: JsonOption = False,
+) -> None:
+    """Forecast what an audit capacity buys, and the bandwidth and storage per day."""
+    settings = RunSettings()
+    if source is not None:
+        path = RunDirectory(source).run_file_path if source.is_dir() else source
+        settings = read_settings(path, RunSettings)
+    if audits_per_round is None:
+        audits_per_round = math.ceil(hosts / DEFAULT_HOSTS_PER_AUDIT)
+    if auditors is None:
+        auditors = max(MIN_AUDITOR_COUNT, hosts // DEFAULT_HOSTS_PER_AUDITOR)
+    workload = Workload(hosts, audits_per_round, auditors, dropout)
+    resources = forecast_resources(settings, workload)
+    audits = forecast_audits(settings.build_policy(), workload)
+    ledger_bytes = round(audits.ledger_bytes_per_round * resources.rounds_per_day)
+    print_report(
+        {
+            **vars(workload),
+            **asdict(audits),
+            **asdict(resources),
+            "ledger_bytes_per_day": ledger_bytes,
+        },
+        f"{hosts:,} hosts with {dropout:.0%} dropout, and {audits_per_round:,g} audits per round "
+        f"by {auditors:,} honest auditors:",
+        *_format_rows(_describe_audits(audits, settings.rounds.round_seconds)),
+        f"Per day at full pace ({resources.rounds_per_day:,g} rounds), with "
+        f"{resources.parameter_count:,} parameters and updates of "
+        f"{format_bytes(resources.update_bytes)}:",
+        *_format_rows(_describe_resources(resources, ledger_bytes)),
+        as_json=as_json,
+    )
+
+
+def _format_rows(rows: dict[str, str]) -> list[str]:
+    return [f"  {label:<19} {text}" for label, text in rows.items()]
+
+
+def _describe_audits(forecast: AuditForecast, round_seconds: float) -> dict[str, str]:
+    lag_rounds, timed_count = forecast.finality_lag_rounds, forecast.timed_fakes_finalized
+    return {
+        "pace": f"{forecast.pace:.0%} of the scheduled round rate",
+        "finality lag": f"{lag_rounds:.1f} round lengths ({lag_rounds * round_seconds:,.0f} s)",
+        "rollback depth": f"{forecast.rollback_depth_rounds:.1f} rounds per conviction",
+        "one-time fake": f"if inconspicuous, escapes {forecast.escape_rate:.0%} of the time, or "
+        f"{forecast.timed_escape_rate:.0%} if well timed",
+        "timed cheater": "is not caught"
+        if timed_count is None
+        else f"finalizes {timed_count:.1f} fakes before it is caught",
+        "persistent cheater": f"finalizes {forecast.persistent_fakes_finalized:.1f} fakes",
+    }
+
+
+def _describe_resources(forecast: ResourceForecast, ledger_bytes: int) -> dict[str, str]:
+    return {
+        "each host": f"{format_bytes(forecast.host_upload_bytes_per_day)} up, "
+        f"{format_bytes(forecast.host_download_bytes_per_day)} down, and "
+        f"{format_bytes(forecast.weights_bytes)} once to join",
+        "all servers": f"{format_bytes(forecast.ingress_bytes_per_day)} in, "
+        f"{format_bytes(forecast.egress_bytes_per_day)} out, "
+        f"{format_bytes(forecast.replication_bytes_per_day)} between aggregators",
+        "storage": f"{format_bytes(forecast.storage_bytes_per_day)} on all aggregators, "
+        f"at most {format_bytes(forecast.aggregator_storage_bytes_per_day)} on one",
+        "or with an archive": f"{format_bytes(forecast.archive_bytes_per_day)} there, "
+        f"{format_bytes(forecast.archived_storage_bytes_per_day)} on all aggregators",
+        "ledger": f"{format_bytes(ledger_bytes)} on each replica",
+    }

@@ -1,0 +1,77 @@
+"""The payload bytes that a run moves and keeps per day, at its scheduled round rate."""
+
+from collections import Counter
+
+from msgspec import Struct
+
+from roundledger.owner.forecast.model import Workload
+from roundledger.owner.placement import plan_placement
+from roundledger.owner.settings import RunSettings
+from roundledger.training.codecs import create_codec
+from roundledger.training.registry import build_recipe
+
+SECONDS_PER_DAY = 86_400
+
+
+class ResourceForecast(Struct, frozen=True):
+    parameter_count: int
+    update_bytes: int
+    delta_bytes: int
+    # What a host downloads when it joins.
+    weights_bytes: int
+    rounds_per_day: float
+
+    # For a host that takes part in every round.
+    host_upload_bytes_per_day: int
+    host_download_bytes_per_day: int
+    # For all servers together: from hosts, between aggregators, and to hosts and auditors.
+    ingress_bytes_per_day: int
+    replication_bytes_per_day: int
+    egress_bytes_per_day: int
+
+    # Without an archive: the growth of all aggregators' disks, and of the fullest one.
+    storage_bytes_per_day: int
+    aggregator_storage_bytes_per_day: int
+    # With an archive: its growth, and that of all aggregators' disks.
+    archive_bytes_per_day: int
+    archived_storage_bytes_per_day: int
+
+
+def forecast_resources(settings: RunSettings, workload: Workload) -> ResourceForecast:
+    training = settings.training
+    recipe = build_recipe(
+        training.program, training.program_settings, stripe_count=training.stripe_count
+    )
+    stripe_sizes = [len(recipe.get_stripe_range(index)) for index in range(recipe.stripe_count)]
+    update_sizes, delta_sizes = (
+        list(map(create_codec(codec.build_spec()).get_encoded_bytes, stripe_sizes))
+        for codec in (training.update_codec, training.delta_codec)
+    )
+    rounds_per_day = SECONDS_PER_DAY / settings.rounds.round_seconds
+    upload_bytes, download_bytes = (
+        round(rounds_per_day * sum(sizes)) for sizes in (update_sizes, delta_sizes)
+    )
+    contribution_count = workload.host_count * (1 - workload.dropout_rate)
+    ingress_bytes = round(contribution_count * upload_bytes)
+
+    groups = plan_placement(settings.cluster, recipe.stripe_count).stripe_groups
+    stored_bytes: Counter[int] = Counter()
+    for group, update_size, delta_size in zip(groups, update_sizes, delta_sizes, strict=True):
+        round_bytes = contribution_count * update_size + delta_size
+        stored_bytes.update(dict.fromkeys(group, round(rounds_per_day * round_bytes)))
+    return ResourceForecast(
+        parameter_count=recipe.parameter_count,
+        update_bytes=sum(update_sizes),
+        delta_bytes=sum(delta_sizes),
+        weights_bytes=4 * recipe.parameter_count,
+        rounds_per_day=rounds_per_day,
+        host_upload_bytes_per_day=upload_bytes,
+        host_download_bytes_per_day=download_bytes,
+        ingress_bytes_per_day=ingress_bytes,
+        replication_bytes_per_day=ingress_bytes * (len(groups[0]) - 1),
+        egress_bytes_per_day=download_bytes * workload.participant_count,
+        storage_bytes_per_day=stored_bytes.total(),
+        aggregator_storage_bytes_per_day=max(stored_bytes.values()),
+        archive_bytes_per_day=ingress_bytes,
+        archived_storage_bytes_per_day=download_bytes * len(groups[0]),
+    )
