@@ -113,6 +113,22 @@ class Participant:
         """
         return await audit_contribution(self._context, round_number, host_index)
 
+    async def answer_disputes(self) -> None:
+        """Answer the referees until no dispute involves this participant. `run` does this too.
+
+        A silent challenger holds finality for a move timeout, and the verdict has no fraud proof.
+        """
+        context = self._context
+        presence = context.sign_statement(Presence(context.participant_index, 0, False))
+        request = PollRequest(presence)
+        async with TaskScope() as scope:
+            while True:
+                duties = await context.session.call_replica(POLL_DUTIES, request)
+                self._update_disputes(duties, scope)
+                if not duties.disputes:
+                    return
+                request = self._build_next_poll(request, duties)
+
     async def _poll_duties(self, scope: TaskScope) -> Departure:
         context, settings = self._context, self._context.settings
         host = Host(context, scope)
@@ -135,9 +151,11 @@ class Participant:
             if auditor:
                 auditor.update_duties(duties)
             self._update_disputes(duties, scope)
-            request = PollRequest(
-                presence, duties.position.log_index, duties.version, self._choose_wait_ms(duties)
-            )
+            request = self._build_next_poll(request, duties)
+
+    def _build_next_poll(self, request: PollRequest, duties: Duties) -> PollRequest:
+        wait_ms = self._choose_wait_ms(duties)
+        return PollRequest(request.presence, duties.position.log_index, duties.version, wait_ms)
 
     def _choose_wait_ms(self, duties: Duties) -> int:
         """End a poll when news is due, because only an overdue reply reveals a silent replica."""
