@@ -1,6 +1,7 @@
 """One address saturates each limit, and a client at another address is still served."""
 
 import asyncio
+import select
 import socket
 import sys
 from contextlib import ExitStack, closing, suppress
@@ -8,20 +9,32 @@ from contextlib import ExitStack, closing, suppress
 import pytest
 import uvloop
 
+from roundledger.network.certificates import RunAuthority
 from roundledger.network.fair_share import FairShare
 from roundledger.network.http_objects import SEGMENT_BYTES
+from roundledger.network.peer_server import PeerServer
+from roundledger.network.settings import PeerSettings
 from roundledger.protocol.api.stripes import GET_DATASET_CHUNK, DatasetRead
 from roundledger.protocol.encoding import encode
 from tests.network.support import (
     DIGEST,
     ECHO,
     OBJECTS,
+    OWNER_SEED,
+    RUN_ID,
+    TIMEOUT_MS,
     Echo,
+    EchoService,
+    build_identity,
+    build_peer_contexts,
     build_request,
+    connect_peer,
     read_response,
+    run_server,
     start_http,
     wait_until,
 )
+from tests.network.test_tls import build_context
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="needs all of 127.0.0.0/8")
 
@@ -82,6 +95,47 @@ def test_connections(open_connections):
             open_connections(fixture.port, 30)
             await wait_until(lambda: fixture.get_metric("refused_connections_total") == 20)
             assert await fixture.call(ECHO, Echo()) == Echo()
+
+    uvloop.run(scenario())
+
+
+def test_unfinished_tls_handshakes(open_connections, tmp_path, caplog):
+    async def scenario():
+        context = build_context(tmp_path, RunAuthority(RUN_ID, OWNER_SEED))
+        async with start_http(context, max_connections=20) as fixture:
+            sockets = open_connections(fixture.port, 30)
+            await wait_until(lambda: fixture.get_metric("refused_connections_total") == 20)
+            assert await fixture.call(ECHO, Echo()) == Echo()
+            sockets[0].sendall(build_request("GET", "/items/1"))
+            for client in sockets[1:]:
+                client.close()
+            await wait_until(lambda: fixture.get_metric("connections") == 1)
+
+    uvloop.run(scenario())
+    assert not caplog.records
+
+
+@pytest.mark.parametrize("uses_tls", [False, True])
+def test_unauthenticated_peer_connections(open_connections, tmp_path, uses_tls):
+    def count_closed(sockets):
+        poller = select.poll()
+        for client in sockets:
+            poller.register(client, select.POLLRDHUP)
+        return len(poller.poll(0))
+
+    async def scenario():
+        settings = PeerSettings(20, connect_timeout_ms=TIMEOUT_MS, silence_timeout_ms=TIMEOUT_MS)
+        server = PeerServer(EchoService(), build_identity("replica-0"), settings)
+        server_context = build_peer_contexts(tmp_path, "replica-0").server if uses_tls else None
+        client_context = build_peer_contexts(tmp_path, "replica-1").client if uses_tls else None
+        async with run_server(server, server_context) as port:
+            sockets = open_connections(port, 30)
+            await wait_until(lambda: count_closed(sockets) == 20)
+            # More calls than the limit, so each closed connection must free its share.
+            for _ in range(25):
+                with closing(connect_peer(port, tls_context=client_context)) as transport:
+                    await transport.call("replica-0", ECHO, Echo(), timeout_ms=TIMEOUT_MS)
+            assert count_closed(sockets) == 20
 
     uvloop.run(scenario())
 

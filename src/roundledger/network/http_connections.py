@@ -1,7 +1,6 @@
 """Client connections: their count, their request rate and their deadlines."""
 
 import asyncio
-import ipaddress
 import math
 from collections import Counter
 from collections.abc import Awaitable, Callable
@@ -11,6 +10,7 @@ import httptools
 
 from roundledger.network.fair_share import FairShare
 from roundledger.network.http_stream import WRITE_CHUNK_BYTES, HttpStream, format_head
+from roundledger.network.listener import ConnectionPermit
 from roundledger.network.settings import HttpSettings
 from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.replies import UnavailableError
@@ -19,8 +19,6 @@ DEFAULT_RETRY_AFTER_MS = 1000
 # A request over the rate limit waits for the next second. Refusing it at once would cost as much
 # as answering it, and would let the client send the next one sooner.
 _RATE_WAIT_MS = 1500
-# One subscriber controls a whole IPv6 prefix of this length.
-_IPV6_PREFIX_BITS = 64
 _STATUS_LINES = {status.value: f"HTTP/1.1 {status.value} {status.phrase}" for status in HTTPStatus}
 
 
@@ -30,7 +28,6 @@ class ClientLimits:
     def __init__(self, settings: HttpSettings) -> None:
         self.settings = settings
         self.connections: set[ClientConnection] = set()
-        self.connection_share = FairShare(settings.max_connections)
         self.request_share = FairShare(settings.max_requests_per_second)
         self.upload_share = FairShare(settings.max_upload_bytes)
         self.download_share = FairShare(settings.max_download_bytes)
@@ -65,28 +62,26 @@ class ClientConnection(HttpStream[httptools.HttpRequestParser]):
     """A connection and its current request, which `handle_request` answers."""
 
     def __init__(
-        self, limits: ClientLimits, handle_request: Callable[["ClientConnection"], Awaitable[None]]
+        self,
+        permit: ConnectionPermit,
+        limits: ClientLimits,
+        handle_request: Callable[["ClientConnection"], Awaitable[None]],
     ) -> None:
         super().__init__(httptools.HttpRequestParser)
         self.limits = limits
-        self.address = ""
+        self.address = permit.address
         # The event loop time after which the connection is aborted.
         self.deadline = math.inf
         self.method = self.target = b""
         self.has_sent_head = False
+        self._permit = permit
         self._handle_request = handle_request
         self._task: asyncio.Task[None] | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
-        peer = transport.get_extra_info("peername")
-        self.address = _group_address(peer[0]) if peer else ""
-        if self.limits.connection_share.try_acquire(self.address):
-            self.limits.connections.add(self)
-            self.deadline = self._compute_deadline(0)
-        else:
-            self.limits.counters["refused_connections"] += 1
-            self.abort()
+        self.limits.connections.add(self)
+        self.deadline = self._compute_deadline(0)
 
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)
@@ -168,12 +163,4 @@ class ClientConnection(HttpStream[httptools.HttpRequestParser]):
         # An abandoned long poll keeps its slot, or a client could leave any number behind.
         if self.is_closed and self._task is None and self in self.limits.connections:
             self.limits.connections.remove(self)
-            self.limits.connection_share.release(self.address)
-
-
-def _group_address(host: str) -> str:
-    if ":" not in host:
-        return host
-    address = ipaddress.IPv6Address(host)
-    prefix = ipaddress.IPv6Network((int(address), _IPV6_PREFIX_BITS), strict=False)
-    return str(address.ipv4_mapped or prefix)
+            self._permit.release()

@@ -22,8 +22,8 @@ from roundledger.network.http_connections import (
 from roundledger.network.http_mapping import MESSAGEPACK_TYPE, Router, parse_parameters
 from roundledger.network.http_objects import ObjectReply
 from roundledger.network.http_stream import READ_BUFFER_BYTES
+from roundledger.network.listener import Listener
 from roundledger.network.settings import HttpSettings
-from roundledger.network.tls import check_listener
 from roundledger.protocol.api.stripes import ByteRange
 from roundledger.protocol.encoding import convert_to_json, decode, encode
 from roundledger.protocol.errors import DecodingError
@@ -36,8 +36,6 @@ from roundledger.protocol.replies import (
 )
 from roundledger.protocol.rpc import Binding, Endpoint, Service
 
-# The kernel lowers this to net.core.somaxconn.
-LISTEN_BACKLOG = 65_535
 _MESSAGEPACK_HEADERS = {"Content-Type": MESSAGEPACK_TYPE, "Cache-Control": "no-store"}
 _JSON_HEADERS = {
     "Content-Type": "application/json",
@@ -61,6 +59,11 @@ class HttpServer:
     def __init__(self, service: Service, settings: HttpSettings) -> None:
         self._service = service
         self._limits = ClientLimits(settings)
+        self._listener = Listener(
+            lambda permit: ClientConnection(permit, self._limits, self._handle_request),
+            settings.max_connections,
+            settings.stall_timeout_ms,
+        )
         self._router: Router[_RouteHandler] = Router()
         for binding in service.bindings.values():
             if (route := binding.endpoint.route) is None:
@@ -79,26 +82,19 @@ class HttpServer:
 
     async def serve(self, listener: socket.socket, tls_context: ssl.SSLContext | None) -> None:
         """Accept connections on the bound socket `listener` until cancelled."""
-        check_listener(listener, is_encrypted=tls_context is not None)
-        handshake_timeout = self._limits.settings.stall_timeout_ms / 1000
-        server = await asyncio.get_running_loop().create_server(
-            lambda: ClientConnection(self._limits, self._handle_request),
-            sock=listener,
-            backlog=LISTEN_BACKLOG,
-            ssl=tls_context,
-            ssl_handshake_timeout=handshake_timeout if tls_context else None,
-        )
         try:
-            await self._limits.run()
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._limits.run())
+                await self._listener.serve(listener, tls_context)
         finally:
-            server.close()
             for connection in list(self._limits.connections):
                 connection.abort()
 
     def collect_metrics(self) -> dict[str, float]:
         limits = self._limits
         return {
-            "roundledger_http_connections": len(limits.connections),
+            "roundledger_http_connections": self._listener.share.used,
+            "roundledger_http_refused_connections_total": self._listener.refused_count,
             "roundledger_http_upload_bytes": limits.upload_share.used,
             "roundledger_http_download_bytes": limits.download_share.used,
             **{f"roundledger_http_{name}_total": count for name, count in limits.counters.items()},

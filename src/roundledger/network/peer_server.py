@@ -5,10 +5,10 @@ import logging
 import socket
 import ssl
 
+from roundledger.network.listener import ConnectionPermit, Listener
 from roundledger.network.peer_connection import FrameKind, PeerConnection
 from roundledger.network.peer_handshake import Handshake, PeerIdentity
 from roundledger.network.settings import PeerSettings
-from roundledger.network.tls import check_listener
 from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.errors import DecodingError
 from roundledger.protocol.replies import (
@@ -19,8 +19,6 @@ from roundledger.protocol.replies import (
 )
 from roundledger.protocol.rpc import Service
 
-LISTEN_BACKLOG = 1024
-
 logger = logging.getLogger(__name__)
 
 
@@ -28,24 +26,19 @@ class PeerServer:
     def __init__(self, service: Service, identity: PeerIdentity, settings: PeerSettings) -> None:
         self._service = service
         self._identity = identity
-        self._settings = settings
+        self._listener = Listener(
+            lambda permit: _ServerConnection(self, permit, Handshake(identity, None), settings),
+            settings.max_connections,
+            settings.connect_timeout_ms,
+        )
         self.connections: set[PeerConnection] = set()
         self._tasks: set[asyncio.Task[None]] = set()
 
     async def serve(self, listener: socket.socket, tls_context: ssl.SSLContext | None) -> None:
         """Accept connections on the bound socket `listener` until cancelled."""
-        check_listener(listener, is_encrypted=tls_context is not None)
-        server = await asyncio.get_running_loop().create_server(
-            lambda: _ServerConnection(self, Handshake(self._identity, None), self._settings),
-            sock=listener,
-            backlog=LISTEN_BACKLOG,
-            ssl=tls_context,
-            ssl_handshake_timeout=self._settings.connect_timeout_ms / 1000 if tls_context else None,
-        )
         try:
-            await asyncio.Future()
+            await self._listener.serve(listener, tls_context)
         finally:
-            server.close()
             for connection in list(self.connections):
                 connection.close("the server stopped")
             for task in self._tasks:
@@ -84,9 +77,16 @@ class PeerServer:
 
 
 class _ServerConnection(PeerConnection):
-    def __init__(self, server: PeerServer, handshake: Handshake, settings: PeerSettings) -> None:
+    def __init__(
+        self,
+        server: PeerServer,
+        permit: ConnectionPermit,
+        handshake: Handshake,
+        settings: PeerSettings,
+    ) -> None:
         super().__init__(handshake, settings)
         self._server = server
+        self._permit = permit
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._server.connections.add(self)
@@ -94,6 +94,7 @@ class _ServerConnection(PeerConnection):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._server.connections.discard(self)
+        self._permit.release()
         super().connection_lost(exc)
 
     def handle_message(self, call_id: int, kind: int, data: bytes) -> None:

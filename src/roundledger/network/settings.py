@@ -27,8 +27,10 @@ class HttpSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class PeerSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """Timeouts of connections between nodes."""
+    """Limits on connections between nodes."""
 
+    # Incoming ones, authenticated or not. One address can use up to half.
+    max_connections: Positive = 2048
     # The time to connect and authenticate, which takes up to four round trips.
     connect_timeout_ms: Positive = 3000
     # A connection that delivers no byte for this long is closed. Idle nodes exchange pings.

@@ -10,7 +10,7 @@ from collections.abc import Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import SystemRandom
-from typing import Any
+from typing import Any, TypeVar
 
 import msgspec
 import uvloop
@@ -21,6 +21,7 @@ from roundledger.network.http_server import HttpServer
 from roundledger.network.openapi import OPENAPI_PATH, build_openapi_page
 from roundledger.network.peer_server import PeerServer
 from roundledger.network.peer_transport import PeerTransport
+from roundledger.network.settings import HttpSettings, PeerSettings
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.rpc import NodeRole
@@ -33,8 +34,11 @@ from roundledger.storage.disk import FileDisk, lock_directory
 
 # More than the cores need, so that an fsync never queues behind computations.
 THREAD_COUNT = 32
-# Clients cannot take the rest of the file descriptors, which storage and peers need.
+# Incoming connections cannot take the other file descriptors, which storage and calls need.
 CLIENT_DESCRIPTOR_FRACTION = 0.75
+PEER_DESCRIPTOR_FRACTION = 0.125
+
+_Settings = TypeVar("_Settings", HttpSettings, PeerSettings)
 
 logger = logging.getLogger("roundledger.server.process")
 
@@ -85,12 +89,17 @@ def _bind_listener(address: str) -> socket.socket:
         raise ConfigurationError(f"cannot listen on {address}: {error}") from error
 
 
+def _limit_connections(settings: _Settings, descriptor_fraction: float) -> _Settings:
+    descriptor_count = int(runtime.raise_file_limit() * descriptor_fraction)
+    if descriptor_count >= settings.max_connections:
+        return settings
+    message = "the limit on open files lowers max_connections=%d to %d"
+    logger.warning(message, settings.max_connections, descriptor_count)
+    return replace(settings, max_connections=descriptor_count)
+
+
 def _build_http_server(node: Node, config: NodeConfig) -> HttpServer:
-    settings = config.settings.http
-    descriptor_count = int(runtime.raise_file_limit() * CLIENT_DESCRIPTOR_FRACTION)
-    if descriptor_count < settings.max_connections:
-        logger.warning("the limit on open files lowers max_connections to %d", descriptor_count)
-        settings = replace(settings, max_connections=descriptor_count)
+    settings = _limit_connections(config.settings.http, CLIENT_DESCRIPTOR_FRACTION)
     server = HttpServer(node.service, settings)
     metrics = MetricsPage(
         lambda: {"node_ready": node.is_ready()}, node.collect_metrics, server.collect_metrics
@@ -106,7 +115,8 @@ async def _serve_node(
     directory: NodeDirectory, config: NodeConfig, run: Run, disk: FileDisk
 ) -> None:
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(THREAD_COUNT))
-    addresses, peer_settings = config.addresses, config.settings.peer
+    addresses = config.addresses
+    peer_settings = _limit_connections(config.settings.peer, PEER_DESCRIPTOR_FRACTION)
     identity = directory.read_peer_identity(run, config.node_name)
     http_context = caller_context = peer_context = None
     if config.tls.enabled:

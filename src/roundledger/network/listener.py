@@ -1,0 +1,121 @@
+"""Accepts connections, and counts each against its address's share before its TLS handshake.
+
+`loop.create_server` tells a protocol of a connection only after the handshake, so it cannot limit
+the number of unfinished ones.
+"""
+
+import asyncio
+import ipaddress
+import logging
+import socket
+import ssl
+from collections.abc import Callable
+
+from roundledger.network.fair_share import FairShare
+from roundledger.network.tls import check_listener
+
+# The kernel lowers this to net.core.somaxconn.
+LISTEN_BACKLOG = 65_535
+# Each can start a handshake of several milliseconds, and heartbeats must pass in between.
+_MAX_ACCEPTS_PER_ITERATION = 8
+_ACCEPT_RETRY_SECONDS = 1
+# One subscriber controls a whole IPv6 prefix of this length.
+_IPV6_PREFIX_BITS = 64
+
+logger = logging.getLogger(__name__)
+
+
+class ConnectionPermit:
+    """One unit of a listener's `max_connections`. Releasing it again has no effect."""
+
+    def __init__(self, share: FairShare, address: str) -> None:
+        self.address = address
+        self._share: FairShare | None = share
+
+    def release(self) -> None:
+        if self._share:
+            self._share.release(self.address)
+            self._share = None
+
+
+class Listener:
+    """Once its connection is made, a protocol from `create_protocol` must release the permit."""
+
+    def __init__(
+        self,
+        create_protocol: Callable[[ConnectionPermit], asyncio.Protocol],
+        max_connections: int,
+        handshake_timeout_ms: int,
+    ) -> None:
+        self.share = FairShare(max_connections)
+        self.refused_count = 0
+        self._create_protocol = create_protocol
+        self._handshake_timeout_ms = handshake_timeout_ms
+
+    async def serve(self, bound_socket: socket.socket, tls_context: ssl.SSLContext | None) -> None:
+        """Accept connections until cancelled, then close `bound_socket`."""
+        with bound_socket:
+            check_listener(bound_socket, is_encrypted=tls_context is not None)
+            bound_socket.setblocking(False)
+            bound_socket.listen(LISTEN_BACKLOG)
+            async with asyncio.TaskGroup() as tasks:
+                while True:
+                    await _wait_until_readable(bound_socket)
+                    try:
+                        for _ in range(_MAX_ACCEPTS_PER_ITERATION):
+                            self._accept_connection(bound_socket, tls_context, tasks)
+                    except (BlockingIOError, ConnectionError):
+                        continue
+                    except OSError as error:
+                        logger.warning("cannot accept connections: %s", error)
+                        await asyncio.sleep(_ACCEPT_RETRY_SECONDS)
+
+    def _accept_connection(
+        self,
+        bound_socket: socket.socket,
+        tls_context: ssl.SSLContext | None,
+        tasks: asyncio.TaskGroup,
+    ) -> None:
+        connection, (host, *_) = bound_socket.accept()
+        address = _group_address(host)
+        if self.share.try_acquire(address):
+            permit = ConnectionPermit(self.share, address)
+            tasks.create_task(self._open_connection(connection, tls_context, permit))
+        else:
+            self.refused_count += 1
+            connection.close()
+
+    async def _open_connection(
+        self,
+        connection: socket.socket,
+        tls_context: ssl.SSLContext | None,
+        permit: ConnectionPermit,
+    ) -> None:
+        try:
+            await asyncio.get_running_loop().connect_accepted_socket(
+                lambda: self._create_protocol(permit),
+                connection,
+                ssl=tls_context,
+                ssl_handshake_timeout=self._handshake_timeout_ms / 1000 if tls_context else None,
+            )
+        except Exception as error:  # One connection's failure must not end the listener.
+            if not isinstance(error, OSError):
+                logger.exception("cannot open a connection from %s", permit.address)
+            permit.release()
+
+
+async def _wait_until_readable(bound_socket: socket.socket) -> None:
+    loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_reader(bound_socket, is_readable.set)
+    try:
+        await is_readable.wait()
+    finally:
+        loop.remove_reader(bound_socket)
+
+
+def _group_address(host: str) -> str:
+    if ":" not in host:
+        return host
+    address = ipaddress.IPv6Address(host)
+    prefix = ipaddress.IPv6Network((int(address), _IPV6_PREFIX_BITS), strict=False)
+    return str(address.ipv4_mapped or prefix)
