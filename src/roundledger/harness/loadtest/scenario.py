@@ -140,6 +140,8 @@ class Fault(Struct, frozen=True, forbid_unknown_fields=True):
     after_seconds: Delay = 0
     # None: it is never undone.
     duration_seconds: Delay | None = None
+    # `duration_seconds` then starts at this round's commit.
+    until_round: Positive | None = None
 
     latency_seconds: Seconds | None = None
     copy_round: Positive | None = None
@@ -147,6 +149,8 @@ class Fault(Struct, frozen=True, forbid_unknown_fields=True):
     offset_seconds: Annotated[float, Meta(ge=-1e9, le=1e9)] | None = None
 
     def __post_init__(self) -> None:
+        if self.until_round and self.duration_seconds is None:
+            raise ValueError("until_round needs duration_seconds, which may be 0")
         for name in _KIND_SETTINGS.values():
             is_needed = _KIND_SETTINGS.get(self.kind) == name
             if is_needed == (getattr(self, name) is None):
