@@ -99,7 +99,6 @@ class LocalCluster:
     async def __aenter__(self) -> Self:
         async with AsyncExitStack() as stack:
             stack.enter_context(lock_directory(self.directory.nodes_path))
-            self.directory.ephemeral_urls_path.unlink(missing_ok=True)
             self.node_urls = self.directory.read_urls().urls
             if self._uses_ephemeral_ports:
                 self._assign_ephemeral_ports(stack)
@@ -247,9 +246,7 @@ class LocalCluster:
             )
         if self._links:
             self._links.apply_conditions()
-        urls_path = self.directory.ephemeral_urls_path
-        msgspec.structs.replace(self.directory.read_urls(), urls=self.node_urls).write(urls_path)
-        stack.callback(urls_path.unlink, missing_ok=True)
+        stack.enter_context(self.directory.publish_ephemeral_urls(self.node_urls))
 
     def _detach_processes(self, node_names: Sequence[str]) -> list[ChildProcess]:
         processes = []

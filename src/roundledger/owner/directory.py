@@ -1,9 +1,13 @@
 """The layout of a run directory, and its public part."""
 
+import fcntl
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from roundledger.network.tls import ServerTrust
 from roundledger.protocol.errors import ConfigurationError
@@ -32,7 +36,7 @@ class RunDirectory:
         self.path = path
         self.run_file_path = path / "run.toml"
         self.urls_path = path / "urls.toml"
-        # Takes precedence while a local cluster runs on ephemeral ports.
+        # Takes precedence while a local cluster on ephemeral ports holds its lock.
         self.ephemeral_urls_path = path / "ephemeral-urls.toml"
         self.authority_path = path / "ca.pem"
         self.peers_path = path / "peers.pem"
@@ -49,13 +53,31 @@ class RunDirectory:
         return read_manifest(self.path)
 
     def read_urls(self) -> ClusterUrls:
-        is_ephemeral = self.ephemeral_urls_path.exists()
-        return read_settings(
-            self.ephemeral_urls_path if is_ephemeral else self.urls_path, ClusterUrls
-        )
+        path = self.ephemeral_urls_path if _is_locked(self.ephemeral_urls_path) else self.urls_path
+        return read_settings(path, ClusterUrls)
+
+    @contextmanager
+    def publish_ephemeral_urls(self, urls: dict[str, str]) -> Iterator[None]:
+        """Override urls.toml until the block ends or this process dies."""
+        replace(self.read_urls(), urls=urls).write(self.ephemeral_urls_path)
+        with self.ephemeral_urls_path.open("ab") as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            try:
+                yield
+            finally:
+                self.ephemeral_urls_path.unlink(missing_ok=True)
 
     def read_trust(self) -> ServerTrust:
         return ServerTrust(self.read_run().manifest.owner_key, self.read_urls().own_certificates)
 
     def get_node_directory(self, node_name: str) -> NodeDirectory:
         return NodeDirectory(self.nodes_path / node_name)
+
+
+def _is_locked(path: Path) -> bool:
+    try:
+        with suppress(FileNotFoundError), path.open("rb") as file:
+            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return True
+    return False
