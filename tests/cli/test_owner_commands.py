@@ -16,6 +16,7 @@ from roundledger.cli.output import escape_text
 from roundledger.client.invitation import parse_invitation
 from roundledger.owner.directory import RunDirectory
 from roundledger.protocol.errors import ConfigurationError
+from roundledger.server.config import read_key_file
 from roundledger.verify.checkpoint_files import load_checkpoint
 from tests.support.commands import (
     create_small_run,
@@ -39,6 +40,23 @@ def test_help_lists_every_command_and_imports_no_library():
         assert callable(
             getattr(importlib.import_module(f"roundledger.cli.{module_name}"), attribute)
         )
+
+
+def test_help_of_each_command_imports_no_heavy_module():
+    program = """
+import contextlib, sys
+from roundledger.cli.main import COMMANDS, main
+for name in COMMANDS:
+    sys.argv[1:] = [name, "--help"]
+    with contextlib.suppress(SystemExit):
+        main()
+print(*sys.modules, file=sys.stderr)
+"""
+    command = [sys.executable, "-c", program]
+    result = subprocess.run(command, capture_output=True, text=True, check=True)
+    heavy_modules = {"asyncio", "cryptography", "msgspec", "nacl", "numba", "numpy", "rich"}
+    assert not heavy_modules & set(result.stderr.split())
+    assert all(f"Usage: roundledger {name} " in result.stdout for name in COMMANDS)
 
 
 def test_text_cannot_control_the_terminal():
@@ -87,7 +105,8 @@ def check_orders(path, tmp_path):
     wait_for_status(path, lambda status: status["host_count"] == 1)
 
     public_path = tmp_path / "public"
-    shutil.copytree(path, public_path, ignore=shutil.ignore_patterns("owner", "nodes", "logs"))
+    RunDirectory(path).read_urls().write(public_path / "urls.toml")
+    shutil.copy(path / "manifest.bin", public_path)
     run_json("pause", path, "--output", tmp_path / "pause.order")
     for _ in range(2):
         run_json("submit", public_path, tmp_path / "pause.order")
@@ -104,6 +123,17 @@ def check_orders(path, tmp_path):
     assert order["action"]["policy"]["sample_ppm"] == 1_000_000
 
 
+def check_logs(path, invite):
+    logs = "".join(log_path.read_text() for log_path in path.parent.rglob("*.log"))
+    for phrase in ("round 1 is committed", "round 1 is final", "(pause) is applied"):
+        assert phrase in logs
+    key_paths = [path / "owner" / "owner.key", *path.glob("nodes/*/keys/signing-*.key")]
+    secrets = [invite, "PRIVATE KEY"]
+    for seed in map(read_key_file, key_paths):
+        secrets += [seed.hex(), json.dumps(repr(seed))[1:-1]]
+    assert not [secret for secret in secrets if secret in logs]
+
+
 def test_orders_key_rotation_and_continuation(tmp_path):
     path, rotation_path = tmp_path / "run", tmp_path / "rotation.order"
     owner = create_small_run(path, replica_count=1, tls_on_loopback=True)
@@ -111,7 +141,8 @@ def test_orders_key_rotation_and_continuation(tmp_path):
     rotation = run_json("amend", "keys", path, "replica-0", "--output", rotation_path)
     with start_cluster(path) as cluster:
         url = cluster["node_urls"]["replica-0"]
-        join = ("join", run_command("invite", path).stdout, "--state-directory", tmp_path / "host")
+        invite = run_command("invite", path).stdout.strip()
+        join = ("join", invite, "--state-directory", tmp_path / "host")
         with start_command(tmp_path / "join.log", *join, "--json"):
             wait_for_status(path, lambda status: status["final_round"])
             check_orders(path, tmp_path)
@@ -129,6 +160,7 @@ def test_orders_key_rotation_and_continuation(tmp_path):
     for log_path in (path / "logs").iterdir():
         records = [json.loads(line) for line in log_path.read_text().splitlines()]
         assert (records[-1]["node"], records[-1]["message"]) == (log_path.stem, "stopped")
+    check_logs(path, invite)
 
     child_path = tmp_path / "child"
     run_json("init", child_path, "--from", tmp_path / "checkpoint", "--owner-key", owner_key,
@@ -141,6 +173,20 @@ def test_orders_key_rotation_and_continuation(tmp_path):
         invite = run_command("invite", child_path).stdout
         run_json("join", invite, "--state-directory", tmp_path / "child-host")
         assert run_json("status", child_path)["final_round"] == 1
+
+
+def test_invites_do_not_name_the_ephemeral_ports_of_a_killed_cluster(tmp_path):
+    def get_invite_url():
+        return parse_invitation(run_command("invite", tmp_path).stdout).replica_urls[0]
+
+    create_small_run(tmp_path, replica_count=1)
+    configured_url = get_invite_url()
+    with start_command(tmp_path / "up.log", "up", tmp_path, "--ephemeral-ports", "--json") as child:
+        ephemeral_url = json.loads(child.stdout.readline())["node_urls"]["replica-0"]
+        assert get_invite_url() == ephemeral_url != configured_url
+        child.kill()
+    assert RunDirectory(tmp_path).ephemeral_urls_path.exists()
+    assert get_invite_url() == configured_url
 
 
 def test_node_refuses_the_data_of_another_run(tmp_path):

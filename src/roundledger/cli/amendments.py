@@ -8,13 +8,7 @@ import typer
 from roundledger.cli.options import JsonOption, RunDirectoryArgument, check_new_file
 from roundledger.cli.orders import OutputOption, issue_order, save_orders
 from roundledger.cli.output import print_report
-from roundledger.owner.credentials import reissue_server_identity, rotate_beacon, rotate_node_keys
-from roundledger.owner.directory import RunDirectory
-from roundledger.owner.settings import RunSettings
-from roundledger.owner.signing import Owner
 from roundledger.protocol.errors import ConfigurationError
-from roundledger.protocol.orders import AmendAuditPolicy
-from roundledger.storage.settings_files import read_settings
 
 app = typer.Typer()
 
@@ -29,6 +23,11 @@ def amend_audit_policy(
     directory: RunDirectoryArgument, output: OutputOption = None, as_json: JsonOption = False
 ) -> None:
     """Apply the [audits] table of run.toml to later seals."""
+    from roundledger.owner.directory import RunDirectory
+    from roundledger.owner.settings import RunSettings
+    from roundledger.protocol.orders import AmendAuditPolicy
+    from roundledger.storage.settings_files import read_settings
+
     settings = read_settings(RunDirectory(directory).run_file_path, RunSettings)
     issue_order(directory, AmendAuditPolicy(settings.audits.build_policy()), output, as_json)
 
@@ -41,6 +40,9 @@ def replace_node_keys(
     as_json: JsonOption = False,
 ) -> None:
     """Replace every secret of a node whose directory leaked."""
+    from roundledger.owner.credentials import rotate_node_keys
+    from roundledger.owner.signing import Owner
+
     check_new_file(output)
     owner = Owner(directory)
     if output is None and node in owner.run.manifest.list_replica_names():
@@ -59,6 +61,9 @@ def replace_beacon(
     as_json: JsonOption = False,
 ) -> None:
     """Start a new beacon chain before the current one ends."""
+    from roundledger.owner.credentials import rotate_beacon
+    from roundledger.owner.signing import Owner
+
     check_new_file(output)
     owner = Owner(directory)
     save_orders(owner, [rotate_beacon(owner)], output, _ACTIVATION_STEPS, as_json)
@@ -69,6 +74,9 @@ def reissue_certificate(
     directory: RunDirectoryArgument, node: _NodeArgument, as_json: JsonOption = False
 ) -> None:
     """Certify a node for its new host name in urls.toml."""
+    from roundledger.owner.credentials import reissue_server_identity
+    from roundledger.owner.signing import Owner
+
     reissue_server_identity(Owner(directory), node)
     message = f"Copy nodes/{node}/keys/server.pem to its server, and restart {node}."
     print_report({"node": node}, message, as_json=as_json)

@@ -10,10 +10,6 @@ import typer
 from roundledger.cli.downstream import OwnerKeyOption, UrlArgument, query_run, show_progress
 from roundledger.cli.options import JsonOption
 from roundledger.cli.output import print_report
-from roundledger.verify.checkpoint_files import load_checkpoint
-from roundledger.verify.fetch import Selection, fetch_checkpoint
-from roundledger.verify.generation import generate_text
-from roundledger.verify.model_card import NON_FINAL_WARNING, describe_audits
 
 MAX_GENERATED_BYTES = 100_000
 
@@ -37,6 +33,9 @@ def download_checkpoint(
     as_json: JsonOption = False,
 ) -> None:
     """Download a checkpoint as safetensors, with its certificate and a model card."""
+    from roundledger.verify.fetch import Selection, fetch_checkpoint
+    from roundledger.verify.model_card import NON_FINAL_WARNING, describe_audits
+
     selection = Selection(round_number, allow_non_final, allow_advisory, fully_verified)
     fetch = partial(fetch_checkpoint, output_directory=output, selection=selection)
     with show_progress("Downloading weights", counts_bytes=True) as report_progress:
@@ -67,6 +66,9 @@ def sample_text(
     as_json: JsonOption = False,
 ) -> None:
     """Sample text from a checkpoint."""
+    from roundledger.verify.checkpoint_files import load_checkpoint
+    from roundledger.verify.generation import generate_text
+
     loaded, prompt_bytes = load_checkpoint(checkpoint, owner_key=None), os.fsencode(prompt)
     sample = generate_text(loaded, prompt_bytes, length, temperature, seed)
     text = (prompt_bytes + sample).decode(errors="replace")

@@ -1,30 +1,29 @@
 """`init` and `invite`."""
 
+from __future__ import annotations
+
 import shlex
 import sys
 from enum import StrEnum
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
-import msgspec
 import typer
 
 from roundledger.cli.options import (
     JsonOption,
+    MachinesOption,
     RunDirectoryArgument,
     check_new_file,
     parse_owner_key,
 )
 from roundledger.cli.output import print_report
-from roundledger.client.invitation import format_invitation
-from roundledger.owner.creation import create_run, format_run_file
-from roundledger.owner.directory import RunDirectory
-from roundledger.owner.parent import ParentCheckpoint, load_parent_checkpoint
-from roundledger.owner.settings import RunSettings
-from roundledger.owner.signing import MAX_INVITES_PER_CALL, Owner
 from roundledger.protocol.errors import ConfigurationError
-from roundledger.storage.local_files import write_file
-from roundledger.storage.settings_files import convert_settings, read_settings
+
+if TYPE_CHECKING:
+    from roundledger.owner.parent import ParentCheckpoint
+    from roundledger.owner.settings import RunSettings
+    from roundledger.owner.signing import Owner
 
 
 class InviteRole(StrEnum):
@@ -40,10 +39,7 @@ def initialize_run(
     ] = False,
     name: Annotated[str | None, typer.Option(help="The run's name.")] = None,
     text: Annotated[Path | None, typer.Option(help="The training text.")] = None,
-    machines: Annotated[
-        list[str] | None,
-        typer.Option("--machine", help="A server's host name. Repeat it for each server."),
-    ] = None,
+    machines: MachinesOption = None,
     replicas: Annotated[int | None, typer.Option(help="The number of replicas.")] = None,
     round_seconds: Annotated[float | None, typer.Option(help="The length of a round.")] = None,
     rounds: Annotated[int | None, typer.Option(help="End the run after this round.")] = None,
@@ -60,6 +56,13 @@ def initialize_run(
 
     If that file does not exist, it is written from the options and the defaults.
     """
+    from roundledger.owner.creation import create_run, format_run_file
+    from roundledger.owner.directory import RunDirectory
+    from roundledger.owner.parent import load_parent_checkpoint
+    from roundledger.owner.settings import RunSettings
+    from roundledger.storage.local_files import write_file
+    from roundledger.storage.settings_files import read_settings
+
     if (checkpoint is None) != (owner_key is None):
         raise ConfigurationError("--from and --owner-key must be given together")
     parent = None
@@ -97,6 +100,11 @@ def initialize_run(
 
 
 def _build_settings(overrides: dict[str, object], parent: ParentCheckpoint | None) -> RunSettings:
+    import msgspec
+
+    from roundledger.owner.settings import RunSettings
+    from roundledger.storage.settings_files import convert_settings
+
     defaults = RunSettings(training=parent.build_training_settings()) if parent else RunSettings()
     document = msgspec.to_builtins(defaults)
     for dotted_name, value in overrides.items():
@@ -129,9 +137,7 @@ def _report_run(owner: Owner, as_json: bool) -> None:
 
 def create_invites(
     directory: RunDirectoryArgument,
-    count: Annotated[
-        int, typer.Option(min=1, max=MAX_INVITES_PER_CALL, help="The number of invites.")
-    ] = 1,
+    count: Annotated[int, typer.Option(min=1, help="The number of invites.")] = 1,
     role: Annotated[
         InviteRole, typer.Option(case_sensitive=False, help="What the holder may do.")
     ] = InviteRole.HOST,
@@ -141,6 +147,10 @@ def create_invites(
     as_json: JsonOption = False,
 ) -> None:
     """Print one invite per line. Each is a secret, and enrolls one key."""
+    from roundledger.client.invitation import format_invitation
+    from roundledger.owner.signing import Owner
+    from roundledger.storage.local_files import write_file
+
     check_new_file(output)
     invitations = Owner(directory).create_invitations(
         count, is_host=role != InviteRole.AUDITOR, is_auditor=role != InviteRole.HOST

@@ -1,17 +1,12 @@
 """`roundledger demo`."""
 
-import tempfile
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
-from roundledger.cli.demo_view import TerminalDemoView
 from roundledger.cli.options import JsonOption
 from roundledger.cli.output import print_json
-from roundledger.harness import demo
-from roundledger.owner.creation import read_text
-from roundledger.training.dataset import load_default_text
 
 
 def run_demo(
@@ -27,6 +22,13 @@ def run_demo(
     as_json: JsonOption = False,
 ) -> None:
     """Train a small decoder on local processes, convict the cheaters and replay the result."""
+    import tempfile
+
+    from roundledger.cli.demo_view import TerminalDemoView
+    from roundledger.harness import demo
+    from roundledger.owner.creation import read_text
+    from roundledger.training.dataset import load_default_text
+
     settings = demo.DemoSettings(host_count=hosts, round_count=rounds, cheater_count=cheaters)
     training_text = load_default_text() if text is None else read_text(text)
     directory = directory or Path(tempfile.mkdtemp(prefix="roundledger-demo-"))

@@ -1,19 +1,19 @@
 """What the commands for downstream users share: options, a connection and a progress bar."""
 
-import asyncio
+from __future__ import annotations
+
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager
-from typing import Annotated, TypeVar
+from typing import TYPE_CHECKING, Annotated, TypeVar
 
 import typer
-from rich.console import Console
-from rich.progress import DownloadColumn, MofNCompleteColumn, Progress
 
 from roundledger.cli.options import parse_owner_key
-from roundledger.client.connection import connect_run
-from roundledger.client.session import Session
-from roundledger.protocol.manifest import Run
-from roundledger.verify.reporting import ProgressCallback
+
+if TYPE_CHECKING:
+    from roundledger.client.session import Session
+    from roundledger.protocol.manifest import Run
+    from roundledger.verify.reporting import ProgressCallback
 
 T = TypeVar("T")
 
@@ -25,6 +25,10 @@ OptionalOwnerKeyOption = Annotated[
 
 
 def query_run(url: str, owner_key: str, query: Callable[[Session, Run], Awaitable[T]]) -> T:
+    import asyncio
+
+    from roundledger.client.connection import connect_run
+
     async def run_query() -> T:
         async with connect_run(url, parse_owner_key(owner_key), system_roots=True) as connection:
             return await query(connection.session, connection.run)
@@ -35,6 +39,9 @@ def query_run(url: str, owner_key: str, query: Callable[[Session, Run], Awaitabl
 @contextmanager
 def show_progress(description: str, *, counts_bytes: bool = False) -> Iterator[ProgressCallback]:
     """Draw a progress bar on standard error, if that is a terminal."""
+    from rich.console import Console
+    from rich.progress import DownloadColumn, MofNCompleteColumn, Progress
+
     console = Console(stderr=True)
     count_column = DownloadColumn() if counts_bytes else MofNCompleteColumn()
     columns = (*Progress.get_default_columns(), count_column)

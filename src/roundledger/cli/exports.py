@@ -1,8 +1,10 @@
 """`export` and `replay`."""
 
+from __future__ import annotations
+
 from functools import partial
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
@@ -15,9 +17,9 @@ from roundledger.cli.downstream import (
 from roundledger.cli.options import JsonOption, parse_owner_key
 from roundledger.cli.output import print_report
 from roundledger.network.runtime import count_usable_cores
-from roundledger.verify.export import export_run
-from roundledger.verify.model_card import describe_advisory
-from roundledger.verify.replay import ReplayReport, replay_export
+
+if TYPE_CHECKING:
+    from roundledger.verify.replay import ReplayReport
 
 ExportArgument = Annotated[Path, typer.Argument(help="The directory of the export.")]
 
@@ -29,6 +31,8 @@ def download_export(
     as_json: JsonOption = False,
 ) -> None:
     """Download all that `replay` needs. Run it again to resume, repair or extend the export."""
+    from roundledger.verify.export import export_run
+
     with show_progress("Exporting rounds") as report_progress:
         export = partial(export_run, root=directory, report_progress=report_progress)
         finalization = query_run(url, owner_key, export).finalization
@@ -53,6 +57,8 @@ def replay_directory(
     as_json: JsonOption = False,
 ) -> None:
     """Check an export's ledger and derive every final checkpoint from it. Needs no server."""
+    from roundledger.verify.replay import replay_export
+
     with show_progress("Replaying rounds") as report_progress:
         report = replay_export(
             directory,
@@ -70,6 +76,8 @@ def replay_directory(
 
 
 def _format_report(report: ReplayReport) -> list[str]:
+    from roundledger.verify.model_card import describe_advisory
+
     counts = (
         f"{name.replace('_', ' ')} {count:,}" for name, count in report.checked_counts.items()
     )

@@ -1,22 +1,21 @@
 """`roundledger loadtest`."""
 
+from __future__ import annotations
+
 import sys
-import tempfile
 import time
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from roundledger.cli.options import JsonOption
+from roundledger.cli.options import JsonOption, MachinesOption
 from roundledger.cli.output import print_report
-from roundledger.harness.loadtest.report import LoadReport
-from roundledger.harness.loadtest.runner import create_scenario_run, run_scenario
-from roundledger.harness.loadtest.scenario import read_scenario
-from roundledger.owner.creation import read_text
-from roundledger.protocol.encoding import convert_to_json
 from roundledger.protocol.errors import ConfigurationError
+
+if TYPE_CHECKING:
+    from roundledger.harness.loadtest.report import LoadReport
 
 
 def run_loadtest(
@@ -26,6 +25,7 @@ def run_loadtest(
     ] = None,
     replicas: Annotated[int | None, typer.Option(help="Overrides replica_count.")] = None,
     seed: Annotated[int | None, typer.Option(help="Overrides the scenario's seed.")] = None,
+    machines: MachinesOption = None,
     create_only: Annotated[
         bool, typer.Option("--create-only", help="Create the run, to deploy its nodes yourself.")
     ] = False,
@@ -35,9 +35,18 @@ def run_loadtest(
     as_json: JsonOption = False,
 ) -> None:
     """Run hosts, auditors, readers and faults against real processes, and check every reply."""
+    import tempfile
+
+    from roundledger.harness.loadtest.runner import create_scenario_run, run_scenario
+    from roundledger.harness.loadtest.scenario import read_scenario
+    from roundledger.owner.creation import read_text
+    from roundledger.protocol.encoding import convert_to_json
+
     if attach and (create_only or directory is None):
         raise ConfigurationError("--attach needs --directory and excludes --create-only")
-    scenario = read_scenario(scenario_file, replica_count=replicas, seed=seed)
+    scenario = read_scenario(
+        scenario_file, replica_count=replicas, seed=seed, machines=machines or None
+    )
     text_file = None if attach else scenario.run.training.text_file
     text = read_text(scenario_file.parent / text_file) if text_file else None
     directory = directory or Path(tempfile.mkdtemp(prefix="roundledger-loadtest-"))

@@ -1,18 +1,19 @@
 """`up` and `node`."""
 
-import asyncio
-import logging
+from __future__ import annotations
+
 import signal
 from contextlib import suppress
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from roundledger.cli.options import JsonOption, RunDirectoryArgument
 from roundledger.cli.output import print_report
-from roundledger.harness.cluster import LocalCluster
-from roundledger.server.process import run_node
+
+if TYPE_CHECKING:
+    from roundledger.harness.cluster import LocalCluster
 
 
 def start_node(
@@ -22,6 +23,8 @@ def start_node(
     ] = None,
 ) -> None:
     """Run one node until SIGTERM or Ctrl-C. It logs JSON lines to standard error."""
+    from roundledger.server.process import run_node
+
     raise typer.Exit(run_node(directory, data_directory=data_directory))
 
 
@@ -37,6 +40,11 @@ def start_cluster(
     as_json: JsonOption = False,
 ) -> None:
     """Run every node of DIRECTORY until SIGTERM or Ctrl-C, and restart any that crashes."""
+    import asyncio
+    import logging
+
+    from roundledger.harness.cluster import LocalCluster
+
     logging.basicConfig(format="warning: %(message)s")
     cluster = LocalCluster(directory, ephemeral_ports=ephemeral_ports)
 
@@ -51,6 +59,8 @@ def start_cluster(
 
 
 async def _serve_cluster(cluster: LocalCluster, as_json: bool) -> None:
+    import asyncio
+
     async with cluster:
         print_report(
             {"node_urls": cluster.node_urls, "pids": cluster.get_pids()},

@@ -9,6 +9,10 @@ import typer
 from roundledger.protocol.errors import ConfigurationError
 
 JsonOption = Annotated[bool, typer.Option("--json", help="Print one JSON object as the last line.")]
+MachinesOption = Annotated[
+    list[str] | None,
+    typer.Option("--machine", help="A server's host name. Repeat it for each server."),
+]
 RunDirectoryArgument = Annotated[Path, typer.Argument(help="The run directory.")]
 
 

@@ -1,26 +1,23 @@
 """`revoke`, `reinstate`, `pause`, `resume`, `end` and `submit`."""
 
-import asyncio
+from __future__ import annotations
+
 import re
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from roundledger.cli.options import JsonOption, RunDirectoryArgument, check_new_file
 from roundledger.cli.output import print_report
-from roundledger.owner.directory import RunDirectory
-from roundledger.owner.requests import submit_orders
-from roundledger.owner.signing import (
-    MAX_PARTICIPANTS_PER_ORDER,
-    Owner,
-    read_order_file,
-    write_order_file,
-)
 from roundledger.protocol.errors import ConfigurationError
-from roundledger.protocol.orders import Action, EndRun, Order, Pause, Reinstate, Resume, Revoke
-from roundledger.protocol.signatures import Signed
+
+if TYPE_CHECKING:
+    from roundledger.owner.directory import RunDirectory
+    from roundledger.owner.signing import Owner
+    from roundledger.protocol.orders import Action, Order
+    from roundledger.protocol.signatures import Signed
 
 OutputOption = Annotated[
     Path | None,
@@ -41,6 +38,8 @@ def revoke_participants(
 
     The index of an unredeemed invite withdraws that invite.
     """
+    from roundledger.protocol.orders import Revoke
+
     issue_order(directory, Revoke(parse_indexes(participants)), output, as_json)
 
 
@@ -51,6 +50,8 @@ def reinstate_participants(
     as_json: JsonOption = False,
 ) -> None:
     """Undo a revocation. A conviction is permanent."""
+    from roundledger.protocol.orders import Reinstate
+
     issue_order(directory, Reinstate(parse_indexes(participants)), output, as_json)
 
 
@@ -58,6 +59,8 @@ def pause_run(
     directory: RunDirectoryArgument, output: OutputOption = None, as_json: JsonOption = False
 ) -> None:
     """Open no new round. Audits, disputes, re-derivation and finalization continue."""
+    from roundledger.protocol.orders import Pause
+
     issue_order(directory, Pause(), output, as_json)
 
 
@@ -65,6 +68,8 @@ def resume_run(
     directory: RunDirectoryArgument, output: OutputOption = None, as_json: JsonOption = False
 ) -> None:
     """Undo a pause."""
+    from roundledger.protocol.orders import Resume
+
     issue_order(directory, Resume(), output, as_json)
 
 
@@ -72,6 +77,8 @@ def end_run(
     directory: RunDirectoryArgument, output: OutputOption = None, as_json: JsonOption = False
 ) -> None:
     """Make the latest opened round the last one. This cannot be undone."""
+    from roundledger.protocol.orders import EndRun
+
     issue_order(directory, EndRun(), output, as_json)
 
 
@@ -87,6 +94,9 @@ def submit_order_file(
     as_json: JsonOption = False,
 ) -> None:
     """Submit signed orders. DIRECTORY needs only manifest.bin and urls.toml."""
+    from roundledger.owner.directory import RunDirectory
+    from roundledger.owner.signing import Owner, read_order_file
+
     run_directory = RunDirectory(directory)
     orders = read_order_file(order_file, run_directory.read_run())
     if sign_again:
@@ -95,6 +105,8 @@ def submit_order_file(
 
 
 def issue_order(directory: Path, action: Action, output: Path | None, as_json: bool) -> None:
+    from roundledger.owner.signing import Owner
+
     check_new_file(output)
     owner = Owner(directory)
     if output:
@@ -106,6 +118,8 @@ def issue_order(directory: Path, action: Action, output: Path | None, as_json: b
 def save_orders(
     owner: Owner, actions: Sequence[Action], output: Path, next_step: str, as_json: bool
 ) -> None:
+    from roundledger.owner.signing import write_order_file
+
     orders = [owner.sign_order(action) for action in actions]
     write_order_file(output, orders)
     report = {"orders": [order.body for order in orders], "output": str(output)}
@@ -113,6 +127,8 @@ def save_orders(
 
 
 def parse_indexes(arguments: Sequence[str]) -> tuple[int, ...]:
+    from roundledger.owner.signing import MAX_PARTICIPANTS_PER_ORDER
+
     indexes: set[int] = set()
     for word in " ".join(arguments).replace(",", " ").split() or [""]:
         match = re.fullmatch(r"([0-9]{1,15})(?:-([0-9]{1,15}))?", word)
@@ -130,6 +146,10 @@ def parse_indexes(arguments: Sequence[str]) -> tuple[int, ...]:
 def _submit_and_report(
     directory: RunDirectory, orders: Sequence[Signed[Order]], as_json: bool
 ) -> None:
+    import asyncio
+
+    from roundledger.owner.requests import submit_orders
+
     position = asyncio.run(submit_orders(directory, orders))
     bodies = [order.body for order in orders]
     lines = [

@@ -3,8 +3,6 @@
 import json
 import sys
 
-from roundledger.protocol.encoding import convert_to_json
-
 
 def escape_text(text: str) -> str:
     """Replace control characters, line breaks and direction overrides with visible escapes."""
@@ -17,6 +15,8 @@ def print_lines(*lines: str) -> None:
 
 def print_json(report: object) -> None:
     """Print a dictionary or struct as one line, with bytes in hexadecimal."""
+    from roundledger.protocol.encoding import convert_to_json
+
     print(json.dumps(convert_to_json(report)), flush=True)
 
 

@@ -1,20 +1,21 @@
 """`verify` and `proof`."""
 
+from __future__ import annotations
+
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from roundledger.cli.downstream import OwnerKeyOption, UrlArgument, query_run
 from roundledger.cli.options import JsonOption, check_new_file, parse_owner_key
 from roundledger.cli.output import print_report
-from roundledger.client.session import Session
 from roundledger.protocol.errors import ConfigurationError
-from roundledger.protocol.manifest import Run
-from roundledger.verify import downloads
-from roundledger.verify.findings import CHECK_DESCRIPTIONS, verify_evidence, verify_file
-from roundledger.verify.model_card import describe_audits
-from roundledger.verify.proof_files import Evidence, write_proof_file
+
+if TYPE_CHECKING:
+    from roundledger.client.session import Session
+    from roundledger.protocol.manifest import Run
+    from roundledger.verify.proof_files import Evidence
 
 ADVISORY_EXIT_STATUS = 3
 
@@ -29,6 +30,10 @@ def check_file(
 
     The exit status is 1 if it is not valid, and 3 if it is valid but its round has an advisory.
     """
+    from roundledger.verify import downloads
+    from roundledger.verify.findings import CHECK_DESCRIPTIONS, verify_file
+    from roundledger.verify.model_card import describe_audits
+
     findings = verify_file(file, parse_owner_key(owner_key))
     if url is not None:
         if (known := findings.certificate) is None:
@@ -71,6 +76,10 @@ def download_proof(
     as_json: JsonOption = False,
 ) -> None:
     """Download the proof that convicted a participant or, with --round, an inclusion proof."""
+
+    from roundledger.verify import downloads
+    from roundledger.verify.findings import verify_evidence
+    from roundledger.verify.proof_files import write_proof_file
 
     async def fetch_evidence(session: Session, run: Run) -> Evidence:
         if round_number is None:

@@ -1,18 +1,18 @@
 """`status`."""
 
-import asyncio
+from __future__ import annotations
+
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from roundledger.cli.options import JsonOption, parse_owner_key
 from roundledger.cli.output import print_report
-from roundledger.client.connection import connect_run
-from roundledger.owner.directory import RunDirectory
-from roundledger.owner.requests import fetch_best_status
-from roundledger.protocol.api.reads import Status
 from roundledger.protocol.errors import ConfigurationError
+
+if TYPE_CHECKING:
+    from roundledger.protocol.api.reads import Status
 
 
 def show_status(
@@ -23,6 +23,11 @@ def show_status(
     as_json: JsonOption = False,
 ) -> None:
     """Show the run's progress, the health of its nodes and what it is waiting for."""
+    import asyncio
+
+    from roundledger.owner.directory import RunDirectory
+    from roundledger.owner.requests import fetch_best_status
+
     if "://" not in source:
         status = asyncio.run(fetch_best_status(RunDirectory(Path(source))))
     elif owner_key is None:
@@ -33,6 +38,8 @@ def show_status(
 
 
 async def _fetch_status(url: str, owner_key: bytes) -> Status:
+    from roundledger.client.connection import connect_run
+
     async with connect_run(url, owner_key, system_roots=True) as connection:
         return await connection.fetch_status()
 
