@@ -5,6 +5,7 @@ import json
 import signal
 import subprocess
 import sys
+from contextlib import ExitStack
 
 import pytest
 
@@ -100,6 +101,21 @@ def test_volunteers_complete_a_run_without_its_source_text(tmp_path, monkeypatch
     assert [path.stat().st_mode & 0o777 for path in key_paths] == [0o600, 0o600]
     key_paths[0].chmod(0o644)
     assert "chmod 600" in run_failing(*join)
+
+
+def test_two_volunteers_audit_each_other(tmp_path):
+    owner, log_path = create_run_without_source_text(tmp_path), tmp_path / "volunteers.log"
+    with start_cluster(tmp_path), ExitStack() as stack:
+        volunteers = []
+        for index, invitation in enumerate(owner.create_invitations(2, is_auditor=True)):
+            options = ("--audit", "--state-directory", tmp_path / f"state-{index}", "--json")
+            command = start_command(log_path, "join", format_invitation(invitation), *options)
+            volunteers.append(stack.enter_context(command))
+        for report in map(read_report, volunteers):
+            assert (report["outcome"], report["credited_rounds"]) == ("run_complete", LAST_ROUND)
+            assert report["passed_audits"] >= 1
+            assert report["challenges"] == 0
+    assert log_path.read_text() == ""
 
 
 def test_bad_arguments_name_the_cause(tmp_path):
