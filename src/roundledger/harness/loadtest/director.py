@@ -143,6 +143,10 @@ class Director:
             await (fleet.pause_participants if is_pause else fleet.stop_participants)(indexes)
         if fault.duration_seconds is None:
             return
+        if fault.until_round:
+            self._active_fault_count -= 1  # A run that stalls never commits that round.
+            await self._timeline.wait_for_event(LedgerEvent.COMMIT, fault.until_round)
+            self._active_fault_count += 1
         await asyncio.sleep(fault.duration_seconds)
         if undo:
             undo()

@@ -1,0 +1,54 @@
+"""Small versions of the fault scenarios, on real processes."""
+
+from collections import defaultdict
+
+import pytest
+
+from roundledger.harness.loadtest.history import iterate_calls, read_summary
+from roundledger.harness.loadtest.runner import HISTORY_DIRECTORY, run_scenario
+from tests.loadtest.support import read_small_scenario
+
+
+def run_small_scenario(name, directory):
+    scenario = read_small_scenario(name)
+    report = run_scenario(scenario, directory, report_progress=print)
+    summary = read_summary(directory / HISTORY_DIRECTORY)
+    assert report.violation_messages == []
+    assert report.skipped_faults == []
+    assert report.final_rounds == scenario.run.rounds.last_round
+    assert report.fakes_finalized == 0
+    assert report.convicted_participants == [
+        truth.participant_index for truth in summary.participants if not truth.is_honest
+    ]
+    return report
+
+
+@pytest.mark.parametrize("name", ["minority", "machine-loss", "disks-and-clocks"])
+def test_promises_hold_under_faults(tmp_path, name):
+    run_small_scenario(name, tmp_path)
+
+
+def test_second_conviction_and_leader_kills_during_a_rollback(tmp_path):
+    first_rollback, _ = run_small_scenario("leader-kills", tmp_path).rollbacks
+    assert first_rollback.round_count >= 5
+
+
+def test_conviction_at_the_history_bound_rolls_back_every_round(tmp_path):
+    report = run_small_scenario("history-bound", tmp_path)
+    (rollback,) = report.rollbacks
+    assert rollback.round_count == 16
+
+
+def test_restarted_and_cloned_volunteers_send_identical_bytes(tmp_path):
+    run_small_scenario("volunteers", tmp_path)
+    history = tmp_path / HISTORY_DIRECTORY
+    truths = {truth.participant_index: truth for truth in read_summary(history).participants}
+    contents, senders = defaultdict(set), defaultdict(set)
+    for call in iterate_calls(history):
+        if call.endpoint_name == "upload_stripe" and truths[call.participant_index].is_honest:
+            header = call.decode_request().header
+            contents[call.participant_index, header.body.slot].add((header, call.bulk))
+            senders[call.participant_index, header.body.slot].add(call.client_name)
+    assert {len(values) for values in contents.values()} == {1}
+    repeating_groups = {truths[key[0]].group_name for key in senders if len(senders[key]) > 1}
+    assert repeating_groups == {"killed", "retriers"}
