@@ -115,10 +115,12 @@ def audit_one_contribution(
         directory = state_directory or _get_default_directory(invitation)
         async with volunteer.join_run(invitation, directory, limits=limits) as participant:
             await participant.enroll()
-            return await participant.audit_contribution(round_number, host_index)
+            is_correct = await participant.audit_contribution(round_number, host_index)
+            await participant.answer_disputes()
+            return is_correct
 
     is_correct = asyncio.run(audit_contribution())
-    result = "is correct" if is_correct else "differs; the referee will settle your challenge"
+    result = "is correct" if is_correct else "differs; the referee has settled your challenge"
     print_report(
         {"round_number": round_number, "host_index": host_index, "is_correct": is_correct},
         f"The contribution of host {host_index} to round {round_number} {result}.",
