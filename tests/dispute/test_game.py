@@ -1,5 +1,5 @@
 import math
-from functools import cache
+from functools import cache, partial
 
 import numpy as np
 import pytest
@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from roundledger.dispute import party as party_module
 from roundledger.dispute.game import Game, split_interval
 from roundledger.dispute.proofs import verify_fraud_proof
-from roundledger.harness.faulty_program import corrupt_operation, perturb_value
+from roundledger.harness.faulty_program import corrupt_operation, flip_bit, perturb_value
 from roundledger.protocol.api.disputes import (
     ClaimsAnswer,
     ClaimsQuestion,
@@ -41,9 +41,9 @@ def list_findings(fixture, game):
     return [(proof.party_index, proof.operation_name) for proof in game.fraud_proofs]
 
 
-def check_planted_fault(fixture, position, liar):
+def check_planted_fault(fixture, position, liar, corrupt_output=perturb_value):
     programs = {EXECUTOR: fixture.program, CHALLENGER: fixture.program}
-    programs[liar] = corrupt_operation(fixture.program, *position)
+    programs[liar] = corrupt_operation(fixture.program, *position, corrupt_output)
     game = play_game(*fixture.create_game(*programs.values()))
     name = fixture.program.graph.get_operation(*position).name
     assert list_findings(fixture, game) == [(liar, name)]
@@ -57,6 +57,20 @@ def test_fault_at_every_operation_names_that_operation_and_party(liar):
     fixture = get_decoder_fixture()
     for position in fixture.list_positions():
         check_planted_fault(fixture, position, liar)
+
+
+def test_flipped_bit_at_any_operation_is_named_unless_the_header_stays_honest():
+    fixture, flip_lowest_bit = get_decoder_fixture(), partial(flip_bit, 0)
+    honest_result, positions = fixture.compute_result(fixture.program), fixture.list_positions()
+    effective_positions = [
+        position
+        for position in positions
+        if honest_result
+        != fixture.compute_result(corrupt_operation(fixture.program, *position, flip_lowest_bit))
+    ]
+    assert len(effective_positions) > len(positions) // 5
+    for position in effective_positions:
+        check_planted_fault(fixture, position, EXECUTOR, flip_lowest_bit)
 
 
 @pytest.mark.parametrize("arity", [2, 3, 16, 256])

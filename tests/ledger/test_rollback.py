@@ -168,3 +168,14 @@ def test_conviction_during_rederivation_strikes_rounds_that_have_not_reopened():
     script.convict_participant(1)
     rounds = script.state.rounds.values()
     assert [(item.phase, item.host_indexes) for item in rounds] == [(Phase.ABANDONED, {2, 3})] * 4
+
+
+def test_candidate_with_many_presences_gets_no_more_slots_than_another():
+    script = LedgerScript(5)
+    script.run_rounds(2)
+    script.convict_participant(0)
+    script.run_rounds()
+    script.open_round()
+    script.time_ms += script.state.policy.substitute_timeout_ms
+    appointments = script.appoint_substitutes([AUDITORS[0]] * 10 + [AUDITORS[1]])
+    assert [item.substitute_index for item in appointments] == [*AUDITORS[:2]] * 2

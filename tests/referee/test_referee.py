@@ -4,10 +4,12 @@ import asyncio
 
 import pytest
 
-from roundledger.harness.behaviors import CorruptOperation
+from roundledger.harness.behaviors import CorruptOperation, DelayMoves
 from roundledger.harness.faulty_program import corrupt_operation
 from roundledger.protocol.api import disputes
 from roundledger.protocol.api.nodes import REEXECUTE_STRIPE, ReexecuteRequest
+from roundledger.protocol.api.participation import SUBMIT_CHALLENGE, ChallengeRequest
+from roundledger.protocol.audits import Challenge, SlotResult
 from roundledger.protocol.contributions import hash_header
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.history import Offence
@@ -105,6 +107,34 @@ def test_silence_or_a_lying_challenger_leads_to_reexecution(
     assert scenario.verdicts[0].reexecution is not None
 
 
+def test_lying_second_challenger_is_convicted_although_it_never_plays():
+    async def play_scenario(cluster, auditor):
+        liar = await ManualAuditor(cluster, CHALLENGER + 1).enroll()
+        liar.program = corrupt_operation(liar.program, 3, 0)
+        task = await auditor.open_challenge(1, 0)
+        await liar.open_challenge(1, 0)
+        auditor.start_responding(task)
+        return await wait_for_offences(cluster, 1)
+
+    expected = {0: Offence.FALSE_OPERATION, CHALLENGER + 1: Offence.FALSE_CHALLENGE}
+    assert Scenario(faulty_step=2).run(play_scenario) == expected
+
+
+@pytest.mark.parametrize(
+    ("timeout_share", "expected"), [(0.99, Offence.FALSE_OPERATION), (1.01, Offence.FALSE_HEADER)]
+)
+def test_each_move_has_a_whole_timeout_and_no_more(timeout_share, expected):
+    scenario = Scenario(faulty_step=2)
+    scenario.behaviors.append(DelayMoves(timeout_share))
+
+    async def play_scenario(cluster, auditor):
+        auditor.start_responding(await auditor.open_challenge(1, 0))
+        async with asyncio.timeout(2 * MOVE_TIMEOUT_SECONDS + 1):
+            return await wait_for_offences(cluster, 1)
+
+    assert scenario.run(play_scenario) == {0: expected}
+
+
 def test_fifty_abandoned_challenges_cost_one_timeout():
     challengers = range(100, 150)
 
@@ -134,6 +164,17 @@ def test_dispute_survives_the_death_of_a_referee(move_count, referee_count):
         return await wait_for_offences(cluster, 1)
 
     assert scenario.run(play_scenario) == {0: Offence.FALSE_OPERATION}
+
+
+def test_challenge_with_an_all_zero_result_ends_in_a_verdict():
+    async def play_scenario(cluster, auditor):
+        task = await fetch_task(cluster, 1, 0)
+        challenge = Challenge(CHALLENGER, task.header, SlotResult(bytes(32), bytes(32)))
+        request = ChallengeRequest(cluster.keyed_run.sign_as(CHALLENGER, challenge))
+        await auditor.session.call_replica(SUBMIT_CHALLENGE, request)
+        return await wait_for_offences(cluster, 1)
+
+    assert Scenario().run(play_scenario) == {CHALLENGER: Offence.FALSE_CHALLENGE}
 
 
 def test_only_a_party_can_make_its_move():

@@ -138,6 +138,21 @@ def test_challenge_of_a_final_round_gets_its_facts_from_the_history():
     cluster.run_scenario(run_scenario)
 
 
+def test_second_challenge_of_choice_is_told_to_retry():
+    cluster = ReplicaCluster(round_ms=20_000)
+
+    async def run_scenario():
+        name, headers = cluster.list_follower_names()[0], list(map(cluster.build_header, (0, 1)))
+        await cluster.upload_headers(headers)
+        await asyncio.sleep(1)
+        first, second = (build_challenge_request(cluster, header) for header in headers)
+        await cluster.call_node(name, SUBMIT_CHALLENGE, first)
+        with pytest.raises(UnavailableError, match="unassigned challenge open"):
+            await cluster.call_node(name, SUBMIT_CHALLENGE, second)
+
+    cluster.run_scenario(run_scenario)
+
+
 def test_poll_wakes_only_those_with_something_new():
     cluster = ReplicaCluster(round_ms=20_000)
 

@@ -10,11 +10,11 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
-from roundledger.harness.behaviors import CorruptOperation, Equivocate
+from roundledger.harness.behaviors import ChallengeFalsely, CorruptOperation, Equivocate
 from roundledger.protocol.errors import RoundledgerError
 from roundledger.protocol.manifest import MILLION, AuditPolicy, Coverage
 from tests.simulation import faults
-from tests.simulation.adversaries import ChallengeFalsely, SendSecondUpdate
+from tests.simulation.adversaries import SendSecondUpdate
 from tests.simulation.checkers import ViolationError
 from tests.simulation.configuration import ParticipantPlan
 from tests.simulation.planted_bugs import PLANTED_BUGS, plant_bug

@@ -2,12 +2,14 @@ import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 from safetensors import safe_open
 from safetensors.numpy import load_file, save_file
 
+from roundledger.owner.parent import load_parent_checkpoint
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.errors import ConfigurationError, VerificationError
-from roundledger.protocol.manifest import MILLION, AuditPolicy, Coverage
+from roundledger.protocol.manifest import MILLION, AuditPolicy, Coverage, sign_manifest
 from roundledger.protocol.orders import AmendAuditPolicy, Order
 from roundledger.training.program import split_tensors
 from roundledger.training.registry import load_program
@@ -16,8 +18,9 @@ from roundledger.verify.fetch import CheckpointRefusedError, Selection, fetch_ch
 from roundledger.verify.findings import verify_file
 from roundledger.verify.generation import generate_text
 from tests.client.scenarios import create_cluster, start_auditors
+from tests.support.commands import run_command
+from tests.support.mutation import flip_bit
 from tests.verify.conftest import FAKE_ROUND, ROUND_COUNT
-from tests.verify.test_proofs import flip_bit
 
 
 @pytest.fixture(scope="module")
@@ -49,6 +52,8 @@ def test_fetch_refuses_an_advisory_unless_asked_and_overwrites_nothing(finished_
     assert loaded.round_number == ROUND_COUNT
     assert progress[-1] == (4 * loaded.run.manifest.recipe.parameter_count,) * 2
     assert f"in round {FAKE_ROUND} is a proved fake" in (tmp_path / "README.md").read_text()
+    result = run_command("verify", tmp_path, "--owner-key", finished_run.owner_key.hex())
+    assert result.returncode == 3 and "is a proved fake" in result.stdout
     with pytest.raises(ConfigurationError, match="exists"):
         finished_run.query_cluster(fetch_checkpoint, tmp_path, selection)
 
@@ -81,6 +86,16 @@ def test_fetch_selects_by_finality_and_audit_coverage(tmp_path):
         assert (await fetch_round("verified", fully_verified=True)).round_number == 2
         with pytest.raises(CheckpointRefusedError, match="nobody re-executed 2 of the 9"):
             await fetch_round("refused", round_number=3, fully_verified=True)
+
+        await fetch_round("parent", round_number=3)
+        parent = load_parent_checkpoint(tmp_path / "parent", cluster.run.manifest.owner_key)
+        child_run = sign_manifest(
+            replace(cluster.run.manifest, parent=parent.link), cluster.keyed_run.owner_key
+        )
+        with pytest.raises(CheckpointRefusedError, match="continues from a checkpoint with 2 "):
+            await fetch_checkpoint(
+                session, child_run, tmp_path / "refused", Selection(fully_verified=True)
+            )
 
     cluster.loop.run(play_scenario())
     with pytest.raises(VerificationError, match="no certificate"):

@@ -21,6 +21,7 @@ from roundledger.verify.findings import verify_evidence, verify_file
 from roundledger.verify.proof_files import ProofFile, read_proof_file, write_proof_file
 from tests.dispute.test_game import get_decoder_fixture
 from tests.support.games import EXECUTOR
+from tests.support.mutation import mutate_message
 from tests.support.runs import derive_key
 from tests.verify.conftest import CHEATER, EQUIVOCATOR, FAKE_ROUND, HONEST_HOST, LATE_CHEATER
 
@@ -57,35 +58,6 @@ def test_proof_file_verifies_with_the_owner_key_alone(
         verify_file(tmp_path / "file.proof", derive_key("stranger").public_key)
 
 
-def iterate_positions(node):
-    """Yield (container, key) for every value below `node`."""
-    for key, child in node.items() if isinstance(node, dict) else enumerate(node):
-        yield node, key
-        if isinstance(child, list | dict):
-            yield from iterate_positions(child)
-
-
-def flip_bit(data, bit_index):
-    result = bytearray(data)
-    result[bit_index // 8] ^= 1 << bit_index % 8
-    return bytes(result)
-
-
-def build_mutations(value):
-    """Return a strategy for values that resemble `value`, or that have another type."""
-    mutations = st.none() | st.integers(-1, 2**64 - 1) | st.binary(max_size=40)
-    match value:
-        case int():
-            return st.sampled_from([value - 1, value + 1, not value]) | mutations
-        case bytes() if value:
-            return st.integers(0, 8 * len(value) - 1).map(lambda index: flip_bit(value, index))
-        case str():
-            return st.text(max_size=20) | st.just(value + "1")
-        case list():
-            return st.sampled_from([value[1:], value[:-1], value[::-1], value + value[-1:]])
-    return mutations
-
-
 def remove_cosignatures(evidence):
     """Any majority of valid cosignatures, in any order, is an equally valid certificate."""
     tree = msgpack.decode(encode(evidence))
@@ -99,15 +71,7 @@ def remove_cosignatures(evidence):
 @given(data=st.data())
 def test_mutated_proof_is_rejected(finished_run, evidence_by_kind, kind, data):
     original = evidence_by_kind[kind]
-    encoded = encode(ProofFile(original))
-    if data.draw(st.booleans(), label="mutates the structure"):
-        tree = msgpack.decode(encoded)
-        positions = list(iterate_positions(tree))
-        container, key = positions[data.draw(st.integers(0, len(positions) - 1))]
-        container[key] = data.draw(build_mutations(container[key]))
-        encoded = msgpack.encode(tree)
-    else:
-        encoded = data.draw(build_mutations(encoded))
+    encoded = data.draw(mutate_message(encode(ProofFile(original))))
     try:
         evidence = decode(encoded, ProofFile).evidence
         verify_evidence(evidence, finished_run.owner_key)

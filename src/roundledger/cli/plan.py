@@ -1,21 +1,19 @@
 """`plan`."""
 
+from __future__ import annotations
+
 import math
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
-from msgspec.structs import asdict
-from rich.filesize import decimal as format_bytes
 
 from roundledger.cli.options import JsonOption
 from roundledger.cli.output import print_report
-from roundledger.owner.directory import RunDirectory
-from roundledger.owner.forecast.audits import AuditForecast, forecast_audits
-from roundledger.owner.forecast.model import MIN_AUDITOR_COUNT, Workload
-from roundledger.owner.forecast.resources import ResourceForecast, forecast_resources
-from roundledger.owner.settings import RunSettings
-from roundledger.storage.settings_files import read_settings
+
+if TYPE_CHECKING:
+    from roundledger.owner.forecast.audits import AuditForecast
+    from roundledger.owner.forecast.resources import ResourceForecast
 
 DEFAULT_HOSTS_PER_AUDIT = 4
 DEFAULT_HOSTS_PER_AUDITOR = 100
@@ -38,6 +36,15 @@ def plan_run(
     as_json: JsonOption = False,
 ) -> None:
     """Forecast what an audit capacity buys, and the bandwidth and storage per day."""
+    from msgspec.structs import asdict
+
+    from roundledger.owner.directory import RunDirectory
+    from roundledger.owner.forecast.audits import forecast_audits
+    from roundledger.owner.forecast.model import MIN_AUDITOR_COUNT, Workload
+    from roundledger.owner.forecast.resources import forecast_resources
+    from roundledger.owner.settings import RunSettings
+    from roundledger.storage.settings_files import read_settings
+
     settings = RunSettings()
     if source is not None:
         path = RunDirectory(source).run_file_path if source.is_dir() else source
@@ -61,8 +68,7 @@ def plan_run(
         f"by {auditors:,} honest auditors:",
         *_format_rows(_describe_audits(audits, settings.rounds.round_seconds)),
         f"Per day at full pace ({resources.rounds_per_day:,g} rounds), with "
-        f"{resources.parameter_count:,} parameters and updates of "
-        f"{format_bytes(resources.update_bytes)}:",
+        f"{resources.parameter_count:,} parameters:",
         *_format_rows(_describe_resources(resources, ledger_bytes)),
         as_json=as_json,
     )
@@ -88,7 +94,11 @@ def _describe_audits(forecast: AuditForecast, round_seconds: float) -> dict[str,
 
 
 def _describe_resources(forecast: ResourceForecast, ledger_bytes: int) -> dict[str, str]:
+    from rich.filesize import decimal as format_bytes
+
     return {
+        "each round": f"an update of {format_bytes(forecast.update_bytes)} per host, and "
+        f"a delta of {format_bytes(forecast.delta_bytes)}",
         "each host": f"{format_bytes(forecast.host_upload_bytes_per_day)} up, "
         f"{format_bytes(forecast.host_download_bytes_per_day)} down, and "
         f"{format_bytes(forecast.weights_bytes)} once to join",

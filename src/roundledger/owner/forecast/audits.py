@@ -47,7 +47,7 @@ def forecast_audits(
     """Measure `round_count` rounds of the steady state."""
     if policy.history_bound > MAX_HISTORY_BOUND:
         raise ConfigurationError(
-            f"history_bound={policy.history_bound} exceeds the forecast's limit of {MAX_HISTORY_BOUND}"
+            f"history_bound={policy.history_bound} exceeds the model's limit of {MAX_HISTORY_BOUND}"
         )
     warm_up_count = WARM_UP_FACTOR * policy.history_bound
     if round_count is None:

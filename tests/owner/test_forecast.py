@@ -1,0 +1,88 @@
+"""`roundledger plan` and its model."""
+
+import pytest
+from msgspec.structs import asdict
+
+from roundledger.client.context import ParticipantSettings
+from roundledger.owner.forecast.audits import forecast_audits
+from roundledger.owner.forecast.model import Workload
+from roundledger.protocol.manifest import MILLION, AuditPolicy, Coverage, Policy
+from tests.client.scenarios import create_cluster
+from tests.support.commands import run_command, run_failing, run_json
+from tests.support.observation import measure_steady_state
+
+LARGE_RUN_FILE = """
+[training]
+program = "synthetic"
+program_settings = { parameter_count = 1200000000 }
+stripe_count = 16
+update_codec = { name = "top_k", entries_per_chunk = 57, value_bits = 1 }
+delta_codec = { name = "top_k", entries_per_chunk = 57, value_bits = 1 }
+[cluster]
+aggregator_count = 16
+copy_count = 3
+"""
+
+
+def forecast_small_run(audits_per_round, colluder_rate=0, **audit_fields):
+    workload = Workload(60, audits_per_round, 4, 0, colluder_rate=colluder_rate)
+    return forecast_audits(Policy(audit=AuditPolicy(screen_count=0, **audit_fields)), workload, 100)
+
+
+def test_plain_sampling_matches_its_closed_form():
+    forecast = forecast_small_run(30, coverage=Coverage.NONE, best_effort=False)
+    assert (forecast.pace, forecast.finality_lag_rounds, forecast.escape_rate) == (1, 4, 0.95)
+    assert forecast.persistent_fakes_finalized == pytest.approx(0.95**4 / 0.05, rel=0.25)
+
+
+def test_only_the_latest_rule_lets_no_fake_of_a_persistent_cheater_become_final():
+    assert forecast_small_run(20).persistent_fakes_finalized == 0
+    assert forecast_small_run(20, coverage=Coverage.BLOCK).persistent_fakes_finalized > 0
+
+
+def test_with_every_contribution_audited_only_unrepeated_passes_of_colluders_escape():
+    assert forecast_small_run(100, sample_ppm=MILLION).timed_escape_rate == 0
+    forecast = forecast_small_run(100, colluder_rate=0.25, sample_ppm=MILLION)
+    assert forecast.escape_rate == pytest.approx(0.25 * 0.9, abs=0.02)
+
+
+def test_forecast_matches_a_simulated_cluster_whose_auditors_limit_the_pace():
+    host_count, audits_per_round = 12, 3
+    audit_policy = AuditPolicy(screen_count=0, coverage_rounds=3)
+    cluster = create_cluster(
+        round_ms=1_000, start_host_count=host_count, history_bound=5, audit=audit_policy
+    )
+    settings = ParticipantSettings(max_audits_per_round=audits_per_round / 3)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        for index in range(host_count, host_count + 3):
+            cluster.start_participant(index, is_host=False, is_auditor=True, settings=settings)
+        for index in range(host_count):
+            cluster.start_participant(index)
+        return await measure_steady_state(cluster.observer, warm_up_count=5, round_count=25)
+
+    measured = cluster.loop.run(run_scenario())
+    workload = Workload(host_count, audits_per_round, 3, dropout_rate=0)
+    forecast = asdict(forecast_audits(cluster.run.manifest.policy, workload, 200))
+    assert {name: forecast[name] for name in measured} == pytest.approx(measured, rel=0.2)
+
+
+def test_plan_sizes_a_large_run_from_its_run_file(tmp_path):
+    (tmp_path / "run.toml").write_text(LARGE_RUN_FILE)
+    report = run_json("plan", tmp_path, "--audits-per-round", 75)
+    assert (report["pace"], report["persistent_fakes_finalized"]) == (1, 0)
+    assert report["update_bytes"] == pytest.approx(19.6e6, rel=0.01)
+    assert report["archive_bytes_per_day"] == 960 * 552 * report["update_bytes"]
+    assert report["storage_bytes_per_day"] == 3 * 960 * 553 * report["update_bytes"]
+    expected_bytes = pytest.approx(report["storage_bytes_per_day"] / 16, rel=0.001)
+    assert report["aggregator_storage_bytes_per_day"] == expected_bytes
+
+
+def test_plan_describes_a_run_of_one_host():
+    assert "escapes 0% of the time" in run_command("plan", "--hosts", 1).stdout
+
+
+@pytest.mark.parametrize("option", ["--hosts=0", "--audits-per-round=nan", "--dropout=1.0"])
+def test_plan_names_an_option_that_is_out_of_range(option):
+    assert f"{option} is not in" in run_failing("plan", option)
