@@ -137,6 +137,16 @@ def test_bounds_delay_new_rounds_but_not_rederivation(backlog_bound, round_count
     assert find_open_blocker(script.state) is None
 
 
+def test_challenged_sample_audit_stays_in_the_backlog_until_the_verdict():
+    script = LedgerScript(host_count=1, backlog_bound=1)
+    script.run_rounds()
+    header = script.get_header(1, 0)
+    script.apply(script.build_challenge(AUDITORS[0], header, "false"))
+    script.expect_rejection(entries.OpenRound(2), "backlog bound reached")
+    script.reexecute_header(header)
+    assert find_open_blocker(script.state) is None
+
+
 def test_invite_and_key_enroll_once():
     script = LedgerScript()
     script.expect_rejection(entries.Enroll(script.keyed_run.build_enrollment(0)), "redeemed")

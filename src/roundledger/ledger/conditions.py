@@ -18,17 +18,22 @@ def reject_if_blocked(blocker: Blocker | None) -> None:
 
 def count_backlog_rounds(state: LedgerState) -> int:
     """Count the rounds whose sample or screen audits are unfinished."""
+    reasons = (AuditReason.SAMPLE, AuditReason.SCREEN)
     undrawn = {
         round_.round_number
         for round_ in state.rounds.values()
         if round_.is_sealed and not (round_.is_sample_drawn and round_.is_screened)
     }
-    pending = {
-        audit.round_number
-        for audit in state.audits.values()
-        if audit.reason in (AuditReason.SAMPLE, AuditReason.SCREEN)
+    pending = {audit.round_number for audit in state.audits.values() if audit.reason in reasons}
+    # A challenge hands the audit to the referee, who has yet to finish it.
+    disputed = {
+        dispute.header.slot.round_number
+        for dispute in state.disputes
+        if (contribution := state.find_contribution(dispute.header))
+        and contribution.audit_reason in reasons
+        and not contribution.is_reexecuted
     }
-    return len(undrawn | pending)
+    return len(undrawn | pending | disputed)
 
 
 def find_open_blocker(state: LedgerState) -> Blocker | None:
