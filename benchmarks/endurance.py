@@ -16,9 +16,11 @@ import tempfile
 import time
 from pathlib import Path
 from typing import Any
+from urllib.request import ProxyHandler, build_opener
 
 import psutil
 import uvloop
+from prometheus_client.parser import text_string_to_metric_families
 
 from benchmarks.reporting import count_cores, create_parser, print_progress, print_result
 from roundledger.client.context import ParticipantSettings
@@ -49,6 +51,7 @@ PERIOD_COUNT = 10
 PARAMETER_COUNT = 254
 AUDITOR_COUNT = 6
 FAULT_SECONDS = 2
+REPAIR_POLL_SECONDS = 5
 PROGRESS_INTERVAL_ROUNDS = 100
 # For each fault, and for the rounds between two faults.
 STEP_TIMEOUT_SECONDS = 900
@@ -94,6 +97,14 @@ class EnduranceRun:
         ending = self._observer.wait_for_state(lambda state: state.final_round == state.head_round)
         await asyncio.wait_for(ending, STEP_TIMEOUT_SECONDS)
         return measurements
+
+    async def wait_for_repair(self) -> None:
+        """Wait until the wiped aggregator holds every final round again."""
+        url = f"{self._cluster.node_urls[FAULTY_NODES[1]]}/metrics"
+        async with asyncio.timeout(STEP_TIMEOUT_SECONDS):
+            while count := await asyncio.to_thread(fetch_incomplete_round_count, url):
+                print_progress(f"the wiped aggregator lacks {count:.0f} rounds")
+                await asyncio.sleep(REPAIR_POLL_SECONDS)
 
     def _observe_entry(self, outcome: Outcome) -> None:
         # Six million contributions would fill this process's memory.
@@ -171,6 +182,13 @@ class EnduranceRun:
         }
 
 
+def fetch_incomplete_round_count(metrics_url: str) -> float:
+    with build_opener(ProxyHandler({})).open(metrics_url) as response:
+        families = text_string_to_metric_families(response.read().decode())
+    name = "roundledger_aggregator_incomplete_final_rounds"
+    return next(family.samples[0].value for family in families if family.name == name)
+
+
 async def measure_import_seconds() -> float:
     """Time a start that reads no data, to tell a slower machine from a slower restart."""
     start_seconds = time.monotonic()
@@ -222,9 +240,11 @@ async def measure_endurance(options: argparse.Namespace, directory: Path) -> dic
         print_progress("exporting the run")
         await export_run(local_run.connection.session, owner.run, export_path)
         exported_seconds = time.monotonic()
+        await endurance_run.wait_for_repair()
     nodes = local_run.cluster.nodes
     disk_bytes = {name: measure_disk_bytes(node.data_directory) for name, node in nodes.items()}
     print_progress(f"replaying the export; the disks hold {disk_bytes} bytes")
+    replay_start_seconds = time.monotonic()
     report = replay_export(export_path, owner.run.manifest.owner_key, thread_count=count_cores())
     convicted = [conviction.participant_index for conviction in report.convictions]
     if convicted != endurance_run.cheater_indexes:
@@ -252,7 +272,7 @@ async def measure_endurance(options: argparse.Namespace, directory: Path) -> dic
         "rollback_count": report.epoch,
         "mean_round_seconds": round((end_seconds - start_seconds) / report.final_rounds, 3),
         "export_seconds": round(exported_seconds - end_seconds, 1),
-        "replay_seconds": round(time.monotonic() - exported_seconds, 1),
+        "replay_seconds": round(time.monotonic() - replay_start_seconds, 1),
         "memory_ratio": compute_ratios(last["memory_mb"], first["memory_mb"]),
         "restart_ratio": compute_ratios(last["restart_seconds"], first["restart_seconds"]),
         "disk_bytes": disk_bytes,
