@@ -222,11 +222,23 @@ def test_late_ticks_of_a_busy_leader_do_not_delay_a_suspension():
 
 def test_suspension_leaves_a_majority():
     group, a, b, c = start_group(suspend_timeout_ms=100)
-    b.stop()
     c.stop()
+    group.run_for(200)
+    assert group.format_committed().endswith("suspend(C) confirm_suspend(C)")
+    b.stop()
     group.run_for(2000)
-    assert a.core.log.last_index == 5
+    assert a.core.log.last_index == len(group.committed)
     assert not a.is_leader
+
+
+def test_leader_that_receives_nothing_suspends_nobody():
+    group, a, b, c = start_group(suspend_timeout_ms=100)
+    a.stop()  # Messages to it are lost, but it keeps ticking and sending.
+    for _ in range(100):
+        a.tick()
+        group.run_for(group.settings.heartbeat_interval_ms)
+    assert b.is_leader or c.is_leader
+    assert group.format_committed().endswith("rejoin(C) term(2) suspend(A) confirm_suspend(A)")
 
 
 def test_memory_is_bounded_while_a_disk_stalls():

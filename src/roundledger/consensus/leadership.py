@@ -85,9 +85,15 @@ class Leadership:
         return self._next_sequence
 
     def suspend_absent_replicas(self, elapsed_ms: int) -> None:
-        for replica_index, progress in self.progress.items():
+        for progress in self.progress.values():
             progress.absence_ms += elapsed_ms
-            is_overdue = progress.absence_ms >= self._settings.suspend_timeout_ms
+        # A majority must have answered for at least half of the absence. Otherwise a leader that
+        # can send but not receive would suspend a replica that the others need for an election.
+        absences_ms = sorted([0, *(progress.absence_ms for progress in self.progress.values())])
+        majority_absence_ms = absences_ms[self._log.membership.majority - 1]
+        limit_ms = max(self._settings.suspend_timeout_ms, 2 * majority_absence_ms)
+        for replica_index, progress in self.progress.items():
+            is_overdue = progress.absence_ms >= limit_ms
             if is_overdue and self._log.membership.can_suspend(replica_index):
                 nonce = self._log.membership.latest[replica_index].nonce
                 self._append_change(MembershipKind.SUSPEND, replica_index, nonce)
