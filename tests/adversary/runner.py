@@ -25,7 +25,7 @@ from tests.support.runs import TEST_TEXT, build_test_run
 @dataclass(frozen=True)
 class Party:
     behaviors: tuple = ()
-    # A challenger is enrolled as an auditor, but asks for no audits.
+    # A challenger is enrolled as an auditor, but asks for no audits. A volunteer has both roles.
     role: str = "host"
     # It starts once the ledger state satisfies this. None: before round 1.
     start_condition: Callable | None = None
@@ -47,7 +47,7 @@ class Attack:
     allows_final_fakes: bool = False
 
     def count_hosts(self):
-        return sum(party.role == "host" for party in self.parties.values())
+        return sum(_get_roles(party)["is_host"] for party in self.parties.values())
 
     def build_round_settings(self):
         """Rounds wait for every host, so no outcome depends on the machine's speed."""
@@ -102,7 +102,7 @@ class _Director:
             }
             await self._cluster.wait_for_state(lambda state: auditors <= state.active_auditors)
         await self._start_party(
-            index, party, ParticipantSettings(is_auditor=party.role == "auditor")
+            index, party, ParticipantSettings(is_auditor=party.role != "challenger")
         )
 
     async def _revoke_leavers(self):
@@ -148,7 +148,7 @@ class _Director:
 
 
 def _get_roles(party):
-    return {"is_host": party.role == "host", "is_auditor": party.role != "host"}
+    return {"is_host": party.role in ("host", "volunteer"), "is_auditor": party.role != "host"}
 
 
 def _replay_attack(attack, export_directory, final_fake_count):

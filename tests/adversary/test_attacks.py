@@ -184,12 +184,23 @@ TIMED_FAKES = Attack(
     allows_final_fakes=True,
 )
 
+FULLY_AUDITED_FAKES = Attack(
+    {
+        0: HONEST_HOST,
+        1: build_cheater(last_round=1),
+        2: build_cheater(timing="after_pass"),
+        **dict.fromkeys(range(3, 12), Party(role="volunteer")),
+    },
+    AuditSettings(audit_rate=1, screen_count=0),
+)
+
 ATTACKS = {
     "false_results": FALSE_RESULTS,
     "dispute_tactics": DISPUTE_TACTICS,
     "auditor_tactics": AUDITOR_TACTICS,
     "forged_messages": FORGED_MESSAGES,
     "timed_fakes": TIMED_FAKES,
+    "fully_audited_fakes": FULLY_AUDITED_FAKES,
 }
 
 

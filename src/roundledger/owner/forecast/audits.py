@@ -4,11 +4,18 @@ import math
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import replace
 from statistics import fmean
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
-from roundledger.owner.forecast.model import LedgerModel, TracedContribution, TracedRound, Workload
+from roundledger.owner.forecast.model import (
+    MAX_MODELLED_HOSTS,
+    LedgerModel,
+    TracedContribution,
+    TracedRound,
+    Workload,
+)
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import Policy
@@ -49,6 +56,8 @@ def forecast_audits(
         raise ConfigurationError(
             f"history_bound={policy.history_bound} exceeds the model's limit of {MAX_HISTORY_BOUND}"
         )
+    scale = max(1, workload.host_count / MAX_MODELLED_HOSTS)
+    policy, workload = _scale_down(policy, workload, scale)
     warm_up_count = WARM_UP_FACTOR * policy.history_bound
     if round_count is None:
         sufficient_count = DEFAULT_CONTRIBUTION_COUNT // workload.host_count
@@ -69,6 +78,7 @@ def forecast_audits(
     timed_rate = max([escape_rate, *timed_rates])
     scheduled_ms = round_count * policy.round_ms
     lag_ms = fmean(round_.final_ms - round_.commit_ms for round_ in rounds)
+    ledger_bytes = rounds[-1].ledger_bytes - before.ledger_bytes
     measured_rounds = range(warm_up_count + 1, last_round + 1)
     return AuditForecast(
         pace=scheduled_ms / max(scheduled_ms, rounds[-1].commit_ms - before.commit_ms),
@@ -78,7 +88,19 @@ def forecast_audits(
         timed_escape_rate=timed_rate,
         timed_fakes_finalized=timed_rate / (1 - timed_rate) if timed_rate < 1 else None,
         persistent_fakes_finalized=fmean(_iterate_persistent_counts(trace, measured_rounds)),
-        ledger_bytes_per_round=(rounds[-1].ledger_bytes - before.ledger_bytes) // round_count,
+        ledger_bytes_per_round=round(scale * ledger_bytes / round_count),
+    )
+
+
+def _scale_down(policy: Policy, workload: Workload, scale: float) -> tuple[Policy, Workload]:
+    audit_policy = structs.replace(
+        policy.audit, screen_count=round(policy.audit.screen_count / scale)
+    )
+    return structs.replace(policy, audit=audit_policy), replace(
+        workload,
+        host_count=round(workload.host_count / scale),
+        audits_per_round=workload.audits_per_round / scale,
+        auditor_count=max(MIN_AUDITOR_COUNT, round(workload.auditor_count / scale)),
     )
 
 

@@ -31,7 +31,9 @@ from roundledger.protocol.manifest import Manifest, Policy, Run
 from roundledger.protocol.signatures import Signed
 from roundledger.training.registry import build_recipe
 
-MAX_PARTICIPANT_COUNT = 20_000
+MAX_PARTICIPANT_COUNT = 100_000
+# A larger fleet is modelled by a part of this size, with its share of auditors and screens.
+MAX_MODELLED_HOSTS = 600
 # A repeat of an auditing host's work needs a third auditor. The model has no referee.
 MIN_AUDITOR_COUNT = 3
 TICKS_PER_ROUND = 20
@@ -54,10 +56,21 @@ class Workload:
     colluder_rate: float = 0
 
     def __post_init__(self) -> None:
+        min_audit_count = math.ceil(self.host_count / MAX_MODELLED_HOSTS)
         for name, value, minimum, maximum in (
             ("hosts", self.host_count, 1, MAX_PARTICIPANT_COUNT),
-            ("audits-per-round", self.audits_per_round, 1, 10 * MAX_PARTICIPANT_COUNT),
-            ("auditors", self.auditor_count, MIN_AUDITOR_COUNT, MAX_PARTICIPANT_COUNT),
+            (
+                "audits-per-round",
+                self.audits_per_round,
+                min_audit_count,
+                10 * MAX_PARTICIPANT_COUNT,
+            ),
+            (
+                "auditors",
+                self.auditor_count,
+                MIN_AUDITOR_COUNT,
+                max(MAX_MODELLED_HOSTS, self.host_count),
+            ),
             ("dropout", self.dropout_rate, 0, 0.9),
         ):
             if not minimum <= value <= maximum:

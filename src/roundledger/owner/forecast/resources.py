@@ -8,7 +8,6 @@ from roundledger.owner.forecast.model import Workload
 from roundledger.owner.placement import plan_placement
 from roundledger.owner.settings import RunSettings
 from roundledger.training.codecs import create_codec
-from roundledger.training.registry import build_recipe
 
 SECONDS_PER_DAY = 86_400
 
@@ -38,14 +37,11 @@ class ResourceForecast(Struct, frozen=True):
 
 
 def forecast_resources(settings: RunSettings, workload: Workload) -> ResourceForecast:
-    training = settings.training
-    recipe = build_recipe(
-        training.program, training.program_settings, stripe_count=training.stripe_count
-    )
+    recipe = settings.training.build_recipe()
     stripe_sizes = [len(recipe.get_stripe_range(index)) for index in range(recipe.stripe_count)]
     update_sizes, delta_sizes = (
-        list(map(create_codec(codec.build_spec()).get_encoded_bytes, stripe_sizes))
-        for codec in (training.update_codec, training.delta_codec)
+        list(map(create_codec(codec).get_encoded_bytes, stripe_sizes))
+        for codec in (recipe.update_codec, recipe.delta_codec)
     )
     rounds_per_day = SECONDS_PER_DAY / settings.rounds.round_seconds
     upload_bytes, download_bytes = (
