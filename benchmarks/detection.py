@@ -119,6 +119,7 @@ def record_entry(observer: LedgerObserver, cheaters: dict[int, Cheater], outcome
 def summarize_cheaters(cheaters: list[Cheater], round_ms: int) -> dict[str, object]:
     """A cheater that was late for its round, and so never got a fake committed, is no trial."""
     trials = [item for item in cheaters if item.conviction_ms or item.final_fake_count]
+    screenings = [item.is_screened for item in trials if item.is_screened is not None]
     delays = [
         (item.conviction_ms - item.first_commit_ms) / round_ms
         for item in trials
@@ -127,7 +128,7 @@ def summarize_cheaters(cheaters: list[Cheater], round_ms: int) -> dict[str, obje
     return {
         "cheaters": len(trials),
         "detection_rate": fmean(not item.final_fake_count for item in trials) if trials else None,
-        "first_screen_rate": fmean(bool(item.is_screened) for item in trials) if trials else None,
+        "first_screen_rate": fmean(screenings) if screenings else None,
         "rounds_to_conviction": fmean(delays) if delays else None,
         "fakes_finalized": sum(item.final_fake_count for item in trials),
     }

@@ -11,6 +11,7 @@ from msgspec import Struct, structs
 
 from roundledger.owner.forecast.model import (
     MAX_MODELLED_HOSTS,
+    MIN_AUDITOR_COUNT,
     LedgerModel,
     TracedContribution,
     TracedRound,
