@@ -59,6 +59,13 @@ def open_connections():
         yield open_sockets
 
 
+def count_closed(sockets):
+    poller = select.poll()
+    for client in sockets:
+        poller.register(client, select.POLLRDHUP)
+    return len(poller.poll(0))
+
+
 def test_saturating_addresses_leave_room():
     share = FairShare(120)
     assert sum(share.try_acquire("a") for _ in range(200)) == 60
@@ -115,14 +122,19 @@ def test_unfinished_tls_handshakes(open_connections, tmp_path, caplog):
     assert not caplog.records
 
 
+def test_unfinished_tls_handshakes_time_out(open_connections, tmp_path):
+    async def scenario():
+        context = build_context(tmp_path, RunAuthority(RUN_ID, OWNER_SEED))
+        async with start_http(context, stall_timeout_ms=200) as fixture:
+            sockets = open_connections(fixture.port, 2) + open_connections(fixture.port, 2, b"\x16")
+            await wait_until(lambda: count_closed(sockets) == 4)
+            await wait_until(lambda: fixture.get_metric("connections") == 0)
+
+    uvloop.run(scenario())
+
+
 @pytest.mark.parametrize("uses_tls", [False, True])
 def test_unauthenticated_peer_connections(open_connections, tmp_path, uses_tls):
-    def count_closed(sockets):
-        poller = select.poll()
-        for client in sockets:
-            poller.register(client, select.POLLRDHUP)
-        return len(poller.poll(0))
-
     async def scenario():
         settings = PeerSettings(20, connect_timeout_ms=TIMEOUT_MS, silence_timeout_ms=TIMEOUT_MS)
         server = PeerServer(EchoService(), build_identity("replica-0"), settings)

@@ -1,7 +1,7 @@
 """Accepts connections, and counts each against its address's share before its TLS handshake.
 
 `loop.create_server` tells a protocol of a connection only after the handshake, so it cannot limit
-the number of unfinished ones.
+the number of unfinished ones, or their pace.
 """
 
 import asyncio
@@ -10,14 +10,17 @@ import logging
 import socket
 import ssl
 from collections.abc import Callable
+from contextlib import ExitStack
+from weakref import WeakValueDictionary
 
 from roundledger.network.fair_share import FairShare
 from roundledger.network.tls import check_listener
 
 # The kernel lowers this to net.core.somaxconn.
 LISTEN_BACKLOG = 65_535
-# Each can start a handshake of several milliseconds, and heartbeats must pass in between.
-_MAX_ACCEPTS_PER_ITERATION = 8
+_MAX_ACCEPTS_PER_ITERATION = 100
+# A handshake takes about 4 ms of CPU, and consensus heartbeats must pass during a burst of them.
+_MAX_HANDSHAKES_PER_ITERATION = 8
 _ACCEPT_RETRY_SECONDS = 1
 # One subscriber controls a whole IPv6 prefix of this length.
 _IPV6_PREFIX_BITS = 64
@@ -50,7 +53,11 @@ class Listener:
         self.share = FairShare(max_connections)
         self.refused_count = 0
         self._create_protocol = create_protocol
-        self._handshake_timeout_ms = handshake_timeout_ms
+        self._timeout_seconds = handshake_timeout_ms / 1000
+        self._handshake_semaphore = asyncio.Semaphore(_MAX_HANDSHAKES_PER_ITERATION)
+        self._address_semaphores: WeakValueDictionary[str, asyncio.Semaphore] = (
+            WeakValueDictionary()
+        )
 
     async def serve(self, bound_socket: socket.socket, tls_context: ssl.SSLContext | None) -> None:
         """Accept connections until cancelled, then close `bound_socket`."""
@@ -92,25 +99,40 @@ class Listener:
         permit: ConnectionPermit,
     ) -> None:
         try:
+            if tls_context:
+                await self._wait_for_handshake_turn(connection, permit.address)
             await asyncio.get_running_loop().connect_accepted_socket(
                 lambda: self._create_protocol(permit),
                 connection,
                 ssl=tls_context,
-                ssl_handshake_timeout=self._handshake_timeout_ms / 1000 if tls_context else None,
+                ssl_handshake_timeout=self._timeout_seconds if tls_context else None,
             )
         except Exception as error:  # One connection's failure must not end the listener.
             if not isinstance(error, OSError):
                 logger.exception("cannot open a connection from %s", permit.address)
             permit.release()
 
+    async def _wait_for_handshake_turn(self, connection: socket.socket, address: str) -> None:
+        """Wait for the hello, then round-robin by address. A failure closes `connection`."""
+        address_semaphore = self._address_semaphores.setdefault(
+            address, asyncio.Semaphore(_MAX_HANDSHAKES_PER_ITERATION)
+        )
+        with ExitStack() as cleanup:
+            cleanup.enter_context(connection)
+            async with asyncio.timeout(self._timeout_seconds):
+                await _wait_until_readable(connection)
+                async with address_semaphore, self._handshake_semaphore:
+                    await asyncio.sleep(0)
+            cleanup.pop_all()
 
-async def _wait_until_readable(bound_socket: socket.socket) -> None:
+
+async def _wait_until_readable(source: socket.socket) -> None:
     loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
-    loop.add_reader(bound_socket, is_readable.set)
+    loop.add_reader(source, is_readable.set)
     try:
         await is_readable.wait()
     finally:
-        loop.remove_reader(bound_socket)
+        loop.remove_reader(source)
 
 
 def _group_address(host: str) -> str:
