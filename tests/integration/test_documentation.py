@@ -1,0 +1,164 @@
+"""Runs every command and Python snippet of README.md and docs/. It needs bash, curl and make.
+
+Each page's commands run in order, in one directory. `URL`, `KEY` and `INVITE` stand for a live run.
+A command that cannot run here must be in `SKIPPED_COMMANDS`.
+"""
+
+import asyncio
+import inspect
+import os
+import re
+import subprocess
+import sys
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+import pytest
+
+from roundledger.client.invitation import format_invitation
+from roundledger.harness.behaviors.hosts import CorruptOperation
+from roundledger.owner.settings import TrainingSettings
+from tests.client.scenarios import SMALL_DECODER
+from tests.cluster.support import start_test_run
+from tests.support.commands import TIMEOUT_SECONDS, run_json, start_cluster
+from tests.support.documentation import PAGES, ROOT, list_commands, list_python_snippets
+from tests.support.runs import TEST_TEXT
+
+# The examples name host 17 in round 40, and the conviction of participant 16.
+HOST_COUNT, FINAL_ROUND, CHEATER_INDEX = 18, 40, 16
+
+# The reason for not running each command that matches a pattern.
+SKIPPED_COMMANDS = {
+    r"^(useradd|systemctl|journalctl) |/(etc|opt)/roundledger": "it needs root on a server",
+    r"^curl .*\.example\.org": "it needs the deployed machines",
+    r"^roundledger loadtest .* --attach": "it needs the deployed machines",
+    r"^pip ": "it changes the installation; test_package.py installs in a temporary directory",
+}
+# Applied in order. Test suites, benchmarks and bare command names are only checked to exist.
+SUBSTITUTIONS = {
+    r"^make ": f"make --dry-run --directory '{ROOT}' ",
+    r"^(python -m (benchmarks\.\w+|tests\.simulation)).*": r"\1 --help",
+    r"^pytest": f"cd '{ROOT}' && pytest --collect-only",
+    r"^(roundledger [a-z]+)$": r"\1 --help",
+    r"^for node .* systemctl enable .*": "roundledger up run",
+    r"^(roundledger up [^-].*)": r"\1 --ephemeral-ports",
+    r"--machine ([a-e])\.example\.org": lambda match: f"--machine 127.0.0.{ord(match[1])}",
+    r"http://127\.0\.0\.1:7400": "URL",
+    r"SCENARIO\.toml": "scenarios/rehearsal.toml",
+}
+# Commands that run until they are stopped, and the output which shows that they work.
+READY_PHRASES = {
+    r"roundledger up [^-]": "All nodes are ready",
+    r"roundledger (join|audit) INVITE(?! --round)": "Enrolled as participant",
+}
+
+
+def adapt_command(command):
+    """Return the command to run, or None if it is skipped."""
+    for pattern, replacement in SUBSTITUTIONS.items():
+        command = re.sub(pattern, replacement, command)
+    return None if any(re.search(pattern, command) for pattern in SKIPPED_COMMANDS) else command
+
+
+async def train_example_run(path):
+    training = TrainingSettings(program_settings=SMALL_DECODER)
+    async with start_test_run(path, HOST_COUNT, training=training, replica_count=1) as test_run:
+        await test_run.start_hosts(
+            HOST_COUNT, {CHEATER_INDEX: [CorruptOperation()]}, is_auditor=True
+        )
+        await test_run.wait_for_state(lambda state: state.final_round >= FINAL_ROUND)
+        await asyncio.to_thread(run_json, "pause", path)
+    return test_run.owner
+
+
+@pytest.fixture(scope="module")
+def fill_placeholders(tmp_path_factory):
+    def fill_command(command):
+        if "INVITE" in command:
+            (invitation,) = owner.create_invitations(1, is_auditor=True)
+            command = re.sub(r"\bINVITE\b", format_invitation(invitation), command)
+        command = re.sub(r"\bKEY\b", owner.key.public_key.hex(), command)
+        return re.sub(r"\bURL\b", cluster["node_urls"]["replica-0"], command)
+
+    owner = asyncio.run(train_example_run(tmp_path_factory.mktemp("run")))
+    with start_cluster(owner.directory.path) as cluster:
+        yield fill_command
+
+
+@contextmanager
+def run_in_background(command, ready_phrase):
+    arguments = ["bash", "-c", f"exec {command}"]
+    with subprocess.Popen(arguments, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            assert any(ready_phrase in line for line in process.stdout), command
+            yield
+        finally:
+            process.terminate()
+            process.communicate()
+    assert process.returncode == 0, command
+
+
+@pytest.fixture
+def working_directory(tmp_path, monkeypatch):
+    """Enter a directory that has the files which the commands name."""
+    (tmp_path / "corpus.txt").write_bytes(TEST_TEXT)
+    for name in ("benchmarks", "docs", "examples", "scenarios", "tests"):
+        (tmp_path / name).symlink_to(ROOT / name)
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("PATH", str(Path(sys.executable).parent), prepend=os.pathsep)
+    for name in ("TMPDIR", "XDG_STATE_HOME"):
+        monkeypatch.setenv(name, str(tmp_path))
+
+
+@pytest.mark.usefixtures("working_directory")
+@pytest.mark.parametrize("page", list(filter(list_commands, PAGES)), ids=lambda page: page.name)
+def test_commands(page, fill_placeholders):
+    with ExitStack() as background:
+        for command in filter(None, map(adapt_command, list_commands(page))):
+            assert not re.search(r"://|example\.org", command), f"{command} names another server"
+            phrases = [
+                text for pattern, text in READY_PHRASES.items() if re.match(pattern, command)
+            ]
+            line = fill_placeholders(command)
+            if phrases:
+                background.enter_context(run_in_background(line, *phrases))
+            else:
+                line = line.replace("curl ", "curl --fail ")
+                arguments = ["bash", "-e", "-o", "pipefail", "-c", line]
+                assert subprocess.call(arguments, timeout=TIMEOUT_SECONDS) == 0, command
+
+
+async def run_snippets(snippets, path):
+    """Call each function that the snippets define, with arguments chosen by parameter name."""
+    async with start_test_run(path / "run", 1, last_round=2, replica_count=1) as test_run:
+        arguments = {
+            "url": test_run.cluster.node_urls["replica-0"],
+            "owner_key": test_run.run.manifest.owner_key,
+            "token": format_invitation(*test_run.owner.create_invitations(1)),
+            "state_directory": path / "state",
+        }
+        namespace = {}
+        for snippet in snippets:
+            exec(snippet, definitions := {})
+            namespace |= definitions
+        calls = [
+            (function, {name: arguments[name] for name in inspect.signature(function).parameters})
+            for function in filter(inspect.iscoroutinefunction, namespace.values())
+        ]
+        # A function that joins completes the run, which the others then read.
+        for function, keywords in sorted(calls, key=lambda call: "token" not in call[1]):
+            await function(**keywords)
+        return await test_run.connection.fetch_status()
+
+
+def test_python_snippets(tmp_path, capsys):
+    snippets = [snippet for page in PAGES for snippet in list_python_snippets(page)]
+    status = asyncio.run(run_snippets(snippets, tmp_path))
+    assert status.is_run_complete
+    assert f"2 {status.final_checkpoint_digest.hex()}\n" in capsys.readouterr().out
+
+
+def test_every_skipped_command_is_still_shown():
+    commands = [command for page in PAGES for command in list_commands(page)]
+    for pattern in SKIPPED_COMMANDS:
+        assert any(re.search(pattern, command) for command in commands), pattern

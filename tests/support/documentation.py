@@ -1,0 +1,28 @@
+"""Extracts the commands and Python snippets that README.md and docs/ show."""
+
+import re
+import textwrap
+from pathlib import Path
+
+ROOT = Path(__file__).parents[2]
+PAGES = [ROOT / "README.md", *sorted((ROOT / "docs").glob("*.md"))]
+
+_CODE = re.compile(r"^ *```(?P<language>\w*)\n(?P<block>.*?)^ *```|`(?P<span>[^`]+)`", re.M | re.S)
+_PROGRAM = re.compile(r"([\w./]*/)?(roundledger|python3?|pip|pytest|make|curl|node) [^A-Z]")
+
+
+def list_commands(page):
+    """Return, in order, each line of `sh` blocks, and other code that starts with a program."""
+    commands = []
+    for match in _CODE.finditer(page.read_text()):
+        lines = [match["span"]] if match["span"] else match["block"].replace("\\\n", "").split("\n")
+        for line in lines:
+            command = " ".join(re.sub(r"(^|\s)# .*", "", line).split()).removeprefix("$ ")
+            if command and (match["language"] == "sh" or _PROGRAM.match(command)):
+                commands.append(command.replace(".venv/bin/", ""))
+    return commands
+
+
+def list_python_snippets(page):
+    matches = _CODE.finditer(page.read_text())
+    return [textwrap.dedent(match["block"]) for match in matches if match["language"] == "python"]
