@@ -15,7 +15,7 @@ from roundledger.owner.credentials import issue_peer_identities, issue_server_id
 from roundledger.owner.directory import ClusterUrls, RunDirectory
 from roundledger.owner.parent import ParentCheckpoint
 from roundledger.owner.placement import Placement, plan_placement
-from roundledger.owner.settings import RunSettings, TrainingSettings
+from roundledger.owner.settings import RunSettings
 from roundledger.owner.signing import Owner, create_owner_directory, generate_seed
 from roundledger.protocol.beacon import SEGMENT_LENGTH, BeaconChain, build_beacon_chain
 from roundledger.protocol.errors import ConfigurationError
@@ -29,7 +29,7 @@ from roundledger.storage.settings_files import convert_settings, format_settings
 from roundledger.training.aggregation import compute_initial_checkpoint, serialize_weights
 from roundledger.training.dataset import load_default_text
 from roundledger.training.program import create_initial_stripe
-from roundledger.training.registry import build_recipe, find_program_class, load_program
+from roundledger.training.registry import find_program_class, load_program
 
 # Every aggregator keeps the text in memory.
 MAX_TEXT_BYTES = 1024**3
@@ -73,7 +73,7 @@ def create_run(
     if text is None:
         text_file = settings.training.text_file
         text = load_default_text() if text_file is None else read_text(path / text_file)
-    recipe = _build_recipe(settings.training, text)
+    recipe = settings.training.build_recipe(text)
     placement = plan_placement(settings.cluster, recipe.stripe_count)
     get_stripe = _select_initial_weights(recipe, parent)
     owner_seed = generate_seed()
@@ -121,20 +121,6 @@ def _check_unused(directory: RunDirectory) -> None:
     ):
         if path.exists():
             raise ConfigurationError(f"{path} already exists; choose a new directory for the run")
-
-
-def _build_recipe(training: TrainingSettings, text: bytes) -> Recipe:
-    return build_recipe(
-        training.program,
-        training.program_settings,
-        text,
-        seed=training.seed,
-        stripe_count=training.stripe_count,
-        update_codec=training.update_codec.build_spec(),
-        delta_codec=training.delta_codec.build_spec(),
-        optimizer=training.build_optimizer_spec(),
-        norm_cap=training.norm_cap,
-    )
 
 
 def _select_initial_weights(recipe: Recipe, parent: ParentCheckpoint | None) -> _StripeSource:

@@ -3,12 +3,22 @@
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct, field
+from msgspec.structs import replace
 
 from roundledger.protocol.beacon import DEFAULT_SEGMENT_COUNT, SEGMENT_LENGTH
 from roundledger.protocol.encoding import Label, Positive, Unsigned
 from roundledger.protocol.manifest import MAX_REPLICA_COUNT, MILLION, AuditPolicy, Coverage, Policy
-from roundledger.protocol.recipe import CodecName, CodecSpec, OptimizerSpec
+from roundledger.protocol.recipe import (
+    LARGE_MODEL_CODEC,
+    LARGE_MODEL_OPTIMIZER,
+    LARGE_MODEL_PARAMETERS,
+    CodecName,
+    CodecSpec,
+    OptimizerSpec,
+    Recipe,
+)
 from roundledger.server.config import NodeSettings
+from roundledger.training.registry import build_recipe
 
 MAX_SECONDS = 30 * 24 * 3600
 MAX_NODE_COUNT = 256
@@ -48,21 +58,47 @@ class TrainingSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # The largest root mean square of a chunk of an update, in Q16. Default: the program's.
     norm_cap: Positive | None = None
     # The outer optimizer's learning rate is 2 ** -rate_shift.
-    rate_shift: Unsigned = _OPTIMIZER.rate_shift
-    # Carry what the delta codec drops into the next delta. Use it with a sparse delta codec.
+    # Default: 5 for top_k deltas without error_feedback, otherwise 7.
+    rate_shift: Unsigned | None = None
+    # Carry what the delta codec drops into the next delta, for 2 more bytes per parameter.
+    # With top_k deltas, rate_shift = 5 trains better without it; use it only with a lower rate.
     error_feedback: bool = _OPTIMIZER.error_feedback
     # The program's own settings.
     program_settings: dict[Label, Unsigned] = field(default_factory=dict)
-    # How hosts encode their updates.
-    update_codec: CodecSettings = CodecSettings()
-    # How aggregators encode the change of the weights that hosts download.
-    delta_codec: CodecSettings = CodecSettings()
+    # How hosts encode their updates. Default: int8, or above 20 million parameters top_k with
+    # entries_per_chunk = 57 and value_bits = 1.
+    update_codec: CodecSettings | None = None
+    # How aggregators encode the change of the weights that hosts download. The same default.
+    delta_codec: CodecSettings | None = None
 
     def __post_init__(self) -> None:
-        self.build_optimizer_spec()
+        self._build_optimizer_spec(CodecSpec())
 
-    def build_optimizer_spec(self) -> OptimizerSpec:
-        return OptimizerSpec(self.rate_shift, self.error_feedback)
+    def build_recipe(self, text: bytes | None = None) -> Recipe:
+        recipe = build_recipe(
+            self.program,
+            self.program_settings,
+            text,
+            seed=self.seed,
+            stripe_count=self.stripe_count,
+            norm_cap=self.norm_cap,
+        )
+        is_large = recipe.parameter_count > LARGE_MODEL_PARAMETERS
+        default_codec = LARGE_MODEL_CODEC if is_large else CodecSpec()
+        delta_codec = self.delta_codec.build_spec() if self.delta_codec else default_codec
+        return replace(
+            recipe,
+            update_codec=self.update_codec.build_spec() if self.update_codec else default_codec,
+            delta_codec=delta_codec,
+            optimizer=self._build_optimizer_spec(delta_codec),
+        )
+
+    def _build_optimizer_spec(self, delta_codec: CodecSpec) -> OptimizerSpec:
+        if self.rate_shift is not None:
+            return OptimizerSpec(self.rate_shift, self.error_feedback)
+        if delta_codec.name == CodecName.TOP_K and not self.error_feedback:
+            return LARGE_MODEL_OPTIMIZER
+        return OptimizerSpec(error_feedback=self.error_feedback)
 
 
 class RoundSettings(Struct, frozen=True, forbid_unknown_fields=True):

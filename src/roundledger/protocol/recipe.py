@@ -67,6 +67,8 @@ class OptimizerSpec(Record, frozen=True):
             raise ValueError(f"rate_shift={self.rate_shift} is not in 0..{MAX_RATE_SHIFT}")
 
 
+# Above this parameter count, an int8 payload exceeds 20 MB and the next two are the defaults.
+LARGE_MODEL_PARAMETERS = 20_000_000
 # For updates and deltas of models whose dense payloads are too large: 19.6 MB per 1.2e9 parameters.
 LARGE_MODEL_CODEC = CodecSpec(CodecName.TOP_K, entries_per_chunk=57, value_bits=1)
 # A sparse delta moves few weights per round, so its best learning rate is higher.
