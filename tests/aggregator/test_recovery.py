@@ -171,5 +171,5 @@ async def test_a_result_that_differs_from_the_commit_is_rebuilt(monkeypatch):
 def test_a_directory_of_another_format_version_is_refused():
     disk = MemoryDisk()
     write_snapshot(disk, "format", encode([2]))
-    with pytest.raises(ConfigurationError, match="format version 2; expected 1"):
+    with pytest.raises(ConfigurationError, match="format version 2; this release"):
         check_format(disk)

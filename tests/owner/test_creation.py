@@ -50,7 +50,7 @@ BAD_RUN_FILES = {
     "rounds.round_seconds": "[rounds]\nround_seconds = nan",
     "<= 1.0 - at `audits.audit_rate`": "[audits]\naudit_rate = 5",
     "entries_per_chunk=0": "[training.update_codec]\nname = 'top_k'",
-    "format_version": "format_version = 2",
+    "format version 2": "format_version = 2\nlater_setting = 1",
     "line 2": "\nname = unquoted",
     "not UTF-8": "name = 'x'".encode("utf-16"),
     "too deeply": "name = " + "[" * 100_000,

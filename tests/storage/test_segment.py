@@ -8,6 +8,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from roundledger.protocol.versions import FormatVersionError
 from roundledger.storage.disk import DamagedRecordError, StorageError
 from roundledger.storage.framing import HEADER_BYTES
 from roundledger.storage.segment import READ_AHEAD_BYTES, SegmentFile
@@ -85,7 +86,7 @@ def test_newer_format_is_refused_and_left_intact():
     disk = MemoryDisk()
     fields = bytes([4]) + bytes(11)
     disk.restore_image({"file": fields + zlib.crc32(fields).to_bytes(4, "little")})
-    with pytest.raises(StorageError, match="format version is 2"):
+    with pytest.raises(FormatVersionError, match="format version 2"):
         recover_payloads(disk)
     assert disk.get_size("file") == HEADER_BYTES
 

@@ -17,6 +17,7 @@ from roundledger.protocol.signatures import (
     SigningKey,
     verify_signature,
 )
+from roundledger.protocol.versions import check_format_version
 
 FORMAT_VERSION = 1
 MAX_TOKEN_CHARACTERS = 16_384
@@ -119,10 +120,7 @@ def _extract_payload(token: str) -> bytes:
     if match is None:
         raise ConfigurationError(f"this is not an invite: it must start with rl{FORMAT_VERSION}_")
     version, text = match.groups()
-    if int(version) != FORMAT_VERSION:
-        raise ConfigurationError(
-            f"the invite has format version {version}; this release reads version {FORMAT_VERSION}"
-        )
+    check_format_version("the invite", int(version), FORMAT_VERSION)
     damage_message = "the invite is truncated or mistyped (checksum mismatch); copy all of it again"
     try:
         data = base64.b32decode(text + "=" * (-len(text) % 8), casefold=True)

@@ -13,6 +13,7 @@ from roundledger.client.context import RunResources
 from roundledger.client.lineage import Version
 from roundledger.protocol.encoding import Record, Unsigned, decode, encode
 from roundledger.protocol.errors import DecodingError
+from roundledger.protocol.versions import check_encoded_version
 from roundledger.storage.disk import Disk, StorageError
 from roundledger.storage.segment import SegmentFile
 from roundledger.storage.snapshot import replace_segment
@@ -84,6 +85,7 @@ class WeightsFiles:
         with suppress(StorageError, DecodingError), SegmentFile(self._disk, name) as segment:
             match [record.payload for record in segment.scan()]:
                 case [bytes(encoded_label), bytes(data)]:
+                    check_encoded_version(name, encoded_label, _Label)
                     if (label := decode(encoded_label, _Label)).stripe_index == stripe_index:
                         return label.version, deserialize_weights(data)
         return None

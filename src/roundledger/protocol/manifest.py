@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 from enum import StrEnum
-from typing import Annotated, Literal
+from typing import Annotated
 
 import msgspec
 
@@ -20,6 +20,7 @@ from roundledger.protocol.signatures import (
     verify_signature,
 )
 
+FORMAT_VERSION = 1
 MAX_REPLICA_COUNT = 9
 MILLION = 1_000_000
 PartsPerMillion = Annotated[int, msgspec.Meta(ge=0, le=MILLION)]
@@ -81,7 +82,7 @@ class Manifest(Statement, frozen=True):
     DOMAIN = "manifest"
 
     # The version of the manifest, of every ledger entry and of the transition rules.
-    format_version: Literal[1]
+    format_version: Unsigned
     name: Label
     owner_key: PublicKey
     recipe: Recipe
@@ -96,6 +97,11 @@ class Manifest(Statement, frozen=True):
     parent: ParentLink | None = None
 
     def __post_init__(self) -> None:
+        if self.format_version != FORMAT_VERSION:
+            raise ValueError(
+                f"the manifest has format version {self.format_version}; "
+                f"this release reads version {FORMAT_VERSION}"
+            )
         stripe_count = self.recipe.stripe_count
         if {len(self.stripe_groups), len(self.initial_checkpoint.stripe_weights)} != {stripe_count}:
             raise ValueError(f"stripe_groups and initial_checkpoint need {stripe_count} stripes")

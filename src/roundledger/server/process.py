@@ -25,6 +25,7 @@ from roundledger.network.settings import HttpSettings, PeerSettings
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.rpc import NodeRole
+from roundledger.protocol.versions import FormatVersionError
 from roundledger.server.config import Addresses, NodeConfig, NodeDirectory, read_manifest
 from roundledger.server.dashboard.routes import add_dashboard_routes
 from roundledger.server.node import Node, NodeContext
@@ -60,11 +61,21 @@ def run_node(
             uvloop.run(_serve_node(directory, config, run, FileDisk(data_directory)))
         except ConfigurationError:
             raise
-        except Exception:
+        except Exception as error:
+            _raise_version_error(error)
             logger.exception("the node failed")
             return 1
     logger.info("stopped")
     return 0
+
+
+def _raise_version_error(error: Exception) -> None:
+    """Raise any `FormatVersionError` that task groups have wrapped in `error`."""
+    if isinstance(error, FormatVersionError):
+        raise error
+    if isinstance(error, ExceptionGroup):
+        for member in error.exceptions:
+            _raise_version_error(member)
 
 
 def _claim_data_directory(data_directory: Path, run: Run, node_name: str) -> None:

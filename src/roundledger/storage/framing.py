@@ -16,6 +16,7 @@ from typing import NamedTuple
 from blake3 import blake3
 
 from roundledger.protocol.encoding import Buffer
+from roundledger.protocol.versions import check_format_version
 from roundledger.storage.disk import StorageError
 
 FORMAT_VERSION = 1
@@ -69,9 +70,7 @@ def parse_header(data: bytes, start: int, offset: int) -> Header | None:
     marker, payload_bytes, checksum = _FIELDS.unpack(fields)
     if marker == 0 or zlib.crc32(fields, offset) != header_checksum:
         return None
-    if marker // 2 != FORMAT_VERSION:
-        # Not reported as damage, because recovery would then truncate a newer release's file.
-        raise StorageError(f"record format version is {marker // 2}; expected {FORMAT_VERSION}")
+    check_format_version("a stored record", marker // 2, FORMAT_VERSION)
     return Header(payload_bytes, checksum, marker == _MARKER_AFTER_SYNC)
 
 

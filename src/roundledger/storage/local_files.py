@@ -9,6 +9,7 @@ from typing import TypeVar
 from roundledger.protocol.digests import DIGEST_BYTES, hash_bytes
 from roundledger.protocol.encoding import Buffer, decode, encode
 from roundledger.protocol.errors import ConfigurationError, DecodingError
+from roundledger.protocol.versions import check_format_version
 from roundledger.storage.disk import FileDisk
 
 FORMAT_VERSION = 1
@@ -70,15 +71,11 @@ def read_record_file(path: Path, kind: str, value_type: type[T], *, is_secret: b
     prefix, _, version = header.rpartition(b" ")
     if prefix != f"roundledger {kind}".encode():
         raise ConfigurationError(f"{path} is not a roundledger {kind} file")
-    if version != str(FORMAT_VERSION).encode():
-        raise ConfigurationError(
-            f"{path} has format version {version.decode(errors='replace')!r:.20}; "
-            f"this release reads version {FORMAT_VERSION}"
-        )
+    check_format_version(path, version.decode(errors="replace"), str(FORMAT_VERSION))
     payload = body[:-DIGEST_BYTES]
     if hash_bytes("file", payload) != body[-DIGEST_BYTES:]:
         raise ConfigurationError(f"{path} is damaged: its checksum does not match")
     try:
         return decode(payload, value_type)
     except DecodingError as error:
-        raise ConfigurationError(f"{path} is damaged: {error}") from error
+        raise ConfigurationError(f"cannot decode {path}: {error}") from error

@@ -18,6 +18,7 @@ import msgspec
 import msgspec.inspect
 
 from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.versions import check_format_version, get_supported_version
 from roundledger.storage.local_files import read_file
 
 MAX_SETTINGS_BYTES = 1024 * 1024
@@ -45,6 +46,8 @@ def read_settings(path: Path, settings_type: type[StructT]) -> StructT:
         raise ConfigurationError(f"{path} nests its arrays or tables too deeply") from error
     except ValueError as error:
         raise ConfigurationError(f"{path} is not valid TOML: {error}") from error
+    if "format_version" in document.keys() & settings_type.__struct_fields__:
+        check_format_version(path, document["format_version"], get_supported_version(settings_type))
     return convert_settings(document, settings_type, str(path))
 
 

@@ -19,6 +19,7 @@ from roundledger.protocol.encoding import Positive, Record, decode_canonical, en
 from roundledger.protocol.errors import ConfigurationError, DecodingError, VerificationError
 from roundledger.protocol.manifest import Manifest, Run, verify_manifest
 from roundledger.protocol.signatures import PublicKey, Signed
+from roundledger.protocol.versions import FormatVersionError, check_encoded_version
 from roundledger.storage.disk import StorageError
 from roundledger.storage.local_files import replace_file
 from roundledger.training.codecs.base import Int32Array
@@ -107,6 +108,8 @@ def load_checkpoint(path: Path, owner_key: PublicKey | None) -> LoadedCheckpoint
                 return _read_checkpoint(file, owner_key)
         except SafetensorError as error:
             raise DecodingError(f"malformed safetensors file: {error}") from error
+        except FormatVersionError as error:
+            raise DecodingError(str(error)) from error
 
 
 def _read_checkpoint(file: Any, owner_key: PublicKey | None) -> LoadedCheckpoint:
@@ -114,6 +117,7 @@ def _read_checkpoint(file: Any, owner_key: PublicKey | None) -> LoadedCheckpoint
         metadata = b16decode((file.metadata() or {})[METADATA_KEY])
     except (KeyError, ValueError) as error:
         raise DecodingError(f"the file has no hexadecimal metadata {METADATA_KEY}") from error
+    check_encoded_version("the checkpoint", metadata, CheckpointMetadata)
     source = decode_canonical(metadata, CheckpointMetadata).source
     if isinstance(source, CertificateEvidence):
         owner_key = owner_key or source.certificate.manifest.body.owner_key

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
@@ -17,6 +17,7 @@ from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.replies import Position
+from roundledger.protocol.versions import FormatVersionError
 from roundledger.storage.local_files import replace_file, write_file
 from roundledger.training.dataset import PartialDataset
 from roundledger.training.registry import load_program
@@ -48,7 +49,7 @@ async def export_run(
 ) -> VerifiedCertificate:
     """Export up to the latest final round, and return its certificate. Progress counts rounds."""
     directory = await asyncio.to_thread(_prepare_directory, root, run)
-    with suppress(*_FILE_ERRORS):
+    with _suppress_damage():
         # A replica that lags must not replace an earlier export's certificate with an older one.
         as_of = directory.read_certificate().finalization.as_of
         session.observe_position(Position(epoch=0, log_index=as_of.log_index))
@@ -65,6 +66,17 @@ async def export_run(
     evidence = CertificateEvidence(certificate.certificate)
     await asyncio.to_thread(write_proof_file, directory.certificate_path, evidence)
     return certificate
+
+
+@contextmanager
+def _suppress_damage() -> Iterator[None]:
+    """Ignore a missing or damaged file, which is downloaded again, but not another release's."""
+    try:
+        yield
+    except FormatVersionError:
+        raise
+    except _FILE_ERRORS:
+        pass
 
 
 def _prepare_directory(root: Path, run: Run) -> ExportDirectory:
@@ -85,7 +97,7 @@ def _prepare_directory(root: Path, run: Run) -> ExportDirectory:
 async def _download_ledger(session: Session, directory: ExportDirectory, last_index: int) -> None:
     """Continue after the last segment of the stored, undamaged prefix."""
     first_index = 1
-    with suppress(*_FILE_ERRORS):
+    with _suppress_damage():
         while first_index <= last_index:
             first_index += len(await asyncio.to_thread(directory.read_segment, first_index))
     entries: list[bytes] = []

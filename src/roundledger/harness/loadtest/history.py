@@ -18,6 +18,7 @@ from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.replies import ErrorReply
 from roundledger.protocol.rpc import Endpoint
 from roundledger.protocol.signatures import Signed
+from roundledger.protocol.versions import check_encoded_version
 
 SUMMARY_FILE = "summary.bin"
 LEDGER_FILE = "ledger.bin"
@@ -126,8 +127,10 @@ def iterate_records(path: Path, value_type: type[T]) -> Iterator[T]:
 
 
 def read_summary(directory: Path) -> Summary:
-    (summary,) = iterate_records(directory / SUMMARY_FILE, Summary)
-    return summary
+    path = directory / SUMMARY_FILE
+    data = path.read_bytes()[_LENGTH_BYTES:]
+    check_encoded_version(path, data, Summary)
+    return decode(data, Summary)
 
 
 def iterate_entries(directory: Path) -> Iterator[bytes]:

@@ -1,37 +1,33 @@
 """Blocking work that precedes an aggregator's first request."""
 
+from typing import Literal
+
 from msgspec import structs
 
-from roundledger.protocol.encoding import Record, Unsigned, decode, encode
-from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.encoding import Record, encode
 from roundledger.protocol.recipe import Recipe
+from roundledger.protocol.versions import check_encoded_version
 from roundledger.storage.disk import DamagedRecordError, Disk
 from roundledger.storage.snapshot import read_snapshot, write_snapshot
 from roundledger.training.aggregation import StripeState, StripeSum, advance_stripe
 from roundledger.training.codecs import create_codec
 from roundledger.training.screens import StatisticsCollector
 
-# The version of every file in an aggregator's directory. docs/storage.md describes them.
-FORMAT_VERSION = 1
 FORMAT_FILE_NAME = "format"
 WARM_UP_PARAMETERS = 64
 
 
 class _Format(Record, frozen=True):
-    version: Unsigned
+    # The version of every file in an aggregator's directory. docs/storage.md describes them.
+    format_version: Literal[1]
 
 
 def check_format(disk: Disk) -> None:
-    """Label a new directory, or raise `ConfigurationError` if it has another format version."""
+    """Label a new directory, or raise `FormatVersionError` if it has another format version."""
     try:
-        version = decode(read_snapshot(disk, FORMAT_FILE_NAME), _Format).version
+        check_encoded_version("the data directory", read_snapshot(disk, FORMAT_FILE_NAME), _Format)
     except DamagedRecordError:
-        write_snapshot(disk, FORMAT_FILE_NAME, encode(_Format(FORMAT_VERSION)))
-        return
-    if version != FORMAT_VERSION:
-        raise ConfigurationError(
-            f"the data directory has format version {version}; expected {FORMAT_VERSION}"
-        )
+        write_snapshot(disk, FORMAT_FILE_NAME, encode(_Format(1)))
 
 
 def load_kernels(recipe: Recipe) -> None:

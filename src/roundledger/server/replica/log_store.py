@@ -12,6 +12,7 @@ from typing import Literal
 from roundledger.consensus.log import Outline, StoredState, Write
 from roundledger.consensus.messages import Entry, HardState
 from roundledger.protocol.encoding import Record, decode, encode
+from roundledger.protocol.versions import check_encoded_version
 from roundledger.storage.disk import DamagedRecordError, Disk
 from roundledger.storage.record_log import RecordLog
 from roundledger.storage.snapshot import read_snapshot, write_snapshot
@@ -39,14 +40,17 @@ class LogStore:
         self._disk = disk
         # Cancelling a task does not stop its thread, so `close` has to wait for it.
         self._write_lock = threading.Lock()
-        self._records = RecordLog(disk, LOG_DIRECTORY, is_only_copy=is_only_copy)
         # None unless the file is known to be durable: its writer may have died after the rename.
         self._state_file: _StateFile | None = None
         hard_state, outline = HardState(), Outline()
         with suppress(DamagedRecordError):
-            state_file = decode(read_snapshot(disk, STATE_FILE_NAME), _StateFile)
-            hard_state = state_file.hard_state
-            outline = state_file.outline.get_prefix(self._records.last_index)
+            payload = read_snapshot(disk, STATE_FILE_NAME)
+            check_encoded_version(STATE_FILE_NAME, payload, _StateFile)
+            state_file = decode(payload, _StateFile)
+            hard_state, outline = state_file.hard_state, state_file.outline
+        # After the version check, because recovery truncates what it cannot parse.
+        self._records = RecordLog(disk, LOG_DIRECTORY, is_only_copy=is_only_copy)
+        outline = outline.get_prefix(self._records.last_index)
         if not self._matches_entries(outline):
             outline = self._rebuild_outline(is_only_copy)
         if hard_state.term < outline.term_starts[-1].term:

@@ -9,6 +9,7 @@ from roundledger.ledger.state import LedgerState, create_state
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.errors import ConfigurationError, DecodingError
 from roundledger.protocol.manifest import Run
+from roundledger.protocol.versions import check_encoded_version
 from roundledger.storage.disk import Disk, MissingFileError, StorageError
 from roundledger.storage.snapshot import read_snapshot
 
@@ -36,7 +37,9 @@ def encode_snapshot(snapshot: Snapshot) -> bytes:
 def load_snapshot(run: Run, disk: Disk) -> Snapshot:
     """Return the stored snapshot. Without a usable one, the whole log is applied again."""
     try:
-        snapshot = decode(read_snapshot(disk, SNAPSHOT_NAME), Snapshot)
+        payload = read_snapshot(disk, SNAPSHOT_NAME)
+        check_encoded_version(SNAPSHOT_NAME, payload, Snapshot)
+        snapshot = decode(payload, Snapshot)
     except MissingFileError:
         return create_snapshot(run)
     except (StorageError, DecodingError) as error:

@@ -1,0 +1,42 @@
+"""Refuses stored data of another format version. docs/formats.md lists every format."""
+
+from typing import get_args
+
+import msgspec
+
+from roundledger.protocol.encoding import Buffer, decode
+from roundledger.protocol.errors import ConfigurationError
+
+
+class FormatVersionError(ConfigurationError):
+    """Another release wrote the data. It is not damaged, so nothing may repair or replace it."""
+
+
+class _VersionedArray(msgspec.Struct, array_like=True):
+    format_version: int
+
+
+class _VersionedMap(msgspec.Struct):
+    format_version: int
+
+
+def check_format_version(source: object, version: object, supported_version: object) -> None:
+    if version != supported_version:
+        raise FormatVersionError(
+            f"{source} has format version {version!r:.20}; "
+            f"this release reads version {supported_version}"
+        )
+
+
+def get_supported_version(value_type: type[msgspec.Struct]) -> object:
+    """Return N, for a type whose first field is `format_version: Literal[N]`."""
+    return get_args(msgspec.structs.fields(value_type)[0].type)[0]
+
+
+def check_encoded_version(source: object, data: Buffer, value_type: type[msgspec.Struct]) -> None:
+    """Check `format_version` alone, because the other fields of another version may not decode."""
+    if value_type.__struct_config__.array_like:
+        version = decode(data, _VersionedArray).format_version
+    else:
+        version = decode(data, _VersionedMap).format_version
+    check_format_version(source, version, get_supported_version(value_type))
