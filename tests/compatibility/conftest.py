@@ -1,0 +1,17 @@
+import shutil
+
+import pytest
+
+from tests.compatibility.generate import RELEASES_DIRECTORY
+
+
+@pytest.fixture(params=sorted(RELEASES_DIRECTORY.iterdir()), ids=lambda path: path.name)
+def root(request, tmp_path):
+    """The files that one release wrote."""
+    shutil.unpack_archive(request.param, tmp_path)
+    return tmp_path
+
+
+@pytest.fixture
+def key_option(root):
+    return "--owner-key", (root / "owner-key.txt").read_text()

@@ -1,0 +1,133 @@
+"""Writes the current release's archive: `python -m tests.compatibility.generate`.
+
+It holds a paused run after two convictions and a key replacement, and every file that users keep
+of it. Its keys are created here and protect nothing. Never replace a published release's archive.
+"""
+
+import asyncio
+import shutil
+import tarfile
+from importlib.metadata import version
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from unittest.mock import patch
+
+from roundledger.client.concurrency import TaskScope
+from roundledger.client.invitation import format_invitation
+from roundledger.client.volunteer import join_run
+from roundledger.harness.behaviors import CorruptOperation, Equivocate
+from roundledger.harness.local_run import start_local_run
+from roundledger.owner.creation import create_run
+from roundledger.owner.requests import submit_orders
+from roundledger.owner.settings import AuditSettings, ClusterSettings, RoundSettings, RunSettings
+from roundledger.owner.signing import generate_seed, write_order_file
+from roundledger.protocol.beacon import build_beacon_chain
+from roundledger.protocol.orders import Pause, ReplaceBeacon, ReplaceReplicaKey, Resume, Revoke
+from roundledger.protocol.signatures import SigningKey
+from roundledger.server.config import NodeSettings
+from roundledger.server.replica.settings import ReplicaSettings
+from tests.cluster.support import SYNTHETIC_TRAINING, ProcessRun
+from tests.network.support import wait_until
+from tests.support.commands import TIMEOUT_SECONDS, run_json
+from tests.support.runs import TEST_TEXT
+
+RELEASES_DIRECTORY = Path(__file__).parent / "releases"
+MAX_CONTENT_BYTES = 400_000
+FORGER, EQUIVOCATOR, VOLUNTEER, AUDITOR = range(4)
+SETTINGS = RunSettings(
+    name="compatibility fixture",
+    training=SYNTHETIC_TRAINING,
+    rounds=RoundSettings(
+        round_seconds=TIMEOUT_SECONDS,
+        window_seconds=1,
+        start_host_count=3,
+        seal_when_complete=True,
+        history_bound=2,
+    ),
+    audits=AuditSettings(audit_rate=1, repeat_rate=0),
+    cluster=ClusterSettings(beacon_length=1024),
+    nodes=NodeSettings(replica=ReplicaSettings(snapshot_interval_entries=20)),
+)
+
+
+def create_rotation_orders(owner):
+    seed, beacon = generate_seed(), build_beacon_chain(generate_seed(), segment_count=4)
+    owner.directory.get_node_directory("replica-1").add_replica_key(seed)
+    for name in owner.run.manifest.list_replica_names():
+        owner.directory.get_node_directory(name).add_beacon(beacon)
+    actions = ReplaceReplicaKey(1, SigningKey(seed).public_key), ReplaceBeacon(beacon.commitment)
+    return list(map(owner.sign_order, actions))
+
+
+def download_files(root, owner, url):
+    owner_key = owner.key.public_key.hex()
+    key_option = ("--owner-key", owner_key)
+    run_json("export", root / "export", "--url", url, *key_option)
+    fetched = run_json("fetch", url, *key_option, "--output", root / "checkpoint")
+    for kind, options in {
+        "fraud": ("--participant", FORGER),
+        "equivocation": ("--participant", EQUIVOCATOR),
+        "inclusion": ("--participant", VOLUNTEER, "--round", 1),
+    }.items():
+        run_json("proof", url, *key_option, *options, "--output", root / f"{kind}.proof")
+    (root / "owner-key.txt").write_text(owner_key)
+    (root / "checkpoint-digest.txt").write_text(fetched["checkpoint_digest"])
+
+
+async def write_fixture(root):
+    owner = create_run(root / "run", SETTINGS, text=TEST_TEXT[:2000])
+    rotation_orders = create_rotation_orders(owner)
+    async with start_local_run(owner, process_count=1, on_event=lambda event: None) as local_run:
+        test_run = ProcessRun(local_run, [])
+        behaviors = {
+            FORGER: [CorruptOperation(first_round=2)],
+            EQUIVOCATOR: [Equivocate(first_round=3)],
+        }
+        await test_run.start_hosts(2, behaviors)
+        (invitation,) = owner.create_invitations(1)
+        await test_run.start_auditors(1)
+        await test_run.wait_for_state(lambda state: state.active_auditors)
+        async with join_run(invitation, root / "volunteer") as volunteer, TaskScope() as scope:
+            scope.create_task(volunteer.run())
+            await test_run.wait_for_state(lambda state: state.convictions)
+            await submit_orders(owner.directory, rotation_orders)
+            await test_run.wait_for_state(
+                lambda state: len(state.convictions) == 2 and state.beacon_position
+            )
+            await submit_orders(owner.directory, [owner.sign_order(Pause())])
+            await test_run.wait_for_state(lambda state: state.is_paused and not state.rounds)
+            await wait_until(lambda: any(root.glob("volunteer/weights-*/0.stripe")))
+        url = local_run.cluster.node_urls["replica-0"]
+        await asyncio.to_thread(download_files, root, owner, url)
+    (unredeemed,) = owner.create_invitations(1, is_host=False, is_auditor=True)
+    (root / "volunteer.invite").write_text(format_invitation(invitation))
+    (root / "unredeemed.invite").write_text(format_invitation(unredeemed))
+    orders = [owner.sign_order(action) for action in (Revoke((AUDITOR,)), Resume())]
+    write_order_file(root / "resume.orders", orders)
+    shutil.rmtree(owner.directory.logs_path)
+
+
+def remove_ownership(member):
+    member.uid = member.gid = 0
+    member.uname = member.gname = ""
+    return member
+
+
+def write_archive(archive_path):
+    """An archive keeps the mode 0600 of key files, which git would lose."""
+    with (
+        TemporaryDirectory() as directory,
+        patch("roundledger.client.weights_files.SAVE_INTERVAL_MS", 100),
+    ):
+        root = Path(directory)
+        asyncio.run(write_fixture(root))
+        content_bytes = sum(path.stat().st_size for path in root.rglob("*") if path.is_file())
+        assert content_bytes <= MAX_CONTENT_BYTES, f"{content_bytes=}"
+        archive_path.parent.mkdir(exist_ok=True)
+        with tarfile.open(archive_path, "w:gz") as archive:
+            archive.add(root, ".", filter=remove_ownership)
+    print(f"{archive_path}: {archive_path.stat().st_size} bytes, {content_bytes} unpacked")
+
+
+if __name__ == "__main__":
+    write_archive(RELEASES_DIRECTORY / f"{version('roundledger')}.tar.gz")

@@ -1,0 +1,98 @@
+"""This code opens what each release wrote. After a failure, fix the reader and keep the archive."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from roundledger.client.concurrency import TaskScope
+from roundledger.client.context import RunResources
+from roundledger.client.invitation import parse_invitation
+from roundledger.client.volunteer import join_run
+from roundledger.client.weights_cache import DEFAULT_CACHE_BYTES, WeightsCache
+from roundledger.client.weights_files import WeightsFiles
+from roundledger.harness.local_run import start_local_run
+from roundledger.harness.scripted import ParticipantSpec
+from roundledger.owner.directory import RunDirectory
+from roundledger.owner.requests import submit_orders
+from roundledger.owner.settings import RunSettings
+from roundledger.owner.signing import Owner, read_order_file
+from roundledger.protocol.orders import EndRun
+from roundledger.storage.disk import FileDisk
+from roundledger.storage.settings_files import read_settings
+from tests.cluster.support import ProcessRun
+from tests.compatibility.generate import EQUIVOCATOR, FORGER
+from tests.support.commands import run_json
+
+
+def restore_weights(root):
+    """Return the version of the weights in the volunteer's state directory."""
+    run = RunDirectory(root / "run").read_run()
+    cache = WeightsCache(run.manifest.recipe, DEFAULT_CACHE_BYTES)
+    files = WeightsFiles(FileDisk(root / "volunteer"), RunResources(run, {}, cache))
+    asyncio.run(files.restore_stripes())
+    return cache.get_newest_stripe(0)[0]
+
+
+def test_export_replays(root, key_option):
+    report = run_json("replay", root / "export", *key_option, "--reexecute")
+    assert report["final_checkpoint_digest"] == (root / "checkpoint-digest.txt").read_text()
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "checkpoint",
+        "checkpoint/certificate.proof",
+        "fraud.proof",
+        "equivocation.proof",
+        "inclusion.proof",
+    ],
+)
+def test_file_verifies(root, key_option, name):
+    run_id = RunDirectory(root / "run").read_run().run_id
+    assert run_json("verify", root / name, *key_option)["run_id"] == run_id.hex()
+
+
+def test_run_file_describes_the_same_run(root):
+    directory = RunDirectory(root / "run")
+    settings = read_settings(directory.run_file_path, RunSettings)
+    manifest = directory.read_run().manifest
+    text = (root / "export/dataset.bin").read_bytes()
+    assert settings.build_policy() == manifest.policy
+    assert settings.training.build_recipe(text) == manifest.recipe
+
+
+def test_volunteer_restores_its_weights(root):
+    assert restore_weights(root).round_number >= 1
+
+
+async def resume_run(root, key_option, last_round, invitations):
+    owner = Owner(root / "run")
+    async with start_local_run(owner, process_count=1, on_event=lambda event: None) as local_run:
+        test_run = ProcessRun(local_run, [])
+        # The stored invites name ports that this test does not own.
+        urls = tuple(map(local_run.cluster.node_urls.get, owner.run.manifest.list_replica_names()))
+        host, auditor = (replace(invitation, replica_urls=urls) for invitation in invitations)
+        await local_run.fleet.start_participants([ParticipantSpec(auditor)])
+        await submit_orders(owner.directory, read_order_file(root / "resume.orders", owner.run))
+        async with join_run(host, root / "volunteer") as volunteer, TaskScope() as scope:
+            scope.create_task(volunteer.run())
+            await test_run.wait_for_state(lambda state: state.head_round > last_round)
+            await submit_orders(owner.directory, [owner.sign_order(EndRun())])
+            await test_run.wait_for_state(lambda state: state.is_run_complete)
+        assert set(local_run.observer.state.convictions) == {FORGER, EQUIVOCATOR}
+        await asyncio.to_thread(run_json, "export", root / "resumed", "--url", urls[0], *key_option)
+
+
+def test_cluster_and_volunteer_resume(root, key_option):
+    last_round = run_json("replay", root / "export", *key_option)["final_rounds"]
+    invitations = [
+        parse_invitation((root / name).read_text())
+        for name in ("volunteer.invite", "unredeemed.invite")
+    ]
+    asyncio.run(resume_run(root, key_option, last_round, invitations))
+    report = run_json("replay", root / "resumed", *key_option, "--reexecute")
+    assert report["final_rounds"] > last_round
+    for path in (root / "export/updates").iterdir():
+        assert (root / "resumed/updates" / path.name).read_bytes() == path.read_bytes()
