@@ -32,3 +32,7 @@ the whole transition (about 1,900 lines of Python), to export a list of effectiv
 ledger, or to state reduced rules whose result is compared with the certificate. The last needs no new
 format, so docs/formats.md uses it. Its cost is a possible false alarm when a pass, challenge or verdict
 behind a conviction was itself rejected.
+
+A one-off transcription of the reduced rules agreed with the transition on simulator seeds 0 to 59: the
+same `finalize`, commit and headers for all 359 final rounds, across 60 rollbacks and 73 rejected
+commands, one of them a `finalize`.
