@@ -1,0 +1,281 @@
+"""A real history is clean, and each check fires when that history is doctored."""
+
+import shutil
+from unittest.mock import patch
+
+from msgspec.structs import replace
+
+from roundledger.harness.checker import Check, check_history
+from roundledger.harness.faulty_program import corrupt_operation
+from roundledger.harness.loadtest import history as files
+from roundledger.harness.loadtest.runner import run_scenario
+from roundledger.harness.loadtest.scenario import read_scenario
+from roundledger.protocol import entries
+from roundledger.protocol.api.participation import AuditTask
+from roundledger.protocol.api.reads import IncidentsReply
+from roundledger.protocol.api.stripes import ContributionStatus
+from roundledger.protocol.audits import AuditReason
+from roundledger.protocol.encoding import decode, encode
+from roundledger.protocol.history import Conviction, Offence
+from roundledger.protocol.replies import ErrorReply
+from roundledger.training.registry import load_program
+
+CHEATER_INDEX, AUDITOR_INDEX = 4, 5
+WRONG_DIGEST = bytes(32)
+SCENARIO = """
+participants = [
+    { name = "hosts", count = 4, retry_count = 1 },
+    { name = "cheater", behaviors = [{ kind = "corrupt_operation", first_round = 3 }] },
+    { name = "auditors", role = "auditor", count = 2 },
+]
+readers = [{ count = 10, interval_seconds = 0.1 }]
+run.training = { program = "synthetic", program_settings = { parameter_count = 64 } }
+run.rounds = { round_seconds = 0.5, last_round = 7, min_contributions = 4, history_bound = 5, \
+backlog_bound = 3 }
+run.audits = { coverage = "latest" }
+run.cluster = { replica_count = 1, beacon_length = 4096 }
+"""
+
+
+def replace_path(value, path, new_value):
+    """Return `value` with the field at the dotted `path` replaced. A number indexes a tuple."""
+    name, _, rest = path.partition(".")
+    child = value[int(name)] if name.isdigit() else getattr(value, name)
+    child = replace_path(child, rest, new_value) if rest else new_value
+    if name.isdigit():
+        return (*value[: int(name)], child, *value[int(name) + 1 :])
+    return replace(value, **{name: child})
+
+
+class DoctoredHistory:
+    """Each `add_` method appends a changed copy of the last matching successful call."""
+
+    def __init__(self, source, directory):
+        self.directory = shutil.copytree(source, directory, ignore=shutil.ignore_patterns("calls"))
+        self.summary = files.read_summary(source)
+        self.entries = list(files.iterate_entries(source))
+        self.calls = sorted(files.iterate_calls(source), key=lambda call: call.end_seconds)
+
+    def list_violations(self):
+        files.write_records(self.directory / files.SUMMARY_FILE, [self.summary])
+        files.write_records(self.directory / files.LEDGER_FILE, self.entries)
+        files.write_records(self.directory / files.CALLS_DIRECTORY / "all.bin", self.calls)
+        return check_history(self.directory)
+
+    def find_call(self, endpoint_name, condition=lambda reply: True):
+        calls = (call for call in reversed(self.calls) if call.endpoint_name == endpoint_name)
+        return next(call for call in calls if call.reply and condition(call.decode_reply()))
+
+    def add_call(self, endpoint_name, path, value):
+        self.calls.append(replace_path(self.find_call(endpoint_name), path, value))
+
+    def add_reply(self, endpoint_name, path, value, condition=lambda reply: True):
+        call = self.find_call(endpoint_name, condition)
+        reply = replace_path(call.decode_reply(), path, value)
+        self.calls.append(replace(call, reply=encode(reply)))
+
+    def add_request(self, endpoint_name, path, value):
+        request = replace_path(self.find_call(endpoint_name).decode_request(), path, value)
+        self.add_call(endpoint_name, "request", encode(request))
+
+    def add_error(self, endpoint_name, code, condition=lambda reply: True):
+        call = self.find_call(endpoint_name, condition)
+        error = ErrorReply(code, "doctored", call.decode_reply().position)
+        self.calls.append(replace(call, reply=None, error=error))
+
+    def list_entries(self, *command_types):
+        """Return (offset in `entries`, entry) for each entry of those types."""
+        decoded = [(i, decode(data, entries.Entry)) for i, data in enumerate(self.entries) if data]
+        return [item for item in decoded if isinstance(item[1].command, command_types)]
+
+    def find_first_header(self):
+        """Return that of an honest host in round 1, which every lineage keeps."""
+        commands = (entry.command for _, entry in self.list_entries(entries.Accept))
+        headers = (header for command in commands for header in command.headers)
+        return next(header for header in headers if header.body.executor_index != CHEATER_INDEX)
+
+    def erase_entries(self, *command_types):
+        for offset, _ in self.list_entries(*command_types):
+            self.entries[offset] = b""
+
+
+def is_accepted(reply):
+    return reply.status not in (ContributionStatus.STORED, ContributionStatus.SUPERSEDED)
+
+
+def stop_ledger_time(history):
+    for offset, entry in history.list_entries(object):
+        history.entries[offset] = encode(replace(entry, time_ms=0))
+
+
+def finalize_under_challenge(history):
+    header = history.find_first_header()
+    (_, dispute), *_ = history.list_entries(entries.OpenDispute)
+    (_, verdict), *_ = history.list_entries(entries.RecordVerdict)
+    (finalize_offset, _) = history.list_entries(entries.Finalize)[-1]
+    offset = max(i for i, _ in history.list_entries(entries.AssignAudits) if i < finalize_offset)
+    history.entries[offset] = encode(replace_path(dispute, "command.challenge.body.header", header))
+    history.entries.append(encode(replace_path(verdict, "command.verdict.header", header)))
+
+
+def erase_recomputed_slots(history):
+    (verdict_offset, _), *_ = history.list_entries(entries.RecordVerdict)
+    for offset, _ in history.list_entries(entries.Accept):
+        if offset > verdict_offset:
+            history.entries[offset] = b""
+
+
+def acknowledge_two_headers(history):
+    call = history.find_call("upload_stripe")
+    position = history.find_call("enroll").decode_reply().position
+    reply = replace(call.decode_reply(), position=position, status=ContributionStatus.STORED)
+    request = replace(call.decode_request(), min_log_index=0)
+    request = replace_path(request, "header.body.slot.base_digest", WRONG_DIGEST)
+    for version in (request, replace_path(request, "header.body.update_digest", WRONG_DIGEST)):
+        history.calls.append(replace(call, request=encode(version), reply=encode(reply)))
+
+
+def assign_own_work(history):
+    call = history.find_call("poll_duties", lambda reply: reply.audits)
+    path = "audits.0.header.body.executor_index"
+    history.add_reply("poll_duties", path, call.participant_index, lambda reply: reply.audits)
+
+
+def leave_repeat_pending(history):
+    """Assign an auditor a required audit of a round that is already final."""
+    task = AuditTask(0, AuditReason.REPEAT, history.find_first_header(), ())
+    history.calls.sort(key=lambda call: call.participant_index == AUDITOR_INDEX)
+    history.add_reply("poll_duties", "audits", (task,))
+
+
+def report_convictions(history, *participant_indexes):
+    call = history.find_call("get_status", lambda reply: reply.conviction_count)
+    slot = history.summary.fake_headers[0].slot
+    convictions = [Conviction(i, 1, Offence.FALSE_HEADER, slot, None) for i in participant_indexes]
+    reply = IncidentsReply(call.decode_reply().position, tuple(convictions), (), ())
+    history.calls.append(replace(call, endpoint_name="get_incidents", reply=encode(reply)))
+
+
+def declare_cheater_honest(history):
+    history.summary = replace_path(history.summary, "participants.4.is_honest", True)
+
+
+def delete_exported_updates(history):
+    min(history.directory.glob("export/updates/*")).unlink()
+
+
+add_call, add_reply = DoctoredHistory.add_call, DoctoredHistory.add_reply
+add_request, add_error = DoctoredHistory.add_request, DoctoredHistory.add_error
+erase_entries = DoctoredHistory.erase_entries
+
+# For each check: a phrase of the expected violation, the function that doctors, and its arguments.
+CASES = {
+    Check.DURABLE_LEDGER: [
+        ("ledger ends", add_reply, "get_status", "position.log_index", 10**6),
+        ("entries is", add_reply, "read_entries", "entries", (b"lost",)),
+    ],
+    Check.DURABLE_ACKNOWLEDGEMENT: [
+        ("expected stored", erase_entries, entries.Accept),
+        ("enrolled key", add_request, "enroll", "enrollment.public_key", WRONG_DIGEST),
+    ],
+    Check.CONTRIBUTION_SET: [
+        (
+            "count is 9",
+            add_reply,
+            "list_rounds",
+            "rounds.0.contribution_count",
+            9,
+            lambda reply: reply.rounds,
+        ),
+        ("cannot fill", add_reply, "poll_duties", "open_slots", (99,)),
+    ],
+    Check.IDEMPOTENT_RETRY: [
+        ("as stored", add_reply, "upload_stripe", "status", "stored", is_accepted),
+        ("round_closed", add_error, "upload_stripe", "round_closed", is_accepted),
+    ],
+    Check.FINAL_ROUND: [
+        ("final_round is 1", add_reply, "poll_duties", "final_round", 1),
+        ("digest is 00", add_reply, "get_status", "final_checkpoint_digest", WRONG_DIGEST),
+    ],
+    Check.CERTIFICATE: [
+        ("0 cosignatures", add_reply, "get_certificate", "certificate.cosignatures", ()),
+        ("chain_digest", erase_entries, entries.AssignAudits),
+        ("Merkle proof", add_reply, "get_inclusion_proof", "proof.header.body.executor_index", 9),
+    ],
+    Check.REPLAY: [
+        ("00000001-0000.bin", delete_exported_updates),
+        ("replay gives", erase_entries, entries.Finalize),
+    ],
+    Check.OFFENDER_CONVICTED: [
+        ("two versions", acknowledge_two_headers),
+        ("convictions is []", report_convictions),
+    ],
+    Check.HONEST_WORK_KEPT: [("it lacks", erase_recomputed_slots)],
+    Check.EPOCH: [("epoch is 9", add_reply, "get_status", "position.epoch", 9)],
+    Check.SINGLE_STATE: [
+        ("digest is 00", add_reply, "get_status", "head_checkpoint_digest", WRONG_DIGEST),
+        (
+            "deltas",
+            add_reply,
+            "poll_duties",
+            "assignment.stripe_deltas",
+            (),
+            lambda reply: reply.assignment,
+        ),
+        ("lists 0", add_reply, "list_rounds", "rounds", (), lambda reply: reply.rounds),
+    ],
+    Check.PINNED_EPOCH: [
+        ("expected 0", add_request, "get_status", "epoch", 0),
+        ("epoch=None", add_error, "get_status", "epoch_superseded"),
+    ],
+    Check.MIN_LOG_INDEX: [("1000000", add_request, "get_status", "min_log_index", 10**6)],
+    Check.IMMUTABLE_OBJECT: [
+        ("digest is 00", add_call, "get_delta", "bulk.digest", WRONG_DIGEST),
+        ("the range's", add_call, "get_updates", "bulk.digest", WRONG_DIGEST),
+    ],
+    Check.HISTORY_BOUND: [("round 6 opened", erase_entries, entries.Finalize)],
+    Check.BACKLOG_BOUND: [("unfinished", erase_entries, entries.Finalize, entries.RecordPasses)],
+    Check.CHALLENGE_WINDOW: [
+        ("only 0 ms", stop_ledger_time),
+        ("is challenged", finalize_under_challenge),
+    ],
+    Check.REQUIRED_AUDITS: [
+        ("sample is not drawn", erase_entries, entries.RevealBeacon),
+        ("screens are not logged", erase_entries, entries.RecordScreens),
+        ("its sample needs", erase_entries, entries.RecordPasses),
+        ("screened hosts", erase_entries, entries.RecordPasses),
+        ("no pass covers", erase_entries, entries.RecordPasses),
+        ("the repeat audit", leave_repeat_pending),
+    ],
+    Check.INDEPENDENT_AUDITOR: [("its own work", assign_own_work)],
+    Check.HONEST_NOT_CONVICTED: [("participant 4", declare_cheater_honest)],
+    Check.CONVICTION_EVIDENCE: [("participant 2", report_convictions, 2)],
+    Check.ERROR_MEANING: [
+        ("honest request", add_error, "get_status", "invalid"),
+        ("which exists", add_error, "get_inclusion_proof", "not_found"),
+        ("undocumented", add_error, "get_status", "internal"),
+    ],
+    Check.PROGRESS: [("only 0 of 7", erase_entries, entries.Finalize)],
+}
+
+
+def test_real_history_is_clean_and_each_check_fires_on_a_doctored_one(tmp_path):
+    """One test, so that parallel test processes do not each repeat the load test."""
+    (tmp_path / "scenario.toml").write_text(SCENARIO)
+    run_scenario(read_scenario(tmp_path / "scenario.toml"), tmp_path / "run")
+    source = tmp_path / "run" / "history"
+    assert check_history(source) == []
+
+    assert {*CASES, Check.CLEAN_LINEAGE} == set(Check)
+    for check, cases in CASES.items():
+        for index, (phrase, doctor_history, *arguments) in enumerate(cases):
+            history = DoctoredHistory(source, tmp_path / f"{check.name}-{index}")
+            doctor_history(history, *arguments)
+            messages = [item.message for item in history.list_violations() if item.check is check]
+            assert any(phrase in message for message in messages), (check, phrase, messages)
+
+    # The export is signed, so the oracle changes instead, as if all hosts had computed wrongly.
+    program = load_program(files.read_summary(source).manifest.body.recipe)
+    faulty_program = corrupt_operation(program, 0, 0)
+    with patch("roundledger.training.sequential.load_program", return_value=faulty_program):
+        assert [item.check for item in check_history(source)] == [Check.CLEAN_LINEAGE]
