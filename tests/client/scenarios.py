@@ -1,5 +1,7 @@
 """Shared set-up for tests that run participants against a simulated cluster."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 from roundledger.protocol.checkpoints import build_checkpoint
 from roundledger.protocol.manifest import Policy
 from roundledger.training.dataset import WholeDataset
@@ -54,5 +56,6 @@ def assert_final_lineage(cluster, hosts_per_round):
         for final_round in final_rounds
     ] == [list(hosts) for hosts in hosts_per_round]
     recipe = cluster.run.manifest.recipe
-    expected = compute_checkpoints(recipe, WholeDataset(TEST_TEXT), hosts_per_round)
+    with ThreadPoolExecutor(4) as pool:
+        expected = compute_checkpoints(recipe, WholeDataset(TEST_TEXT), hosts_per_round, pool.map)
     assert [build_checkpoint(item.commit.results) for item in final_rounds] == expected[1:]

@@ -4,11 +4,16 @@ async with start_test_run(tmp_path, host_count=8, last_round=5) as test_run:
     await test_run.start_hosts(8, behaviors={3: [CorruptOperation(first_round=2)]})
     await test_run.start_auditors(2)
     await test_run.wait_for_state(lambda state: state.is_run_complete)
+
+With ROUNDLEDGER_FULL_SIZE=1, the tests of this package run at production size: `make test-full`.
 """
 
-from contextlib import asynccontextmanager
+import asyncio
+import os
+from contextlib import asynccontextmanager, suppress
 
 from roundledger.client.context import ParticipantSettings
+from roundledger.harness.fleet import choose_process_count
 from roundledger.harness.local_run import start_local_run
 from roundledger.harness.scripted import ParticipantSpec
 from roundledger.owner.creation import create_run
@@ -19,10 +24,18 @@ from roundledger.owner.settings import (
     RunSettings,
     TrainingSettings,
 )
-from tests.support.commands import TIMEOUT_SECONDS
+from roundledger.protocol.api.participation import ENROLL, EnrollRequest
+from roundledger.protocol.replies import UnavailableError
+from tests.client.scenarios import SMALL_DECODER
+from tests.support import commands
+from tests.support.manual_host import ManualHost
 from tests.support.observation import select_events, wait_for_state
 from tests.support.runs import TEST_TEXT
 
+IS_FULL_SIZE = os.environ.get("ROUNDLEDGER_FULL_SIZE") == "1"
+TIMEOUT_SECONDS = 1800 if IS_FULL_SIZE else commands.TIMEOUT_SECONDS
+POLL_INTERVAL_SECONDS = 0.05
+DECODER_TRAINING = TrainingSettings(program_settings={} if IS_FULL_SIZE else SMALL_DECODER)
 SYNTHETIC_TRAINING = TrainingSettings("synthetic", program_settings={"parameter_count": 64})
 
 
@@ -57,6 +70,45 @@ class ProcessRun:
         await self.fleet.start_participants(specs)
         return specs
 
+    async def start_paused_auditor(self):
+        """Return its index. Until it resumes, no audit passes and no round becomes final."""
+        (spec,) = await self.start_auditors(1)
+        await self.wait_for_state(lambda state: spec.participant_index in state.active_auditors)
+        await self.fleet.pause_participants([spec.participant_index])
+        return spec.participant_index
+
+    async def call_node(self, node_name, endpoint, request):
+        """Make one attempt, which no partition affects."""
+        timeout_ms = 1000 * TIMEOUT_SECONDS
+        return await self.cluster.transport.call(
+            node_name, endpoint, request, timeout_ms=timeout_ms
+        )
+
+    async def retry_call(self, node_name, endpoint, request):
+        """Repeat `call_node` while the node is unavailable."""
+        async with asyncio.timeout(TIMEOUT_SECONDS):
+            while True:
+                with suppress(UnavailableError):
+                    return await self.call_node(node_name, endpoint, request)
+                await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+    async def wait_for_reply(self, node_name, endpoint, request, condition):
+        async with asyncio.timeout(TIMEOUT_SECONDS):
+            while True:
+                if condition(reply := await self.retry_call(node_name, endpoint, request)):
+                    return reply
+                await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+    async def enroll_manual_hosts(self, count, *, is_auditor=False):
+        hosts = [ManualHost(self.owner, is_auditor=is_auditor) for _ in range(count)]
+        await asyncio.gather(
+            *(
+                self.retry_call("replica-0", ENROLL, EnrollRequest(host.enrollment))
+                for host in hosts
+            )
+        )
+        return hosts
+
     def list_events(self, event_type, participant_index=None):
         return select_events(self.events, event_type, participant_index)
 
@@ -70,6 +122,7 @@ async def start_test_run(
     host_count,
     *,
     training=SYNTHETIC_TRAINING,
+    text=TEST_TEXT,
     audits=None,
     replica_count=3,
     use_proxies=False,
@@ -91,9 +144,9 @@ async def start_test_run(
         audits=audits or AuditSettings(),
         cluster=ClusterSettings(replica_count=replica_count, beacon_length=4096),
     )
-    owner = create_run(path, settings, text=None if training.text_file else TEST_TEXT)
-    events = []
+    owner = create_run(path, settings, text=text)
+    events, process_count = [], min(8, choose_process_count(host_count))
     async with start_local_run(
-        owner, process_count=1, on_event=events.append, use_proxies=use_proxies
+        owner, process_count=process_count, on_event=events.append, use_proxies=use_proxies
     ) as local_run:
         yield ProcessRun(local_run, events)

@@ -6,35 +6,47 @@ import signal
 import psutil
 import pytest
 
+from roundledger.training.dataset import load_default_text
+from tests.cluster.support import IS_FULL_SIZE
 from tests.support.commands import (
     run_command,
     run_failing,
     run_json,
     start_command,
 )
-from tests.support.runs import TEST_TEXT
+
+HOST_COUNT, ROUND_COUNT = (600, 12) if IS_FULL_SIZE else (6, 5)
 
 
 def test_demo_convicts_exactly_the_cheaters_and_its_export_replays(tmp_path):
     text_path, directory = tmp_path / "text.txt", tmp_path / "run"
-    text_path.write_bytes(TEST_TEXT)
-    sizes = ("--hosts", 6, "--rounds", 5, "--cheaters", 2)
+    text_path.write_bytes(load_default_text().upper())
+    sizes = ("--hosts", HOST_COUNT, "--rounds", ROUND_COUNT, "--cheaters", 2)
     result = run_command("demo", *sizes, "--text", text_path, "--directory", directory, "--json")
     assert result.returncode == 0, result.stdout + result.stderr
     report = json.loads(result.stdout.splitlines()[-1])
-    assert report["convicted_hosts"] == report["cheating_hosts"] == [2, 4]
-    assert (report["final_rounds"], report["fakes_finalized"]) == (5, 0)
+    assert report["convicted_hosts"] == report["cheating_hosts"]
+    assert len(report["cheating_hosts"]) == 2
+    assert (report["final_rounds"], report["fakes_finalized"]) == (ROUND_COUNT, 0)
     assert report["fakes_signed"] >= 2
     assert report["epoch"] >= 1
     assert report["final_loss"] < report["initial_loss"]
-    for phrase in ("committed", "step1/layer1.mlp.up", "rollback", "re-derived", "reproduced"):
+    for phrase in (
+        "committed",
+        " final",
+        "loss",
+        "step1/layer1.mlp.up",
+        "rollback",
+        "re-derived",
+        "reproduced",
+    ):
         assert phrase in result.stdout
 
     text_path.unlink()
     export_directory = directory / "export"
     for options in ((), ("--reexecute",)):
         replay = run_json("replay", export_directory, *options)
-        assert replay["final_rounds"] == 5
+        assert replay["final_rounds"] == ROUND_COUNT
         assert replay["final_checkpoint_digest"] == report["final_checkpoint_digest"]
 
     for path in [path for path in export_directory.rglob("*") if path.is_file()]:

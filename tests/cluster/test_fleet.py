@@ -16,9 +16,7 @@ def test_fleet_pauses_restarts_and_reports_a_dead_worker(tmp_path):
     async def run_scenario():
         async with start_test_run(tmp_path, 4, last_round=4, backlog_bound=2) as test_run:
             fleet = test_run.fleet
-            await test_run.start_auditors(1)
-            await test_run.wait_for_state(lambda state: state.active_auditors)
-            await fleet.pause_participants([0])
+            auditor_index = await test_run.start_paused_auditor()
             specs = await test_run.start_hosts(4)
             await test_run.wait_for_state(lambda state: state.head_round == 2)
             status = await test_run.connection.fetch_status()
@@ -28,7 +26,7 @@ def test_fleet_pauses_restarts_and_reports_a_dead_worker(tmp_path):
             assert test_run.list_events(ParticipantEnded) == [ParticipantEnded(None)]
             assert not test_run.list_events(AuditPassed)
             await fleet.start_participants(specs[:1])
-            await fleet.resume_participants([0])
+            await fleet.resume_participants([auditor_index])
             state = await test_run.wait_for_state(lambda state: state.is_run_complete)
             assert state.lineage_contribution_count == 16
             assert len(test_run.list_events(Enrolled, 1)) == 2

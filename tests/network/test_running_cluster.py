@@ -9,47 +9,22 @@ from urllib.parse import urlencode, urlsplit
 import jsonschema
 import msgspec
 import psutil
-from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
 from roundledger.network.http_mapping import MESSAGEPACK_TYPE
 from roundledger.network.openapi import OPENAPI_PATH, list_public_endpoints
 from roundledger.protocol.api import participation, stripes
-from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.encoding import encode
-from roundledger.protocol.enrollment import build_enrollment
-from roundledger.protocol.merkle import MerkleTree
-from roundledger.protocol.orders import EndRun, Order
-from roundledger.protocol.signatures import Signed, SigningKey
-from roundledger.training.dataset import WholeDataset
-from roundledger.training.execution import execute_contribution
-from roundledger.training.registry import build_initial_weights, load_program
 from tests.network.support import build_request, send_raw_request
 from tests.support.commands import create_small_run, start_cluster, wait_for_status
-from tests.support.runs import TEST_TEXT, derive_key
-
-HOST_KEY = derive_key("host")
+from tests.support.manual_host import ManualHost, build_unauthorized_requests
 
 
 class RunningCluster:
     def __init__(self, owner, report):
         self.owner, self.run = owner, owner.run
         self.node_urls, self.pids = report["node_urls"], report["pids"]
-        (invitation,) = owner.create_invitations(1)
-        invite_key = SigningKey(invitation.invite_key_seed)
-        self.enrollment = build_enrollment(self.run, invitation.invite, invite_key, HOST_KEY)
-        program = load_program(self.run.manifest.recipe)
-        weights = build_initial_weights(program)
-        slot = Slot(1, weights.digest, 0)
-        execution = execute_contribution(program, slot, weights, WholeDataset(TEST_TEXT))
-        result = execution.compute_result(self.run.run_id, slot)
-        header = Header(slot, 0, result.update_digest, result.trace_commitment)
-        self.upload = stripes.StripeUpload(
-            HOST_KEY.sign(self.run.run_id, header),
-            MerkleTree(execution.stripe_digests).build_proof(0),
-            memoryview(execution.stripe_payloads[0]),
-            wait_ms=30_000,
-        )
+        self.host = ManualHost(owner, is_auditor=True)
         self.document = self.get_json("replica", OPENAPI_PATH)
 
     def send_request(self, role, *request):
@@ -100,49 +75,16 @@ def convert_bytes(value):
     return value.decode("latin-1") if isinstance(value, bytes) else value
 
 
-def build_unauthorized_requests(cluster):
-    run_id, upload, enrollment = cluster.run.run_id, cluster.upload, cluster.enrollment
-
-    def sign_wrongly(key, statement):
-        yield Signed(statement, bytes(64))
-        yield derive_key("stranger").sign(run_id, statement)
-        yield key.sign(bytes(32), statement)
-
-    for header in sign_wrongly(HOST_KEY, upload.header.body):
-        yield stripes.UPLOAD_STRIPE, replace(upload, header=header)
-    body = upload.header.body
-    unenrolled = replace(body, slot=replace(body.slot, host_index=5), executor_index=5)
-    yield stripes.UPLOAD_STRIPE, replace(upload, header=HOST_KEY.sign(run_id, unenrolled))
-    yield stripes.UPLOAD_STRIPE, replace(upload, payload=upload.payload[:-1])
-    presences = list(sign_wrongly(HOST_KEY, participation.Presence(0, 0, False)))
-    for presence in (*presences, HOST_KEY.sign(run_id, participation.Presence(5, 0, False))):
-        yield participation.POLL_DUTIES, participation.PollRequest(presence)
-    for order in sign_wrongly(cluster.owner.key, Order(1, EndRun())):
-        yield participation.SUBMIT_ORDER, participation.OrderRequest(order)
-    invite_key, new_key = derive_key("invite"), derive_key("second host")
-    invite = replace(enrollment.invite.body, participant_index=1, invite_key=invite_key.public_key)
-    for signed_invite in sign_wrongly(cluster.owner.key, invite):
-        enrollment = build_enrollment(cluster.run, signed_invite, invite_key, new_key)
-        yield participation.ENROLL, participation.EnrollRequest(enrollment)
-
-
-def check_bad_requests_change_nothing(cluster):
-    def read_state():
-        status = cluster.get_json("replica", "/v1/status")
-        counts = {name: status[name] for name in status if name.endswith(("_count", "_number"))}
-        return counts, cluster.get_json("replica", "/v1/rounds")["rounds"]
-
-    expected_state = read_state()
+def check_errors_match_the_description(cluster):
     for endpoint in list_public_endpoints():
         if endpoint.route.method == "POST":
             for body in (b"", b"\xc1", b'{"json": 1}', encode({})):
                 assert cluster.post_body(endpoint, body)["code"] == "invalid"
             reply = cluster.post_body(endpoint, None, {"Content-Length": 2**40})
             assert reply["code"] == "too_large"
-    for endpoint, request in build_unauthorized_requests(cluster):
+    for endpoint, request in build_unauthorized_requests(cluster.owner, cluster.host):
         reply = cluster.post_request(endpoint, request)
         assert reply.get("code") == "invalid", (request, reply)
-    assert read_state() == expected_state
 
 
 def check_reads_match_the_description(cluster):
@@ -188,10 +130,12 @@ def test_http_interface(tmp_path):
     owner = create_small_run(tmp_path, last_round=1, replica_count=1)
     with start_cluster(tmp_path) as report:
         cluster = RunningCluster(owner, report)
-        cluster.post_request(participation.ENROLL, participation.EnrollRequest(cluster.enrollment))
+        cluster.post_request(
+            participation.ENROLL, participation.EnrollRequest(cluster.host.enrollment)
+        )
         wait_for_status(tmp_path, lambda status: status["open_round"] == 1)
-        check_bad_requests_change_nothing(cluster)
-        assert "status" in cluster.post_request(stripes.UPLOAD_STRIPE, cluster.upload)
+        check_errors_match_the_description(cluster)
+        assert "status" in cluster.post_request(stripes.UPLOAD_STRIPE, cluster.host.build_upload())
         status = wait_for_status(tmp_path, lambda status: status["is_run_complete"])
         assert status["conviction_count"] == 0
         check_reads_match_the_description(cluster)

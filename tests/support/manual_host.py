@@ -1,0 +1,90 @@
+"""A host whose requests for round 1 a test builds and sends itself."""
+
+from msgspec.structs import replace
+
+from roundledger.client.host import build_header
+from roundledger.protocol.api import disputes, participation, stripes
+from roundledger.protocol.api.common import MAX_WAIT_MS
+from roundledger.protocol.audits import AuditPass, Challenge, SlotResult, compute_knowledge_digest
+from roundledger.protocol.contributions import Slot, hash_header
+from roundledger.protocol.enrollment import Invite, build_enrollment
+from roundledger.protocol.merkle import MerkleTree
+from roundledger.protocol.orders import EndRun, Order
+from roundledger.protocol.signatures import Signed, SigningKey
+from roundledger.training.dataset import WholeDataset
+from roundledger.training.sequential import SequentialRun
+from tests.support.runs import TEST_TEXT, derive_key
+
+UNENROLLED_INDEX = 99_999
+
+
+class ManualHost:
+    def __init__(self, owner, *, is_auditor=False):
+        (invitation,) = owner.create_invitations(1, is_auditor=is_auditor)
+        self.run = owner.run
+        self.index = invitation.invite.body.participant_index
+        self.key = derive_key(f"manual host {self.index}")
+        invite_key = SigningKey(invitation.invite_key_seed)
+        self.enrollment = build_enrollment(self.run, invitation.invite, invite_key, self.key)
+        sequential_run = SequentialRun(self.run.manifest.recipe, WholeDataset(TEST_TEXT))
+        self.slot = Slot(1, sequential_run.weights.digest, self.index)
+        self.execution = sequential_run.execute_slot(self.index)
+
+    def build_upload(self, execution=None):
+        """Sign `execution`, by default the honest one, as the result of this host's slot."""
+        execution = execution or self.execution
+        header = build_header(self.run.run_id, self.slot, self.index, execution)
+        return stripes.StripeUpload(
+            self.key.sign(self.run.run_id, header),
+            MerkleTree(execution.stripe_digests).build_proof(0),
+            memoryview(execution.stripe_payloads[0]),
+            wait_ms=MAX_WAIT_MS,
+        )
+
+
+def build_unauthorized_requests(owner, host, accused=None):
+    """Yield (endpoint, request) for each signed endpoint: unsigned, unenrolled, for another run.
+
+    `host` has the auditor role too. Its passes, challenges and moves concern `accused`.
+    """
+    run_id, upload = owner.run.run_id, host.build_upload()
+    header = (accused or host).build_upload().header
+    header_digest = hash_header(run_id, header.body)
+    step_digests = (accused or host).execution.step_digests
+
+    def sign_wrongly(key, statement):
+        yield Signed(statement, bytes(64))
+        yield derive_key("unenrolled").sign(run_id, statement)
+        yield key.sign(bytes(32), statement)
+
+    def sign_statements(build_statement):
+        yield from sign_wrongly(host.key, build_statement(host.index))
+        yield host.key.sign(run_id, build_statement(UNENROLLED_INDEX))
+
+    def build_own_header(index):
+        return build_header(run_id, replace(host.slot, host_index=index), index, host.execution)
+
+    def build_pass(index):
+        knowledge_digest = compute_knowledge_digest(run_id, index, step_digests)
+        return AuditPass(index, 0, header_digest, knowledge_digest)
+
+    for signed in sign_statements(build_own_header):
+        yield stripes.UPLOAD_STRIPE, replace(upload, header=signed)
+    for signed in sign_statements(lambda index: participation.Presence(index, 1, True)):
+        yield participation.POLL_DUTIES, participation.PollRequest(signed)
+    for signed in sign_statements(build_pass):
+        passes = (participation.PresentedPass(signed, step_digests),)
+        yield participation.SUBMIT_PASSES, participation.PassesRequest(passes)
+    result = SlotResult(bytes(32), bytes(32))
+    for signed in sign_statements(lambda index: Challenge(index, header, result)):
+        yield participation.SUBMIT_CHALLENGE, participation.ChallengeRequest(signed)
+    move = (disputes.CommitmentQuestion(), disputes.CommitmentAnswer(step_digests))
+    for signed in sign_statements(lambda index: disputes.PartyCredential(index, header_digest)):
+        yield disputes.SUBMIT_MOVE, disputes.MoveRequest(signed, *move)
+    for signed in sign_wrongly(owner.key, Order(1, EndRun())):
+        yield participation.SUBMIT_ORDER, participation.OrderRequest(signed)
+    invite_key = derive_key("invite")
+    invite = Invite(UNENROLLED_INDEX, True, False, invite_key.public_key)
+    for signed in sign_wrongly(owner.key, invite):
+        enrollment = build_enrollment(owner.run, signed, invite_key, derive_key("unenrolled"))
+        yield participation.ENROLL, participation.EnrollRequest(enrollment)
