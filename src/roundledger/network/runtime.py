@@ -1,13 +1,16 @@
 """Process-wide settings for a process that holds thousands of connections."""
 
+import ctypes
 import gc
 import os
+import platform
 import resource
 import sys
 
 MAX_OPEN_FILES = 1_048_576
 # Just below the ceiling of glibc's dynamic mmap threshold; see mallopt(3).
 _MALLOC_THRESHOLD_BYTES = 31 * 1024 * 1024
+_M_ARENA_MAX = -8
 # Work is spread over processes, so a thread pool in each BLAS would only oversubscribe the cores.
 SINGLE_THREAD_ENVIRONMENT = dict.fromkeys(
     ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS", "VECLIB_MAXIMUM_THREADS"), "1"
@@ -17,6 +20,15 @@ SINGLE_THREAD_ENVIRONMENT = dict.fromkeys(
 def limit_blas_threads() -> None:
     """Call before NumPy is imported."""
     os.environ.update(SINGLE_THREAD_ENVIRONMENT)
+
+
+def limit_malloc_arenas() -> None:
+    """Call before threads start. Otherwise glibc gives each a heap that keeps its own peak size.
+
+    A server's memory would then grow with its thread pool. See journal/endurance.md.
+    """
+    if platform.libc_ver()[0] == "glibc":
+        ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 1)
 
 
 def count_usable_cores() -> int:

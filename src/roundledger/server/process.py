@@ -49,6 +49,7 @@ def run_node(
 ) -> int:
     """Serve until SIGTERM or SIGINT, and return the exit status. The options override node.toml."""
     runtime.limit_blas_threads()
+    runtime.limit_malloc_arenas()
     directory = NodeDirectory(path)
     config = directory.read_config()
     config = replace(config, addresses=addresses or config.addresses)
