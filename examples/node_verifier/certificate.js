@@ -1,0 +1,53 @@
+// "Verifying a certificate" of docs/formats.md.
+import { decodeRecordFile, ensure, hashValues, isEqual, toHex, verifySigned } from "./primitives.js";
+
+/** Returns the run and the finalization that the bytes of a `certificate.proof` certify. */
+export function verifyCertificate(bytes, ownerKey) {
+  const [[tag, certificate]] = decodeRecordFile("proof", bytes);
+  ensure(tag === "certificate", "the proof file does not hold a certificate");
+  const [signedManifest, finalization, cosignatures] = certificate;
+  const run = verifyManifest(signedManifest, ownerKey);
+  const [roundNumber, checkpoint, contributionRoot, contributionCount] = finalization;
+  const { 5: lineageCount, 7: [logIndex, chainDigest], 10: keyReplacements } = finalization;
+
+  const replicaKeys = replaceKeys(run, keyReplacements);
+  const signers = new Set();
+  for (const [replicaIndex, signature] of cosignatures) {
+    const key = replicaKeys.get(replicaIndex);
+    ensure(key, "a cosignature has an unknown replica_index");
+    ensure(!signers.has(toHex(key)), `the key of replica ${replicaIndex} cosigned twice`);
+    verifySigned(run.id, "finalization", [finalization, signature], key);
+    signers.add(toHex(key));
+  }
+  const quorum = Math.floor(replicaKeys.size / 2) + 1;
+  ensure(signers.size >= quorum, `expected ${quorum} cosignatures, found ${signers.size}`);
+  return {
+    run, roundNumber, checkpoint, contributionRoot, contributionCount,
+    lineageCount, logIndex, chainDigest, keyReplacements,
+  };
+}
+
+function verifyManifest(signedManifest, ownerKey) {
+  const [manifest] = signedManifest;
+  const [version, , manifestOwnerKey, , initialCheckpoint, , replicaKeys, beaconCommitment] = manifest;
+  ensure(version === 1, "the manifest's format_version is not 1");
+  ensure(isEqual(manifestOwnerKey, ownerKey), "the manifest has another owner_key");
+  const id = hashValues("run", manifest);
+  verifySigned(id, "manifest", signedManifest, ownerKey);
+  return { id, ownerKey, signedManifest, initialCheckpoint, replicaKeys, beaconCommitment };
+}
+
+function replaceKeys(run, keyReplacements) {
+  const replicaKeys = new Map(run.replicaKeys.entries());
+  let previousNumber = 0;
+  for (const order of keyReplacements) {
+    const [sequenceNumber, [tag, replicaIndex, key]] = verifySigned(run.id, "order", order, run.ownerKey);
+    ensure(
+      sequenceNumber > previousNumber && tag === "replace_replica_key" && replicaKeys.has(replicaIndex),
+      `order ${sequenceNumber} is not a valid key replacement`,
+    );
+    replicaKeys.set(replicaIndex, key);
+    previousNumber = sequenceNumber;
+  }
+  return replicaKeys;
+}

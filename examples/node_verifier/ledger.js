@@ -1,0 +1,100 @@
+// "Hash chain", "Signatures" and "Rejected commands" of docs/formats.md.
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { decode, decodeRecordFile, ensure, hashBytes, isEqual, toHex, verifySigned } from "./primitives.js";
+
+export function readEntries(exportDirectory, entryCount) {
+  const entries = [];
+  while (entries.length < entryCount) {
+    const path = join(exportDirectory, "ledger", `${String(entries.length + 1).padStart(12, "0")}.bin`);
+    const [segment] = decodeRecordFile("ledger", readFileSync(path));
+    ensure(segment.length > 0, `${path} has no entries`);
+    for (const entry of segment) entries.push(entry);
+  }
+  return entries.slice(0, entryCount);
+}
+
+export const computeChainDigest = (runId, entries) =>
+  entries.reduce((link, entry) => hashBytes("chain", link, entry), runId);
+
+/** Returns the commands by log index, without the empty entries. */
+export const decodeCommands = (entries) =>
+  new Map(entries.flatMap((entry, index) => (entry.length ? [[index + 1, decode(entry)[1]]] : [])));
+
+/** Verifies every signature. Returns the effective key replacements and the last beacon value. */
+export function verifySignatures(run, commands) {
+  const participantKeys = new Map();
+  const enrolledKeys = new Set();
+  const revoked = new Set();
+  const replicaKeys = [...run.replicaKeys];
+  const keyReplacements = [];
+  let lastSequenceNumber = 0;
+  let beaconValue = run.beaconCommitment;
+
+  function verifyStatement(domain, signed, signerIndex) {
+    ensure(participantKeys.has(signerIndex), `participant ${signerIndex} is not enrolled`);
+    verifySigned(run.id, domain, signed, participantKeys.get(signerIndex));
+  }
+
+  function verifyHeader(header) {
+    const [[, executorIndex]] = header;
+    verifyStatement("header", header, executorIndex);
+  }
+
+  const handlersByTag = {
+    enroll([invite, key, inviteKeySignature, participantSignature]) {
+      const [index, , , inviteKey] = verifySigned(run.id, "invite", invite, run.ownerKey);
+      verifySigned(run.id, "redemption", [[index, key], inviteKeySignature], inviteKey);
+      verifySigned(run.id, "redemption", [[index, key], participantSignature], key);
+      if (participantKeys.has(index) || enrolledKeys.has(toHex(key)) || revoked.has(index)) return;
+      participantKeys.set(index, key);
+      enrolledKeys.add(toHex(key));
+    },
+    order(order) {
+      const [sequenceNumber, [tag, ...fields]] = verifySigned(run.id, "order", order, run.ownerKey);
+      if (sequenceNumber <= lastSequenceNumber) return;
+      if (tag === "replace_replica_key") {
+        const [replicaIndex, key] = fields;
+        if (replicaIndex >= replicaKeys.length || replicaKeys.some((other) => isEqual(other, key))) return;
+        replicaKeys[replicaIndex] = key;
+        keyReplacements.push(order);
+      }
+      if (tag === "revoke") fields[0].forEach((index) => revoked.add(index));
+      if (tag === "reinstate") fields[0].forEach((index) => revoked.delete(index));
+      if (tag === "replace_beacon") [beaconValue] = fields;
+      lastSequenceNumber = sequenceNumber;
+    },
+    beacon(value) {
+      if (isEqual(hashBytes("beacon", value), beaconValue)) beaconValue = value;
+    },
+    accept: (headers) => headers.forEach(verifyHeader),
+    equivocation: (headers) => headers.forEach(verifyHeader),
+    passes(passes) {
+      for (const pass of passes) {
+        const [[auditorIndex]] = pass;
+        verifyStatement("audit-pass", pass, auditorIndex);
+      }
+    },
+    dispute(challenge) {
+      const [[challengerIndex, header]] = challenge;
+      verifyStatement("challenge", challenge, challengerIndex);
+      verifyHeader(header);
+    },
+    verdict([header, fraudProofs]) {
+      verifyHeader(header);
+      for (const [, before, after] of fraudProofs) {
+        const [[partyIndex]] = after;
+        for (const claim of [before, after]) verifyStatement("trace-claim", claim, partyIndex);
+      }
+    },
+  };
+
+  for (const [logIndex, [tag, ...fields]] of commands) {
+    try {
+      handlersByTag[tag]?.(...fields);
+    } catch (error) {
+      throw new Error(`entry ${logIndex}: ${error.message}`);
+    }
+  }
+  return { keyReplacements, beaconValue };
+}

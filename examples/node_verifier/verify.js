@@ -1,0 +1,52 @@
+// Verifies a certificate, or an export's certificate and ledger, given the owner's public key.
+import { readFileSync, statSync } from "node:fs";
+import { join } from "node:path";
+import { verifyCertificate } from "./certificate.js";
+import { computeChainDigest, decodeCommands, readEntries, verifySignatures } from "./ledger.js";
+import { computeRoot, decodeRecordFile, ensure, hashValues, isEqual, toHex } from "./primitives.js";
+import { findContributions, findFinalRounds } from "./rounds.js";
+
+function ensureCertified(name, actual, certified) {
+  ensure(isEqual(actual, certified), `the export and the certificate differ in ${name}`);
+}
+
+function verifyExport(directory, ownerKey) {
+  const certificate = verifyCertificate(readFileSync(join(directory, "certificate.proof")), ownerKey);
+  const { run } = certificate;
+  const [manifest] = decodeRecordFile("export", readFileSync(join(directory, "manifest.bin")));
+  ensureCertified("manifest", manifest, run.signedManifest);
+
+  const entries = readEntries(directory, certificate.logIndex);
+  ensureCertified("chain_digest", computeChainDigest(run.id, entries), certificate.chainDigest);
+  const commands = decodeCommands(entries);
+  const { keyReplacements } = verifySignatures(run, commands);
+  ensureCertified("key_replacements", keyReplacements, certificate.keyReplacements);
+
+  const { finalizeIndexes, checkpoint } = findFinalRounds(run, commands, certificate.roundNumber);
+  ensureCertified("checkpoint", checkpoint, certificate.checkpoint);
+  const finalRounds = findContributions(run, commands, finalizeIndexes);
+  const headerDigests = finalRounds.at(-1) ?? [];
+  ensureCertified("contribution_root", computeRoot(headerDigests), certificate.contributionRoot);
+  ensureCertified("contribution_count", headerDigests.length, certificate.contributionCount);
+  ensureCertified("lineage_contribution_count", finalRounds.flat().length, certificate.lineageCount);
+  console.log(`ledger: ${entries.length} entries, ${certificate.lineageCount} final contributions`);
+  return certificate;
+}
+
+const [path, ownerKeyText = ""] = process.argv.slice(2);
+if (!/^[0-9a-f]{64}$/i.test(ownerKeyText.trim())) {
+  console.error("usage: node verify.js EXPORT_DIRECTORY|CERTIFICATE OWNER_KEY (64 hexadecimal digits)");
+  process.exit(2);
+}
+try {
+  const ownerKey = Buffer.from(ownerKeyText.trim(), "hex");
+  const { run, roundNumber, checkpoint } = statSync(path).isDirectory()
+    ? verifyExport(path, ownerKey)
+    : verifyCertificate(readFileSync(path), ownerKey);
+  console.log(`run: ${toHex(run.id)}`);
+  console.log(`final round: ${roundNumber}`);
+  console.log(`checkpoint digest: ${toHex(hashValues("checkpoint", ...checkpoint.map(computeRoot)))}`);
+} catch (error) {
+  console.error(`verification failed: ${error.message}`);
+  process.exit(1);
+}
