@@ -69,6 +69,7 @@ class Archiver:
         total_bytes = index.commit.update_count * stripe.payload_bytes
         for start in range(len(digests) * ARCHIVE_BLOCK_BYTES, total_bytes, ARCHIVE_BLOCK_BYTES):
             key = stripe.history.format_archive_key(round_number, len(digests))
+            await stripe.wait_for_distribution()
             archived = await self._archive.read_object(key)
             if archived is None and not is_uploader:
                 return False

@@ -1,5 +1,6 @@
 """What the aggregator asks of the ledger, including about rounds that are already final."""
 
+import math
 from bisect import bisect_left
 from typing import NamedTuple, Protocol
 
@@ -10,13 +11,14 @@ from roundledger.ledger.transition import Outcome
 from roundledger.protocol.api.reads import GET_ROUND, RoundRead
 from roundledger.protocol.contributions import Header, SignedHeader
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.entries import Commit
+from roundledger.protocol.entries import Commit, Seal
 from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.replies import Assignment, NotFoundError, UnavailableError
 from roundledger.protocol.rpc import NodeRole
 from roundledger.server.caching import LruCache, SingleFlight
 from roundledger.server.follower import LedgerFollower
 from roundledger.server.node import NodeContext
+from roundledger.server.waiting import get_monotonic_ms
 
 MAX_CACHED_FINAL_ROUNDS = 8
 MAX_CONCURRENT_ROUND_READS = 64
@@ -63,6 +65,8 @@ class LedgerView(LedgerFollower):
         self._non_final_rounds: dict[int, RoundContent] = {}
         self._final_rounds: LruCache[int, RoundContent] = LruCache(MAX_CACHED_FINAL_ROUNDS)
         self._round_reads: SingleFlight[int, RoundContent] = SingleFlight()
+        # The monotonic time of the latest seal or commit.
+        self.round_closed_ms = -math.inf
         self.entry_listeners.append(self._observe_entry)
         self.reset_listeners.append(self._non_final_rounds.clear)
 
@@ -117,6 +121,8 @@ class LedgerView(LedgerFollower):
 
     def _observe_entry(self, outcome: Outcome) -> None:
         """Keep a round's headers, which the state drops when the round becomes final."""
+        if isinstance(outcome.command, Seal | Commit):
+            self.round_closed_ms = get_monotonic_ms()
         head = self.state.rounds.get(self.state.head_round)
         if isinstance(outcome.command, Commit) and head and head.commit:
             self._capture_round(head, head.commit)

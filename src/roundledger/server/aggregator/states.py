@@ -129,6 +129,7 @@ class StateStore:
             await self._delete_snapshot(key)
         if (newest := self.get_newest()) and self._is_snapshot_due(newest):
             key = SnapshotKey(newest.round_number, newest.commit.seal_index)
+            await self._stripe.wait_for_distribution()
             await asyncio.to_thread(self._write_snapshot, key, newest)
             self._snapshots.add(key)
             self._stripe.changes.notify()

@@ -20,6 +20,7 @@ from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.server.aggregator.tasks import ChangeSignal
 from roundledger.server.caching import LruCache
 from roundledger.server.node import NodeContext
+from roundledger.server.waiting import get_monotonic_ms
 from roundledger.storage.disk import DamagedRecordError, MissingFileError, StorageError
 from roundledger.training.aggregation import StripeSum
 from roundledger.training.codecs import create_codec
@@ -31,6 +32,9 @@ MAX_RECENT_BATCH_COUNT = 4
 MAX_CACHED_OBJECT_COUNT = 32
 # `cache_bytes` is divided equally among the caches of states, of rebuilt weights and of deltas.
 CACHE_COUNT = 3
+# A low estimate of how fast one process serves deltas.
+DISTRIBUTED_BYTES_PER_MS = 60_000
+MAX_DISTRIBUTION_ROUND_FRACTION = 1 / 10
 
 
 def split_buffer(data: Buffer, part_bytes: int) -> list[memoryview]:
@@ -90,6 +94,20 @@ class Stripe:
         """Return the capacity of one of this stripe's caches, which is at least one object."""
         cache_bytes = self.settings.cache_bytes // (CACHE_COUNT * self.held_stripe_count)
         return max(1, min(MAX_CACHED_OBJECT_COUNT, cache_bytes // object_bytes))
+
+    def estimate_distribution_ms(self) -> float:
+        """Return for how much longer hosts wait for the latest delta. Bulk work yields to them."""
+        state = self.ledger.state
+        host_count = len(state.active_hosts) / len(self.peers.member_names)
+        delta_bytes = self.delta_codec.get_encoded_bytes(self.parameter_count)
+        duration_ms = min(
+            host_count * delta_bytes * self.held_stripe_count // DISTRIBUTED_BYTES_PER_MS,
+            MAX_DISTRIBUTION_ROUND_FRACTION * state.policy.round_ms,
+        )
+        return max(0, self.ledger.round_closed_ms + duration_ms - get_monotonic_ms())
+
+    async def wait_for_distribution(self) -> None:
+        await asyncio.sleep(self.estimate_distribution_ms() / 1000)
 
     def record_gap(self, round_number: int) -> None:
         self.last_gap_round = max(self.last_gap_round, round_number)
