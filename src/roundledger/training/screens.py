@@ -15,8 +15,8 @@ from roundledger.protocol.encoding import Buffer, Record, Unsigned
 from roundledger.protocol.recipe import Recipe
 from roundledger.training.aggregation import StripeSum
 from roundledger.training.codecs import create_codec
-from roundledger.training.codecs.base import Accumulator, Int32Array
-from roundledger.training.codecs.top_k import TopKCodec
+from roundledger.training.codecs.base import BLOCK_PARAMETERS, Accumulator, ByteArray, Int32Array
+from roundledger.training.codecs.top_k import Layout, TopKCodec, decode_block
 from roundledger.training.jit import jit
 
 FloatArray = NDArray[np.float32]
@@ -84,19 +84,20 @@ class StatisticsCollector:
     def add_payloads(self, host_indexes: Sequence[int], payloads: Sequence[Buffer]) -> None:
         """Measure validated payloads, in any order. Batches are faster on large stripes."""
         rows = np.zeros((len(payloads), COLUMN_COUNT), "<f4")
-        self._aggregate_magnitude = 0.0
-        for parameter_slice, byte_slice in self._codec.iterate_blocks(len(self._totals)):
-            totals = self._totals[parameter_slice]
-            # Every batch repeats this sequential read, because it prefetches the block.
-            self._aggregate_magnitude += _sum_magnitudes(totals)
-            counter = self._key + self._first_parameter + parameter_slice.start
-            for payload, row in zip(payloads, rows, strict=True):
-                block = memoryview(payload)[byte_slice]
-                if isinstance(self._codec, TopKCodec):
-                    indexes, values = self._codec.decode_entries(block, len(totals))
-                    _measure_sparse(indexes, values, totals, counter, row)
-                else:
-                    _measure_dense(self._codec.decode(block, len(totals)), totals, counter, row)
+        codec, counter = self._codec, self._key + self._first_parameter
+        # Every batch sums the magnitudes again, because that sequential read prefetches the block.
+        magnitude = 0
+        if isinstance(codec, TopKCodec) and payloads:
+            batch = codec.stack_records(payloads, len(self._totals))
+            magnitude = _measure_sparse_batch(batch, codec.layout, self._totals, counter, rows)
+        else:
+            for parameter_slice, byte_slice in codec.iterate_blocks(len(self._totals)):
+                totals = self._totals[parameter_slice]
+                magnitude += _sum_magnitudes(totals)
+                for payload, row in zip(payloads, rows, strict=True):
+                    values = codec.decode(memoryview(payload)[byte_slice], len(totals))
+                    _measure_dense(values, totals, counter + parameter_slice.start, row)
+        self._aggregate_magnitude = float(magnitude)
         self._rows.update(zip(host_indexes, (row.tobytes() for row in rows), strict=True))
 
     def build_statistics(self) -> StripeStatistics:
@@ -118,6 +119,21 @@ def _apply_random_sign(value: np.float32, counter: int) -> np.float32:
     mixed = np.uint32(counter * 0x9E3779B1)
     mixed = np.uint32(np.uint32(mixed ^ (mixed >> np.uint32(15))) * np.uint32(0x85EBCA6B))
     return -value if np.int32(mixed) < 0 else value
+
+
+@jit
+def _measure_sparse_batch(
+    batch: ByteArray, layout: Layout, totals: Accumulator, counter: int, rows: FloatArray
+) -> int:
+    """Fill `rows`, and return the sum of the magnitudes of `totals`."""
+    magnitude = 0
+    for start in range(0, len(totals), BLOCK_PARAMETERS):
+        block = totals[start : start + BLOCK_PARAMETERS]
+        magnitude += _sum_magnitudes(block)
+        for payload_index in range(len(batch)):
+            indexes, values = decode_block(batch[payload_index], start, len(block), layout)
+            _measure_sparse(indexes, values, block, counter + start, rows[payload_index])
+    return magnitude
 
 
 @jit

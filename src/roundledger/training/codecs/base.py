@@ -29,8 +29,6 @@ SCALE_BYTES = 2
 MAX_STORED_SCALE = 2**16 - 1
 # 512 KiB of int32 values, which stay in the L2 cache while a batch of payloads is added to them.
 BLOCK_PARAMETERS = 32 * CHUNK_PARAMETERS
-# Fewer sparse payloads than this leave most of a block's cache lines untouched.
-_MIN_PREFETCH_BATCH = 4
 
 
 class Defect(IntEnum):
@@ -90,12 +88,8 @@ class Codec(ABC):
     def accumulate(self, payloads: Sequence[Buffer], totals: Accumulator, sign: int = 1) -> None:
         """Add `sign` times each decoded payload to `totals`, one cache-sized block at a time."""
         arrays = [self._view_payload(payload, len(totals)) for payload in payloads]
-        for parameter_slice, byte_slice in self.iterate_blocks(len(totals)):
-            block = totals[parameter_slice]
-            if len(arrays) >= _MIN_PREFETCH_BATCH:
-                prefetch_block(block)
-            for array in arrays:
-                self._accumulate(array[byte_slice], block, sign)
+        if arrays:
+            self._accumulate(arrays, totals, sign)
 
     def iterate_blocks(self, parameter_count: int) -> Iterator[tuple[slice, slice]]:
         """Yield the parameters of each block and the payload bytes that encode them."""
@@ -117,6 +111,15 @@ class Codec(ABC):
             )
         return array
 
+    def _pair_blocks(
+        self, payloads: list[ByteArray], totals: Accumulator
+    ) -> Iterator[tuple[ByteArray, Accumulator]]:
+        """Yield each block of `totals` with its part of every payload in turn."""
+        for parameter_slice, byte_slice in self.iterate_blocks(len(totals)):
+            block = totals[parameter_slice]
+            for payload in payloads:
+                yield payload[byte_slice], block
+
     @abstractmethod
     def _get_record_bytes(self, value_count: int) -> int: ...
 
@@ -137,18 +140,12 @@ class Codec(ABC):
         """Return the first `Defect` value and the index of its chunk."""
 
     @abstractmethod
-    def _accumulate(self, payload: ByteArray, totals: Accumulator, sign: int) -> None: ...
+    def _accumulate(self, payloads: list[ByteArray], totals: Accumulator, sign: int) -> None: ...
 
 
 def _square_cap(norm_cap: int | None) -> int:
     cap = 2 * MAX_MAGNITUDE if norm_cap is None else min(norm_cap, 2 * MAX_MAGNITUDE)
     return cap * cap
-
-
-@jit
-def prefetch_block(block: Accumulator) -> int:
-    """Read `block` in order, which is much cheaper than the cache misses of sparse accesses."""
-    return int(block.sum())
 
 
 @jit

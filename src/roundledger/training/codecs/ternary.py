@@ -46,8 +46,9 @@ class TernaryCodec(Codec):
     ) -> tuple[int, int]:
         return _find_defect(payload, parameter_count, squared_cap)
 
-    def _accumulate(self, payload: ByteArray, totals: Accumulator, sign: int) -> None:
-        _accumulate_chunks(payload, totals, sign)
+    def _accumulate(self, payloads: list[ByteArray], totals: Accumulator, sign: int) -> None:
+        for payload, block in self._pair_blocks(payloads, totals):
+            _accumulate_chunks(payload, block, sign)
 
 
 @jit

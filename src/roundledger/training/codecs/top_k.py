@@ -6,11 +6,14 @@ sign bit, and the magnitude of its code minus one. That takes about 8.2 bits per
 12 at the density that large models use.
 """
 
+from collections.abc import Sequence
+
 import numpy as np
 
 from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.recipe import CHUNK_PARAMETERS
 from roundledger.training.codecs.base import (
+    BLOCK_PARAMETERS,
     MAX_MAGNITUDE,
     MAX_STORED_SCALE,
     SCALE_BYTES,
@@ -25,10 +28,13 @@ from roundledger.training.codecs.base import (
     write_magnitudes,
     write_scale,
 )
-from roundledger.training.jit import jit
+from roundledger.training.jit import jit, view_read_only
 
 # (capacity, low_bits, value_bits, fields_offset). A plain tuple keeps kernel dispatch fast.
 Layout = tuple[int, int, int, int]
+
+_BLOCK_CHUNKS = BLOCK_PARAMETERS // CHUNK_PARAMETERS
+_VALUES_PER_CACHE_LINE = 16
 
 
 class TopKCodec(Codec):
@@ -37,14 +43,15 @@ class TopKCodec(Codec):
         bitmap_bits = entries_per_chunk + (CHUNK_PARAMETERS >> low_bits) - 1
         fields_offset = SCALE_BYTES + (bitmap_bits + 7) // 8
         self._record_bytes = fields_offset + (entries_per_chunk * (low_bits + value_bits) + 7) // 8
-        self._layout = (entries_per_chunk, low_bits, value_bits, fields_offset)
+        self.layout = (entries_per_chunk, low_bits, value_bits, fields_offset)
 
-    def decode_entries(
-        self, payload: Buffer, parameter_count: int
-    ) -> tuple[Int32Array, Int32Array]:
-        """Return the increasing indexes and the values of a valid payload's nonzero entries."""
-        records = self._split_records(self._view_payload(payload, parameter_count))
-        return _decode_entries(records, parameter_count, self._layout)
+    def stack_records(self, payloads: Sequence[Buffer], parameter_count: int) -> ByteArray:
+        """Return the bytes by payload and chunk, so that one kernel call takes the whole batch.
+
+        A call per block and payload lasts 10 us, which is less than a contended GIL takes.
+        """
+        arrays = [self._view_payload(payload, parameter_count) for payload in payloads]
+        return view_read_only(np.stack(list(map(self._split_records, arrays))))
 
     def _split_records(self, payload: ByteArray) -> ByteArray:
         return payload.reshape(-1, self._record_bytes)
@@ -53,22 +60,23 @@ class TopKCodec(Codec):
         return self._record_bytes
 
     def _encode(self, values: Int32Array, squared_cap: int, payload: ByteArray) -> None:
-        _encode_chunks(values, squared_cap, self._split_records(payload), self._layout)
+        _encode_chunks(values, squared_cap, self._split_records(payload), self.layout)
 
     def _generate(
         self, noise: ByteArray, parameter_count: int, magnitude: int, payload: ByteArray
     ) -> None:
         noise_records, records = self._split_records(noise), self._split_records(payload)
-        _generate_chunks(noise_records, parameter_count, magnitude, records, self._layout)
+        _generate_chunks(noise_records, parameter_count, magnitude, records, self.layout)
 
     def _find_defect(
         self, payload: ByteArray, parameter_count: int, squared_cap: int
     ) -> tuple[int, int]:
         records = self._split_records(payload)
-        return _find_defect(records, parameter_count, squared_cap, self._layout)
+        return _find_defect(records, parameter_count, squared_cap, self.layout)
 
-    def _accumulate(self, payload: ByteArray, totals: Accumulator, sign: int) -> None:
-        _accumulate_chunks(self._split_records(payload), totals, sign, self._layout)
+    def _accumulate(self, payloads: list[ByteArray], totals: Accumulator, sign: int) -> None:
+        batch = self.stack_records([payload.data for payload in payloads], len(totals))
+        _accumulate_batch(batch, totals, sign, self.layout)
 
 
 @jit
@@ -256,9 +264,11 @@ def _find_defect(
 
 
 @jit
-def _decode_entries(
-    records: ByteArray, parameter_count: int, layout: Layout
+def decode_block(
+    payload_records: ByteArray, first_parameter: int, parameter_count: int, layout: Layout
 ) -> tuple[Int32Array, Int32Array]:
+    """Return the indexes, from `first_parameter`, and the values of one block's entries."""
+    records = payload_records[first_parameter // CHUNK_PARAMETERS :][:_BLOCK_CHUNKS]
     capacity, _, _, _ = layout
     chunk_indexes, codes = _allocate_entries(layout)
     indexes = np.empty(len(records) * capacity, np.int32)
@@ -279,7 +289,16 @@ def _decode_entries(
 
 
 @jit
-def _accumulate_chunks(records: ByteArray, totals: Accumulator, sign: int, layout: Layout) -> None:
-    indexes, values = _decode_entries(records, len(totals), layout)
-    for entry in range(len(indexes)):
-        totals[np.uint32(indexes[entry])] += sign * values[entry]
+def _accumulate_batch(batch: ByteArray, totals: Accumulator, sign: int, layout: Layout) -> int:
+    """The result only keeps the compiler from removing the prefetching reads."""
+    prefetched = 0
+    for start in range(0, len(totals), BLOCK_PARAMETERS):
+        block = totals[start : start + BLOCK_PARAMETERS]
+        # Reading a block in order is much cheaper than the cache misses of sparse accesses.
+        for index in range(0, len(block), _VALUES_PER_CACHE_LINE):
+            prefetched += block[index]
+        for payload_index in range(len(batch)):
+            indexes, values = decode_block(batch[payload_index], start, len(block), layout)
+            for entry in range(len(indexes)):
+                block[np.uint32(indexes[entry])] += sign * values[entry]
+    return prefetched
