@@ -11,6 +11,8 @@ from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from operator import itemgetter
 
+import numpy as np
+
 from roundledger.client.concurrency import run_concurrently
 from roundledger.client.lineage import DeltaStep, Lineage, Version
 from roundledger.client.reader import Reader
@@ -24,6 +26,7 @@ from roundledger.protocol.replies import Assignment, EpochSupersededError, NotFo
 from roundledger.training.aggregation import deserialize_weights, hash_weights
 from roundledger.training.codecs import create_codec
 from roundledger.training.codecs.base import Int32Array
+from roundledger.training.memory import allocate_array
 from roundledger.training.weights import Weights
 
 DEFAULT_CACHE_BYTES = 1024**3
@@ -202,7 +205,8 @@ class WeightsCache:
     def _apply_delta(
         self, values: Int32Array, delta: Buffer, sign: int
     ) -> tuple[Int32Array, Digest]:
-        result = values.copy()
+        result = allocate_array(len(values), np.int32)
+        result[:] = values
         self._delta_codec.accumulate([delta], result, sign)
         result.flags.writeable = False
         return result, hash_weights(result)

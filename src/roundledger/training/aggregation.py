@@ -21,6 +21,7 @@ from roundledger.training.codecs.base import (
     Int32Array,
 )
 from roundledger.training.jit import view_read_only
+from roundledger.training.memory import allocate_array
 from roundledger.training.optimizer import MAX_RESIDUAL, Int16Array, compute_steps, limit_steps
 
 # Keeps the scaled sum of the largest valid updates within the optimizer's exact range.
@@ -61,7 +62,7 @@ class StripeState:
     def from_weights(cls, recipe: Recipe, weights: Int32Array) -> Self:
         """Return the state before the first round. The caller must not modify `weights` later."""
         weights = weights.astype(np.int32, casting="safe", copy=False)
-        return cls(weights, _allocate_optimizer(recipe, len(weights), step_count=0))
+        return cls(weights, _allocate_optimizer(recipe, len(weights)))
 
     @classmethod
     def from_buffers(cls, weights_data: Buffer, optimizer_data: Buffer) -> Self:
@@ -87,15 +88,24 @@ class StripeState:
         return serialize_weights(self.weights), self._optimizer.data
 
 
-def _allocate_optimizer(recipe: Recipe, parameter_count: int, step_count: int) -> ByteArray:
+def _allocate_optimizer(recipe: Recipe, parameter_count: int) -> ByteArray:
     row_count = 3 if recipe.optimizer.error_feedback else 2
-    optimizer = np.zeros(_OPTIMIZER_HEADER.size + 2 * row_count * parameter_count, np.uint8)
-    _OPTIMIZER_HEADER.pack_into(optimizer.data, 0, OPTIMIZER_FORMAT_VERSION, row_count, step_count)
+    optimizer = allocate_array(_OPTIMIZER_HEADER.size + 2 * row_count * parameter_count, np.uint8)
+    optimizer.fill(0)
+    _OPTIMIZER_HEADER.pack_into(optimizer.data, 0, OPTIMIZER_FORMAT_VERSION, row_count, 0)
     return optimizer
 
 
 def _view_optimizer_rows(optimizer: ByteArray, parameter_count: int) -> Int16Array:
     return optimizer[_OPTIMIZER_HEADER.size :].view("<i2").reshape(-1, parameter_count)
+
+
+class StateMemory:
+    """The memory of one future `StripeState`. Constructing it takes the page faults."""
+
+    def __init__(self, recipe: Recipe, parameter_count: int) -> None:
+        self.weights = allocate_array(parameter_count, np.int32)
+        self.optimizer = _allocate_optimizer(recipe, parameter_count)
 
 
 class StripeSum:
@@ -105,7 +115,9 @@ class StripeSum:
         self._codec = create_codec(recipe.update_codec)
         max_value = min(recipe.norm_cap * math.isqrt(CHUNK_PARAMETERS), 2 * MAX_MAGNITUDE)
         self._max_int32_count = np.iinfo(np.int32).max // max_value
-        self.totals: Accumulator = np.zeros(len(recipe.get_stripe_range(stripe_index)), np.int32)
+        parameter_count = len(recipe.get_stripe_range(stripe_index))
+        self.totals: Accumulator = allocate_array(parameter_count, np.int32)
+        self.totals.fill(0)
         self.update_count = 0
 
     def add_payloads(self, payloads: Sequence[Buffer]) -> None:
@@ -140,15 +152,19 @@ class StripeSum:
 
 
 def advance_stripe(
-    recipe: Recipe, state: StripeState, stripe_sum: StripeSum
+    recipe: Recipe, state: StripeState, stripe_sum: StripeSum, memory: StateMemory | None = None
 ) -> tuple[StripeState, bytes, StripeResult]:
-    """Return the next state, the encoded delta and their digests. No argument is modified."""
+    """Return the next state, the encoded delta and their digests.
+
+    The next state takes over `memory`. No other argument is modified.
+    """
     if len(stripe_sum.totals) != len(state.weights):
         raise ValueError(
             f"sum has {len(stripe_sum.totals)} parameters, but state has {len(state.weights)}"
         )
     if stripe_sum.update_count:
-        state, delta = _step_optimizer(recipe, state, stripe_sum)
+        memory = memory or StateMemory(recipe, len(state.weights))
+        state, delta = _step_optimizer(recipe, state, stripe_sum, memory)
     else:
         delta = bytes(create_codec(recipe.delta_codec).get_encoded_bytes(len(state.weights)))
     result = StripeResult(
@@ -161,13 +177,14 @@ def advance_stripe(
 
 
 def _step_optimizer(
-    recipe: Recipe, state: StripeState, stripe_sum: StripeSum
+    recipe: Recipe, state: StripeState, stripe_sum: StripeSum, memory: StateMemory
 ) -> tuple[StripeState, bytes]:
     codec = create_codec(recipe.delta_codec)
     step_number = state.step_count + 1
-    weights = np.empty_like(state.weights)
-    optimizer = _allocate_optimizer(recipe, len(weights), step_number)
+    weights, optimizer = memory.weights, memory.optimizer
     optimizer_rows = _view_optimizer_rows(optimizer, len(weights))
+    header = OPTIMIZER_FORMAT_VERSION, len(optimizer_rows), step_number
+    _OPTIMIZER_HEADER.pack_into(optimizer.data, 0, *header)
     delta_blocks = []
     for block, _ in codec.iterate_blocks(len(weights)):
         block_weights, rows = weights[block], optimizer_rows[:, block]

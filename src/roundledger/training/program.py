@@ -27,6 +27,7 @@ from roundledger.training.graph import (
     get_base_name,
     get_update_name,
 )
+from roundledger.training.memory import allocate_array
 from roundledger.training.weights import Weights
 
 Settings = Mapping[str, int]
@@ -78,7 +79,8 @@ class Program(ABC):
         """Return the weights before round 1. The default is uniform in [-1/8, 1/8)."""
         hasher = create_hasher("initial-weights").update(encode(self.recipe.seed))
         stream = hasher.digest(2 * len(parameter_range), seek=2 * parameter_range.start)
-        weights = np.frombuffer(stream, "<i2").astype(np.int32)
+        weights = allocate_array(len(parameter_range), np.int32)
+        weights[:] = np.frombuffer(stream, "<i2")
         weights >>= 2
         return weights
 

@@ -18,7 +18,7 @@ from roundledger.server.aggregator.running_sum import RunningSum
 from roundledger.server.aggregator.states import SNAPSHOT_INTERVAL_ROUNDS, HeldState, StateStore
 from roundledger.server.aggregator.stripe import Stripe
 from roundledger.storage.disk import DamagedRecordError
-from roundledger.training.aggregation import StripeState, StripeSum, advance_stripe
+from roundledger.training.aggregation import StateMemory, StripeState, StripeSum, advance_stripe
 
 logger = logging.getLogger(__name__)
 
@@ -35,6 +35,8 @@ class Deriver:
         self._stripe = stripe
         self._states = states
         self._running_sum: RunningSum | None = None
+        # Allocated while a round is open, which takes page faults off the path to its commit.
+        self._next_memory: StateMemory | None = None
         # The result of the sealed round, until its commit confirms it.
         self.candidate: HeldState | None = None
         # The latest sealed set's sum, which the screens reuse.
@@ -79,6 +81,9 @@ class Deriver:
             await self._catch_up(newest)
         elif round_ := state.current_round:
             if round_.seal_index is None:
+                if round_.contributions and not self._next_memory:
+                    sizes = self._stripe.recipe, self._stripe.parameter_count
+                    self._next_memory = await asyncio.to_thread(StateMemory, *sizes)
                 await self._get_running_sum(round_).add_arrivals()
             else:
                 await self._prepare_candidate(newest, round_, round_.seal_index)
@@ -122,9 +127,9 @@ class Deriver:
             self._stripe.changes.notify()
 
     async def _advance(self, base: HeldState, seal_index: int, stripe_sum: StripeSum) -> HeldState:
-        stripe = self._stripe
+        stripe, memory, self._next_memory = self._stripe, self._next_memory, None
         state, delta, result = await asyncio.to_thread(
-            advance_stripe, stripe.recipe, base.state, stripe_sum
+            advance_stripe, stripe.recipe, base.state, stripe_sum, memory
         )
         commit = StripeCommit(base.round_number + 1, seal_index, stripe_sum.update_count, result)
         stripe.deltas.put(result.delta, delta)
