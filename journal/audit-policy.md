@@ -33,12 +33,13 @@ Capacity still has to limit something, because a coverage audit that starts late
 Waiting for room at the drawn auditor would let one slow auditor throttle its whole share. One shared
 queue limit would let an auditor that never answers fill it. So free capacity is counted per auditor
 and summed, and that sum decides how many audits start, while the beacon alone decides who gets them.
+That failed with slow auditors; [audit-assignment.md](audit-assignment.md) has the present rule.
 
 ## When coverage starts
 
 Starting coverage at once makes every audit required when auditors have spare capacity: 600 per round
 and their repeats. It waits until `coverage_rounds` rounds are sealed, so one audit covers that many,
-unless no further round can open.
+unless no further round can open. [coverage-rule.md](coverage-rule.md) chooses the number.
 
 ## Repeats without seals
 
