@@ -73,7 +73,8 @@ def create_large_run(path: Path, options: argparse.Namespace) -> Owner:
             **asdict(LARGE_MODEL_OPTIMIZER),
         ),
         rounds=_build_round_settings(options),
-        audits=AuditSettings(best_effort=False),
+        # Coverage keeps up with the window, because every non-final round stays on the disks.
+        audits=AuditSettings(coverage_rounds=WINDOW_ROUNDS, best_effort=False),
         cluster=ClusterSettings(
             machines=tuple(options.servers),
             replica_count=5 if len(options.servers) >= 5 else 3,
