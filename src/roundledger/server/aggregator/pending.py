@@ -7,6 +7,8 @@ from dataclasses import dataclass, field
 from typing import NoReturn
 
 from roundledger.ledger.admission import Admission, judge_header
+from roundledger.ledger.transition import Outcome
+from roundledger.protocol import entries as commands
 from roundledger.protocol.contributions import SignedHeader, Slot
 from roundledger.server.aggregator.endpoints import RelayedUpdate, RelayReply, RelayRequest
 from roundledger.server.aggregator.relay import Relay
@@ -18,12 +20,14 @@ from roundledger.storage.disk import StorageError
 
 # A member adopts an update that is still pending after one to two of these intervals.
 ADOPTION_INTERVAL_MS = 500
+# Frequent commands that cannot change whether a header is admissible.
+_NEUTRAL_COMMANDS = (commands.Tick, commands.AssignAudits, commands.RecordPasses)
 
 
 @dataclass(slots=True)
 class PendingUpdate:
     header: SignedHeader
-    # The header is judged next when the ledger state reaches this index.
+    # The header is not judged until the ledger state reaches this index.
     log_index: int
     is_stored_locally: bool = False
     # Whether this node knows that a majority stores it.
@@ -43,6 +47,10 @@ class PendingUpdates:
         self.relay = Relay(stripe, self.store_updates)
         # By slot and executor index.
         self.updates: dict[tuple[Slot, int], PendingUpdate] = {}
+        # Those that are new, or that an entry may have affected since they were judged.
+        self._unjudged: dict[tuple[Slot, int], PendingUpdate] = {}
+        stripe.ledger.entry_listeners.append(self._observe_entry)
+        stripe.ledger.reset_listeners.append(lambda: self._unjudged.update(self.updates))
 
     def restore(self, headers: Iterable[SignedHeader]) -> None:
         """Register the updates that an earlier process stored."""
@@ -60,6 +68,7 @@ class PendingUpdates:
             self._witness.add_headers([pending.header, header])
             return None
         pending.log_index = max(pending.log_index, log_index)
+        self._unjudged[key] = pending
         return pending
 
     def replicate(self, pending: PendingUpdate, payload: memoryview) -> asyncio.Future[bool]:
@@ -93,10 +102,10 @@ class PendingUpdates:
         """Resolve the headers that are no longer admissible. Those not accepted are evidence."""
         state = self._stripe.ledger.state
         unaccepted = []
-        for key, pending in list(self.updates.items()):
+        for key, pending in list(self._unjudged.items()):
             if pending.log_index <= state.log_index:
                 admission = judge_header(state, pending.header.body)
-                pending.log_index = state.log_index + 1
+                del self._unjudged[key]
                 if admission is not Admission.ADMISSIBLE:
                     del self.updates[key]
                     pending.resolution.set()
@@ -113,6 +122,17 @@ class PendingUpdates:
             for batch in self._stripe.split_batches(candidates):
                 with suppress(StorageError):
                     await self._adopt_updates(batch)
+
+    def _observe_entry(self, outcome: Outcome) -> None:
+        command, round_ = outcome.command, self._stripe.ledger.state.open_round
+        # Without substitutes, no other executor's header is admissible for an accepted slot.
+        if isinstance(command, commands.Accept) and round_ and not round_.substitutions:
+            for header in command.headers:
+                key = header.body.slot, header.body.executor_index
+                if pending := self.updates.get(key):
+                    self._unjudged[key] = pending
+        elif not isinstance(command, _NEUTRAL_COMMANDS):
+            self._unjudged.update(self.updates)
 
     async def _adopt_updates(self, candidates: Iterable[PendingUpdate]) -> None:
         def needs_adoption(pending: PendingUpdate) -> bool:
