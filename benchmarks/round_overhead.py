@@ -8,7 +8,9 @@ its own update, and downloads and hashes its own copy of the delta.
 import argparse
 import math
 import statistics
+import time
 from collections import Counter
+from functools import partial
 from pathlib import Path
 
 import psutil
@@ -19,6 +21,7 @@ from benchmarks.reporting import count_cores, create_parser, print_result
 from roundledger.client.events import RequestFailed, WeightsLoaded
 from roundledger.harness.fleet_messages import FleetEvent
 from roundledger.ledger.state import LedgerState
+from roundledger.ledger.transition import Outcome
 from roundledger.owner.settings import (
     AuditSettings,
     ClusterSettings,
@@ -26,9 +29,10 @@ from roundledger.owner.settings import (
     RunSettings,
     TrainingSettings,
 )
+from roundledger.protocol.entries import Accept, Commit, OpenRound, Seal
 from roundledger.protocol.rpc import NodeRole
 
-# Hosts connect and load the initial weights, and coverage audits start with the third round.
+# Hosts connect and load the initial weights, and buffers grow to their working size.
 WARMUP_ROUNDS = 2
 
 
@@ -40,6 +44,9 @@ class RoundRecorder:
         # The next two are by round number.
         self.start_seconds: dict[int, float] = {}
         self.cpu_seconds: dict[int, dict[str, float]] = {}
+        # By round number and type of command: when a reader saw the round's first such entry.
+        self.entry_seconds: dict[tuple[int, type], float] = {}
+        self.max_non_final_rounds = 0
         self.peak_server_bytes = 0
         self.failed_request_count = 0
         self._host_count = host_count
@@ -60,6 +67,11 @@ class RoundRecorder:
             self.cpu_seconds[number]["one_aggregator_event_loop"] = statistics.mean(
                 map(read_main_thread_seconds, self.processes[NodeRole.AGGREGATOR])
             )
+
+    def record_entry(self, state: LedgerState, outcome: Outcome) -> None:
+        key = state.last_opened_round, type(outcome.command)
+        self.entry_seconds.setdefault(key, time.monotonic())
+        self.max_non_final_rounds = max(self.max_non_final_rounds, len(state.rounds))
 
     def record_peak_memory(self) -> None:
         """Add up each server's own peak, which is at least the peak of their sum."""
@@ -94,9 +106,8 @@ def build_settings(options: argparse.Namespace) -> RunSettings:
     )
 
 
-async def run_rounds(options: argparse.Namespace) -> tuple[RoundRecorder, LedgerState, int]:
-    """Return the samples, the last state and the largest number of non-final rounds."""
-    recorder, non_final_counts = RoundRecorder(options.hosts), {0}
+async def run_rounds(options: argparse.Namespace) -> tuple[RoundRecorder, LedgerState]:
+    recorder = RoundRecorder(options.hosts)
     async with start_audited_run(
         build_settings(options),
         options.client_processes,
@@ -109,17 +120,17 @@ async def run_rounds(options: argparse.Namespace) -> tuple[RoundRecorder, Ledger
             for role in NodeRole
         }
         recorder.processes = {role: list(map(psutil.Process, pids[role])) for role in pids}
-        observer.listeners.append(lambda _: non_final_counts.add(len(observer.state.rounds)))
+        observer.listeners.append(partial(recorder.record_entry, observer.state))
         state = await observer.wait_for_state(lambda state: state.is_run_complete)
         recorder.record_peak_memory()
-    return recorder, state, max(non_final_counts)
+    return recorder, state
 
 
 def measure_rounds(options: argparse.Namespace) -> dict[str, object]:
-    recorder, state, max_non_final_rounds = uvloop.run(run_rounds(options))
+    recorder, state = uvloop.run(run_rounds(options))
     check_head_checkpoint(state, list(range(options.hosts)))
     first, last = WARMUP_ROUNDS + 1, WARMUP_ROUNDS + 1 + options.rounds
-    starts, cpu_seconds = recorder.start_seconds, recorder.cpu_seconds
+    starts, cpu_seconds, seen = recorder.start_seconds, recorder.cpu_seconds, recorder.entry_seconds
     durations = sorted(starts[number + 1] - starts[number] for number in range(first, last))
     cpu_per_round = {
         role: (cpu_seconds[last][role] - cpu_seconds[first][role]) / options.rounds
@@ -134,7 +145,17 @@ def measure_rounds(options: argparse.Namespace) -> dict[str, object]:
         "server_cpu_seconds_per_round": round(sum(cpu_per_round[role] for role in NodeRole), 3),
         "server_peak_rss_mb": round(recorder.peak_server_bytes / 1e6),
         "audits_per_round": round(state.lineage_reexecuted_count / state.final_round),
-        "max_non_final_rounds": max_non_final_rounds,
+        "max_non_final_rounds": recorder.max_non_final_rounds,
+        "entries_per_round": (state.log_index - len(state.participants)) // state.final_round,
+        "median_ms_after_opening": {
+            name: round(
+                1000
+                * statistics.median(
+                    seen[number, command] - seen[number, OpenRound] for number in range(first, last)
+                )
+            )
+            for name, command in (("first_accept", Accept), ("seal", Seal), ("commit", Commit))
+        },
         "failed_requests": recorder.failed_request_count,
         "mean_round_seconds": round(statistics.mean(durations), 4),
         "median_round_seconds": round(statistics.median(durations), 4),
