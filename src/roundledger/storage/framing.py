@@ -4,7 +4,7 @@
 
 Integers are little-endian. The marker is twice the format version, plus one if everything before
 the record was durable when it was written; that bit tells damage from a torn write. The payload
-checksum is truncated BLAKE3. The header checksum is a CRC-32 seeded with the record's offset, so
+checksum is truncated XXH3. The header checksum is a CRC-32 seeded with the record's offset, so
 a damaged size is never followed and a misdirected write is detected.
 """
 
@@ -13,7 +13,7 @@ import zlib
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from blake3 import blake3
+from xxhash import xxh3_64
 
 from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.versions import check_format_version
@@ -23,6 +23,10 @@ FORMAT_VERSION = 1
 HEADER_BYTES = 16
 MAX_PAYLOAD_BYTES = 2**32 - 1
 CHECKSUM_BYTES = 7
+# xxhash keeps the interpreter lock up to this size. Hashing a few such slices takes less time than
+# handing the lock to the event loop and taking it back.
+_LOCKED_HASH_BYTES = 64 * 1024
+_MAX_LOCKED_SLICE_COUNT = 4
 
 _FIELDS = struct.Struct(f"<BI{CHECKSUM_BYTES}s")
 _HEADER = struct.Struct(f"<{_FIELDS.size}sI")
@@ -42,10 +46,13 @@ class Header(NamedTuple):
 
 
 def _compute_checksum(parts: Sequence[Buffer]) -> bytes:
-    hasher = blake3()
+    hasher = xxh3_64()
     for part in parts:
-        hasher.update(part)
-    return hasher.digest(CHECKSUM_BYTES)
+        is_short = len(part) <= _MAX_LOCKED_SLICE_COUNT * _LOCKED_HASH_BYTES
+        slice_bytes = _LOCKED_HASH_BYTES if is_short else len(part)
+        for start in range(0, len(part), slice_bytes):
+            hasher.update(memoryview(part)[start : start + slice_bytes])
+    return hasher.digest()[:CHECKSUM_BYTES]
 
 
 def frame_record(payload: Payload | None, offset: int, follows_sync: bool) -> list[Buffer]:
