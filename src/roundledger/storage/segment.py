@@ -79,6 +79,15 @@ class SegmentFile:
                 return payload
         raise self._build_error(offset)
 
+    def read_bounded_record(self, offset: int, max_payload_bytes: int) -> memoryview:
+        """Like `read_record`, in one system call. A longer payload counts as damaged."""
+        data = self._file.read(offset, HEADER_BYTES + max_payload_bytes)
+        if header := parse_header(data, 0, offset):
+            payload = memoryview(data)[HEADER_BYTES : HEADER_BYTES + header.payload_bytes]
+            if header.matches(payload):
+                return payload
+        raise self._build_error(offset)
+
     def scan(self, offset: int = 0, end_offset: int | None = None) -> Iterator[ScannedRecord]:
         """Yield the records from `offset`, until one is incomplete or has a damaged header."""
         end_offset = self.get_size() if end_offset is None else end_offset

@@ -16,6 +16,7 @@ from roundledger.protocol.recipe import Recipe
 from roundledger.training.aggregation import StripeSum
 from roundledger.training.codecs import create_codec
 from roundledger.training.codecs.base import BLOCK_PARAMETERS, Accumulator, ByteArray, Int32Array
+from roundledger.training.codecs.int8 import Int8Codec, accumulate_chunks, group_payloads
 from roundledger.training.codecs.top_k import Layout, TopKCodec, decode_block
 from roundledger.training.jit import jit
 
@@ -94,9 +95,8 @@ class StatisticsCollector:
             for parameter_slice, byte_slice in codec.iterate_blocks(len(self._totals)):
                 totals = self._totals[parameter_slice]
                 magnitude += _sum_magnitudes(totals)
-                for payload, row in zip(payloads, rows, strict=True):
-                    values = codec.decode(memoryview(payload)[byte_slice], len(totals))
-                    _measure_dense(values, totals, counter + parameter_slice.start, row)
+                blocks = [memoryview(payload)[byte_slice] for payload in payloads]
+                self._measure_blocks(blocks, totals, counter + parameter_slice.start, rows)
         self._aggregate_magnitude = float(magnitude)
         self._rows.update(zip(host_indexes, (row.tobytes() for row in rows), strict=True))
 
@@ -104,6 +104,19 @@ class StatisticsCollector:
         host_indexes = tuple(sorted(self._rows))
         rows = b"".join(self._rows[host_index] for host_index in host_indexes)
         return StripeStatistics(host_indexes, rows, len(self._totals), self._aggregate_magnitude)
+
+    def _measure_blocks(
+        self, blocks: list[memoryview], totals: Accumulator, counter: int, rows: FloatArray
+    ) -> None:
+        codec = self._codec
+        if isinstance(codec, Int8Codec):
+            arrays = [codec.view_payload(block, len(totals)) for block in blocks]
+            for group, count in group_payloads(arrays):
+                _measure_int8_group(group, totals, counter, rows[:count])
+                rows = rows[count:]
+        else:
+            for block, row in zip(blocks, rows, strict=True):
+                _measure_dense(codec.decode(block, len(totals)), totals, counter, row)
 
 
 @jit
@@ -151,6 +164,17 @@ def _measure_sparse(
     row[SQUARED_NORM] += squared_norm
     row[AGGREGATE_DOT] += aggregate_dot
     row[OVERLAP] += overlap
+
+
+@jit
+def _measure_int8_group(
+    payloads: tuple[ByteArray, ...], totals: Accumulator, counter: int, rows: FloatArray
+) -> None:
+    values = np.empty(len(totals), np.int32)
+    for index in range(len(rows)):
+        values[:] = 0
+        accumulate_chunks(payloads[index], values, 1)
+        _measure_dense(values, totals, counter, rows[index])
 
 
 @jit

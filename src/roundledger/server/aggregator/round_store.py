@@ -20,6 +20,8 @@ from roundledger.storage.disk import DamagedRecordError, Disk, MissingFileError,
 from roundledger.storage.segment import SegmentFile
 
 _LABEL_SIZE_BYTES = 2
+# With its size. The longest signed header has 199 bytes.
+_MAX_LABEL_BYTES = 256
 _SEGMENT_NAME = re.compile(r"([0-9]{10})\.uploads")
 
 
@@ -61,7 +63,8 @@ class _RoundFile:
 
 
 def read_extent(segment: SegmentFile, extent: Extent) -> memoryview:
-    return memoryview(segment.read_record(extent.offset))[-extent.byte_count :]
+    record = segment.read_bounded_record(extent.offset, _MAX_LABEL_BYTES + extent.byte_count)
+    return record[-extent.byte_count :]
 
 
 class RoundStore:

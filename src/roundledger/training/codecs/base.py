@@ -73,7 +73,7 @@ class Codec(ABC):
     def validate(self, payload: Buffer, parameter_count: int, norm_cap: int | None) -> None:
         """Raise `VerificationError` unless the size, ranges, padding and norms are valid."""
         defect, chunk_index = self._find_defect(
-            self._view_payload(payload, parameter_count), parameter_count, _square_cap(norm_cap)
+            self.view_payload(payload, parameter_count), parameter_count, _square_cap(norm_cap)
         )
         if defect:
             message = _DEFECT_MESSAGES[Defect(defect)].format(norm_cap=norm_cap)
@@ -87,7 +87,7 @@ class Codec(ABC):
 
     def accumulate(self, payloads: Sequence[Buffer], totals: Accumulator, sign: int = 1) -> None:
         """Add `sign` times each decoded payload to `totals`, one cache-sized block at a time."""
-        arrays = [self._view_payload(payload, len(totals)) for payload in payloads]
+        arrays = [self.view_payload(payload, len(totals)) for payload in payloads]
         if arrays:
             self._accumulate(arrays, totals, sign)
 
@@ -100,7 +100,7 @@ class Codec(ABC):
                 slice(index * block_bytes, (index + 1) * block_bytes),
             )
 
-    def _view_payload(self, payload: Buffer, parameter_count: int) -> ByteArray:
+    def view_payload(self, payload: Buffer, parameter_count: int) -> ByteArray:
         # The kernels do not check bounds: their memory safety rests on this size check.
         array = np.frombuffer(memoryview(payload).toreadonly(), np.uint8)
         expected_bytes = self.get_encoded_bytes(parameter_count)

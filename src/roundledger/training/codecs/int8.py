@@ -1,5 +1,7 @@
 """Dense int8: one code in -127..127 per value."""
 
+from collections.abc import Iterator
+
 import numpy as np
 
 from roundledger.protocol.recipe import CHUNK_PARAMETERS
@@ -22,6 +24,8 @@ from roundledger.training.jit import jit
 MAX_CODE = 127
 MAX_SCALE = -(-MAX_MAGNITUDE // MAX_CODE)
 RECORD_BYTES = SCALE_BYTES + CHUNK_PARAMETERS
+# After each kernel call, a worker thread takes the interpreter lock from the event loop.
+PAYLOADS_PER_CALL = 16
 
 
 class Int8Codec(Codec):
@@ -42,8 +46,16 @@ class Int8Codec(Codec):
         return _find_defect(payload, squared_cap)
 
     def _accumulate(self, payloads: list[ByteArray], totals: Accumulator, sign: int) -> None:
-        for payload, block in self._pair_blocks(payloads, totals):
-            _accumulate_chunks(payload, block, sign)
+        for parameter_slice, byte_slice in self.iterate_blocks(len(totals)):
+            for group, count in group_payloads([payload[byte_slice] for payload in payloads]):
+                _accumulate_group(group, count, totals[parameter_slice], sign)
+
+
+def group_payloads(payloads: list[ByteArray]) -> Iterator[tuple[tuple[ByteArray, ...], int]]:
+    """Yield padded groups and their true sizes. Numba compiles a kernel once per tuple length."""
+    for start in range(0, len(payloads), PAYLOADS_PER_CALL):
+        group = payloads[start : start + PAYLOADS_PER_CALL]
+        yield (*group, *group[:1] * (PAYLOADS_PER_CALL - len(group))), len(group)
 
 
 @jit
@@ -109,7 +121,15 @@ def _find_defect(payload: ByteArray, squared_cap: int) -> tuple[int, int]:
 
 
 @jit
-def _accumulate_chunks(payload: ByteArray, totals: Accumulator, sign: int) -> None:
+def _accumulate_group(
+    payloads: tuple[ByteArray, ...], payload_count: int, totals: Accumulator, sign: int
+) -> None:
+    for index in range(payload_count):
+        accumulate_chunks(payloads[index], totals, sign)
+
+
+@jit
+def accumulate_chunks(payload: ByteArray, totals: Accumulator, sign: int) -> None:
     for chunk_index, start in enumerate(range(0, len(totals), CHUNK_PARAMETERS)):
         chunk = totals[start : start + CHUNK_PARAMETERS]
         record = payload[chunk_index * RECORD_BYTES : (chunk_index + 1) * RECORD_BYTES]

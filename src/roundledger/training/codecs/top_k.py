@@ -50,7 +50,7 @@ class TopKCodec(Codec):
 
         A call per block and payload lasts 10 us, which is less than a contended GIL takes.
         """
-        arrays = [self._view_payload(payload, parameter_count) for payload in payloads]
+        arrays = [self.view_payload(payload, parameter_count) for payload in payloads]
         return view_read_only(np.stack(list(map(self._split_records, arrays))))
 
     def _split_records(self, payload: ByteArray) -> ByteArray:
