@@ -212,3 +212,16 @@ def test_ticks_stop_when_no_deadline_is_ahead():
     tick_count = window_ms // SETTINGS.tick_interval_ms
     assert leader.advance_time(window_ms) == [entries.Tick] * tick_count
     assert leader.advance_time(window_ms) == []
+
+
+def test_substitutes_are_appointed_when_their_timeout_ends_and_not_at_the_next_interval():
+    script = LedgerScript(substitute_timeout_ms=130)
+    script.run_rounds(2)
+    script.convict_participant(0)
+    script.run_rounds()
+    opened_ms = script.open_round().opened_ms
+    leader = ScriptedLeader(script)
+    leader.planner.add_presences([Presence(AUDITORS[0], 0, True)], leader.now_ms)
+    while entries.AppointSubstitutes not in leader.apply_plan() and script.time_ms < 100 * ROUND_MS:
+        leader.now_ms += leader.planner.compute_delay_ms(leader.now_ms)
+    assert script.time_ms - opened_ms == 130

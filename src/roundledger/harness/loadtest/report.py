@@ -153,11 +153,18 @@ def _compute_round_rate(observed: Observations, commit_times: dict[int, float]) 
 def _list_turnarounds(observed: Observations) -> list[tuple[float, float]]:
     """Return, for each due slot, the previous round's close and the arrival of the weights."""
     close_times, weights_times = observed.timeline.estimate_close_times(), observed.weights_times
-    return [
+    intervals = (
         (close_times[number - 1], weights_times[number, truth.participant_index])
         for truth in observed.summary.participants
         for number in truth.due_rounds[1:]  # The first one includes the host's start.
         if number - 1 in close_times and (number, truth.participant_index) in weights_times
+    )
+    # After a rollback, the host loads other weights once the round reopens.
+    rollbacks = observed.timeline.list_events(LedgerEvent.ROLLBACK)
+    return [
+        (start, end)
+        for start, end in intervals
+        if not any(start < item.observed_seconds < end for item in rollbacks)
     ]
 
 

@@ -64,6 +64,7 @@ class Planner:
         # None until a majority of each group has reported, and again after any outage.
         self._grace_end_ms: int | None = None
         self._last_scheduling_ms = -MAX_SCHEDULING_GAP_MS
+        self._last_scheduling_time_ms = state.time_ms
         self._needs_scheduling = True
 
     def add_report(self, report: AggregatorReport, now_ms: int) -> None:
@@ -115,6 +116,7 @@ class Planner:
             if now_ms - self._last_scheduling_ms >= MAX_SCHEDULING_GAP_MS:
                 self._reconnect_end_ms = now_ms + RECONNECT_TIMEOUT_MS
             self._last_scheduling_ms, self._needs_scheduling = now_ms, False
+            self._last_scheduling_time_ms = self.clock.time_ms
             commands += [*self._plan_finality(), *self._plan_assignments(now_ms)]
         if signed_headers := self._headers.take_admissible():
             commands.append(entries.Accept(signed_headers))
@@ -139,6 +141,12 @@ class Planner:
         interval_ms = CLOCK_INTERVAL_MS
         if self._needs_scheduling:
             interval_ms = len(self._state.participants) // PARTICIPANTS_PER_SCHEDULING_MS
+        round_ = self._state.open_round
+        if round_ and len(round_.contributions) < len(round_.host_indexes):
+            # Each re-derived round with a slow host waits for its first appointments.
+            timeout_end_ms = round_.opened_ms + self._state.policy.substitute_timeout_ms
+            if (remaining_ms := timeout_end_ms - self._last_scheduling_time_ms) > 0:
+                interval_ms = min(interval_ms, remaining_ms)
         return self._last_scheduling_ms + min(interval_ms, CLOCK_INTERVAL_MS)
 
     def _plan_round(self, now_ms: int) -> Iterator[Command]:
