@@ -9,7 +9,8 @@ import asyncio
 import socket
 import struct
 from abc import ABC, abstractmethod
-from collections import OrderedDict
+from collections import OrderedDict, deque
+from collections.abc import Sequence
 from enum import IntEnum
 from typing import cast
 
@@ -41,6 +42,18 @@ class FrameKind(IntEnum):
     PING = 7
 
 
+def _take_fragment(buffers: deque[memoryview]) -> list[memoryview]:
+    """Remove and return the first `FRAGMENT_BYTES` of `buffers`."""
+    parts, free_bytes = [], FRAGMENT_BYTES
+    while buffers and free_bytes:
+        part = buffers.popleft()
+        if len(part) > free_bytes:
+            buffers.appendleft(part[free_bytes:])
+        parts.append(part[:free_bytes])
+        free_bytes -= len(parts[-1])
+    return parts
+
+
 class PeerConnection(asyncio.Protocol, ABC):
     def __init__(self, handshake: Handshake, settings: PeerSettings) -> None:
         self.loop = asyncio.get_running_loop()
@@ -51,7 +64,7 @@ class PeerConnection(asyncio.Protocol, ABC):
         self._settings = settings
         self._silent_tick_count = 0
         self._is_writing_paused = self._is_write_scheduled = False
-        self._outgoing: OrderedDict[int, tuple[FrameKind, memoryview]] = OrderedDict()
+        self._outgoing: OrderedDict[int, tuple[FrameKind, deque[memoryview]]] = OrderedDict()
         self._incoming: dict[int, list[memoryview]] = {}
         self._last_send_time = self._last_fragment_time = 0.0
         self._partial_header = b""
@@ -65,14 +78,16 @@ class PeerConnection(asyncio.Protocol, ABC):
         """Note that the last fragment of a large message has been written."""
         return
 
-    def send_message(self, call_id: int, kind: FrameKind, prefix: bytes, body: bytes) -> None:
+    def send_message(
+        self, call_id: int, kind: FrameKind, prefix: bytes, body: Sequence[Buffer]
+    ) -> None:
         """Send the short `prefix` and `body` as one message, without copying a large `body`."""
-        if len(body) <= SMALL_MESSAGE_BYTES:
-            self._write_frame(call_id, kind, prefix + body)
+        if sum(map(len, body)) <= SMALL_MESSAGE_BYTES:
+            self._write_frame(call_id, kind, b"".join((prefix, *body)))
         elif self.close_reason is None:
             # This frame also tells the peer that the message is queued, which counts as progress.
             self._write_frame(call_id, FrameKind.FRAGMENT, prefix)
-            self._outgoing[call_id] = (kind, memoryview(body))
+            self._outgoing[call_id] = (kind, deque(memoryview(part) for part in body))
             self._write_fragments()
 
     def discard_message(self, call_id: int) -> None:
@@ -159,10 +174,10 @@ class PeerConnection(asyncio.Protocol, ABC):
             self._handshake = None
             self.handshake_finished.set()
 
-    def _write_frame(self, call_id: int, kind: FrameKind, payload: Buffer) -> None:
+    def _write_frame(self, call_id: int, kind: FrameKind, *parts: Buffer) -> None:
         if not self._transport.is_closing():
-            header = FRAME_HEADER.pack(len(payload), call_id, kind)
-            self._transport.writelines((header, payload) if payload else (header,))
+            header = FRAME_HEADER.pack(sum(map(len, parts)), call_id, kind)
+            self._transport.writelines((header, *filter(None, parts)))
 
     def _continue_writing(self) -> None:
         self._is_write_scheduled = False
@@ -175,13 +190,13 @@ class PeerConnection(asyncio.Protocol, ABC):
                 return
             self._last_send_time = self.loop.time()
             call_id, (kind, rest) = next(iter(self._outgoing.items()))
-            written_bytes += min(len(rest), FRAGMENT_BYTES)
-            if len(rest) > FRAGMENT_BYTES:
-                self._outgoing[call_id] = (kind, rest[FRAGMENT_BYTES:])
-                self._write_frame(call_id, FrameKind.FRAGMENT, rest[:FRAGMENT_BYTES])
+            fragment = _take_fragment(rest)
+            written_bytes += sum(map(len, fragment))
+            if rest:
+                self._write_frame(call_id, FrameKind.FRAGMENT, *fragment)
             else:
                 del self._outgoing[call_id]
-                self._write_frame(call_id, kind, rest)
+                self._write_frame(call_id, kind, *fragment)
                 self.handle_sent(call_id)
         self._is_write_scheduled = True
         self.loop.call_soon(self._continue_writing)

@@ -9,7 +9,7 @@ from roundledger.network.listener import ConnectionPermit, Listener
 from roundledger.network.peer_connection import FrameKind, PeerConnection
 from roundledger.network.peer_handshake import Handshake, PeerIdentity
 from roundledger.network.settings import PeerSettings
-from roundledger.protocol.encoding import decode, encode
+from roundledger.protocol.encoding import Buffer, decode, encode_buffers
 from roundledger.protocol.errors import DecodingError
 from roundledger.protocol.replies import (
     InvalidRequestError,
@@ -54,10 +54,13 @@ class PeerServer:
         try:
             kind, body = FrameKind.REPLY, await self._dispatch_request(data)
         except RequestError as error:
-            kind, body = FrameKind.ERROR, encode(error.build_reply(self._service.get_position()))
+            kind, body = (
+                FrameKind.ERROR,
+                encode_buffers(error.build_reply(self._service.get_position())),
+            )
         connection.send_message(call_id, kind, b"", body)
 
-    async def _dispatch_request(self, data: bytes) -> bytes:
+    async def _dispatch_request(self, data: bytes) -> list[Buffer]:
         """Answer a message that holds an endpoint name, a zero byte and the encoded request."""
         name_end = data.find(b"\0")
         name = data[:name_end].decode(errors="replace")
@@ -66,7 +69,7 @@ class PeerServer:
             raise NotFoundError(f"{self._identity.node_name} has no endpoint {name!r:.200}")
         try:
             request = decode(memoryview(data)[name_end + 1 :], binding.endpoint.request_type)
-            return encode(await self._service.dispatch(binding.endpoint, request))
+            return encode_buffers(await self._service.dispatch(binding.endpoint, request))
         except RequestError:
             raise
         except DecodingError as error:

@@ -4,14 +4,14 @@ import asyncio
 import itertools
 import logging
 import ssl
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 from roundledger.network.peer_connection import MAX_MESSAGE_BYTES, FrameKind, PeerConnection
 from roundledger.network.peer_handshake import Handshake, PeerIdentity
 from roundledger.network.settings import PeerSettings
 from roundledger.network.tls import is_loopback, parse_address
-from roundledger.protocol.encoding import decode, encode
+from roundledger.protocol.encoding import Buffer, decode, encode_buffers
 from roundledger.protocol.errors import ConfigurationError, DecodingError
 from roundledger.protocol.replies import ErrorReply, TooLargeError, UnavailableError, build_error
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT
@@ -38,7 +38,9 @@ class _CallerConnection(PeerConnection):
         self._call_ids = itertools.count(1)
         self._calls: dict[int, _PendingCall] = {}
 
-    async def exchange(self, prefix: bytes, body: bytes, timeout_ms: int) -> tuple[int, bytes]:
+    async def exchange(
+        self, prefix: bytes, body: Sequence[Buffer], timeout_ms: int
+    ) -> tuple[int, bytes]:
         if self.close_reason is not None:
             raise UnavailableError(f"{self._node_name}: {self.close_reason}")
         call_id = next(self._call_ids)
@@ -115,9 +117,9 @@ class PeerTransport:
         timeout_ms: int,
     ) -> ReplyT:
         connection = await self._get_connection(node_name, timeout_ms)
-        body = encode(request)
-        if len(body) > MAX_MESSAGE_BYTES:
-            raise TooLargeError(f"{len(body)} bytes exceed MAX_MESSAGE_BYTES={MAX_MESSAGE_BYTES}")
+        body = encode_buffers(request)
+        if (body_bytes := sum(map(len, body))) > MAX_MESSAGE_BYTES:
+            raise TooLargeError(f"{body_bytes} bytes exceed MAX_MESSAGE_BYTES={MAX_MESSAGE_BYTES}")
         kind, data = await connection.exchange(f"{endpoint.name}\0".encode(), body, timeout_ms)
         try:
             if kind == FrameKind.ERROR:

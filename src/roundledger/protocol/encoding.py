@@ -28,6 +28,11 @@ class Message(msgspec.Struct, frozen=True):
     """A request or reply: a map, so that a later release can add fields."""
 
 
+class BulkMessage(Message, frozen=True):
+    """A message whose last field is `payloads: tuple[memoryview | None, ...]`."""
+
+
+_MESSAGEPACK_ARRAY_32, _MESSAGEPACK_BIN_32 = b"\xdd", b"\xc6"
 _ENCODER = msgspec.msgpack.Encoder(order="deterministic")
 
 
@@ -39,6 +44,21 @@ def _get_decoder(value_type: Hashable) -> "msgspec.msgpack.Decoder[Any]":
 def encode(value: object) -> bytes:
     """Return the canonical encoding of `value`."""
     return _ENCODER.encode(value)
+
+
+def encode_buffers(value: object) -> list[Buffer]:
+    """Return an encoding of `value` in parts, which share the payloads of a `BulkMessage`."""
+    if not isinstance(value, BulkMessage):
+        return [encode(value)]
+    payloads = msgspec.structs.astuple(value)[-1]
+    start = encode(msgspec.structs.replace(value, payloads=())).removesuffix(encode(()))
+    buffers: list[Buffer] = [start + _MESSAGEPACK_ARRAY_32 + len(payloads).to_bytes(4)]
+    for payload in payloads:
+        if payload is None:
+            buffers.append(encode(None))
+        else:
+            buffers += (_MESSAGEPACK_BIN_32 + len(payload).to_bytes(4), payload)
+    return buffers
 
 
 def decode(data: Buffer, value_type: type[T]) -> T:

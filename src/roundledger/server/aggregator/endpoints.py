@@ -4,25 +4,21 @@ from roundledger.protocol.api.common import Empty
 from roundledger.protocol.api.stripes import ByteRange, ObjectRead
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.encoding import Message, Positive, Record, Unsigned
+from roundledger.protocol.encoding import BulkMessage, Message, Positive, Unsigned
 from roundledger.protocol.rpc import Endpoint
 from roundledger.server.aggregator.history_store import FinalIndex
 from roundledger.training.screens import StripeStatistics
 
 
-class RelayedUpdate(Record, frozen=True):
-    """One stripe of an update that the sender has verified."""
+class RelayRequest(BulkMessage, frozen=True):
+    """One stripe of updates that the sender has verified."""
 
-    header: SignedHeader
-    # None asks only whether the receiver has stored the update already.
-    payload: memoryview | None
-
-
-class RelayRequest(Message, frozen=True):
     stripe_index: Unsigned
     # A receiver that is behind this index cannot judge the headers yet.
     log_index: Unsigned
-    updates: tuple[RelayedUpdate, ...]
+    headers: tuple[SignedHeader, ...]
+    # None asks only whether the receiver has stored the update already.
+    payloads: tuple[memoryview | None, ...]
 
 
 class RelayReply(Message, frozen=True):
@@ -36,7 +32,7 @@ class FetchRequest(Message, frozen=True):
     update_digests: tuple[Digest, ...]
 
 
-class FetchReply(Message, frozen=True):
+class FetchReply(BulkMessage, frozen=True):
     # None for each update that the receiver lacks.
     payloads: tuple[memoryview | None, ...]
 

@@ -10,7 +10,7 @@ from roundledger.ledger.admission import Admission, judge_header
 from roundledger.ledger.transition import Outcome
 from roundledger.protocol import entries as commands
 from roundledger.protocol.contributions import SignedHeader, Slot
-from roundledger.server.aggregator.endpoints import RelayedUpdate, RelayReply, RelayRequest
+from roundledger.server.aggregator.endpoints import RelayReply, RelayRequest
 from roundledger.server.aggregator.relay import Relay
 from roundledger.server.aggregator.round_store import StoredObject
 from roundledger.server.aggregator.stripe import Stripe
@@ -81,15 +81,17 @@ class PendingUpdates:
     async def store_updates(self, request: RelayRequest) -> RelayReply:
         """Write verified updates to this disk, whether this node or a peer received them."""
         rounds, final_round = self._stripe.rounds, self._stripe.ledger.state.final_round
-        entries = [self.register(update.header, request.log_index) for update in request.updates]
+        entries = [self.register(header, request.log_index) for header in request.headers]
         written, objects = [], []
-        for pending, update in zip(entries, request.updates, strict=True):
-            round_number = update.header.body.slot.round_number
-            if pending is None or update.payload is None or round_number <= final_round:
+        for pending, header, payload in zip(
+            entries, request.headers, request.payloads, strict=True
+        ):
+            round_number = header.body.slot.round_number
+            if pending is None or payload is None or round_number <= final_round:
                 continue
             if not self._is_stored(pending):
                 written.append(pending)
-                objects.append(StoredObject(round_number, update.header, update.payload))
+                objects.append(StoredObject(round_number, header, payload))
         if objects:
             await rounds.store(objects)
         else:
@@ -165,6 +167,6 @@ class PendingUpdates:
                 pending.is_durable = True
                 self._reportable.notify()
 
-        outcome = self.relay.replicate(RelayedUpdate(pending.header, payload))
+        outcome = self.relay.replicate(pending.header, payload)
         outcome.add_done_callback(record_outcome)
         return outcome

@@ -6,9 +6,9 @@ from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from typing import NoReturn
 
+from roundledger.protocol.contributions import SignedHeader
 from roundledger.server.aggregator.endpoints import (
     RELAY_UPDATES,
-    RelayedUpdate,
     RelayReply,
     RelayRequest,
 )
@@ -26,10 +26,13 @@ StoreBatch = Callable[[RelayRequest], Awaitable[RelayReply]]
 
 
 class _QuorumWrite:
-    __slots__ = ("_missing_count", "_tolerated_failure_count", "outcome", "update")
+    __slots__ = ("_missing_count", "_tolerated_failure_count", "header", "outcome", "payload")
 
-    def __init__(self, update: RelayedUpdate, member_count: int, majority: int) -> None:
-        self.update = update
+    def __init__(
+        self, header: SignedHeader, payload: memoryview | None, member_count: int, majority: int
+    ) -> None:
+        self.header = header
+        self.payload = payload
         self.outcome: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
         self._missing_count = majority
         self._tolerated_failure_count = member_count - majority
@@ -71,9 +74,10 @@ class _MemberQueue:
     async def _send_batch(self) -> bool:
         stripe = self._stripe
         batch = [self.writes.popleft() for _ in range(min(len(self.writes), stripe.batch_count))]
-        updates = tuple(write.update for write in batch)
+        headers = tuple(write.header for write in batch)
+        payloads = tuple(write.payload for write in batch)
         try:
-            request = RelayRequest(stripe.index, stripe.ledger.state.log_index, updates)
+            request = RelayRequest(stripe.index, stripe.ledger.state.log_index, headers, payloads)
             votes: Sequence[bool] = (await self._store_batch(request)).is_stored
         except RECOVERABLE_ERRORS:
             votes = ()
@@ -101,9 +105,9 @@ class Relay:
     def count_queued(self) -> int:
         return sum(len(queue.writes) for queue in self._queues)
 
-    def replicate(self, update: RelayedUpdate) -> asyncio.Future[bool]:
-        """Return a future for whether `update` became durable on a majority."""
-        write = _QuorumWrite(update, len(self._queues), self._majority)
+    def replicate(self, header: SignedHeader, payload: memoryview | None) -> asyncio.Future[bool]:
+        """Return a future for whether the update became durable on a majority."""
+        write = _QuorumWrite(header, payload, len(self._queues), self._majority)
         for queue in self._queues:
             queue.enqueue(write)
         return write.outcome
