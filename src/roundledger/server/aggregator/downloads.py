@@ -4,11 +4,12 @@ import asyncio
 from collections.abc import Callable
 from contextlib import suppress
 
+from roundledger.client.concurrency import TaskScope
 from roundledger.protocol.api.stripes import ByteRange, ObjectRead, RangeRead, UpdatesRead
 from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Buffer
-from roundledger.protocol.replies import NotFoundError
+from roundledger.protocol.replies import NotFoundError, RequestError
 from roundledger.server.aggregator.derivation import Deriver
 from roundledger.server.aggregator.endpoints import IndexRequest
 from roundledger.server.aggregator.history_store import RESULT_SUFFIX, FinalIndex, StripeCommit
@@ -53,10 +54,7 @@ class DownloadHandler:
             if request.round_number == 0:
                 raise NotFoundError("round 0 has no delta")
             commit = await self._resolve_commit(request, lambda result: result.delta)
-            await self._deriver.wait_for_commit(commit)
-            delta = stripe.deltas.get(digest) or await self._delta_reads.compute(
-                digest, lambda: self._load_delta(commit)
-            )
+            delta = await self._delta_reads.compute(digest, lambda: self._load_delta(commit))
         return select_range(request, delta)
 
     async def get_updates(self, request: UpdatesRead) -> ByteRange:
@@ -94,8 +92,23 @@ class DownloadHandler:
 
     async def _load_delta(self, commit: StripeCommit) -> Buffer:
         stripe, digest = self._stripe, commit.result.delta
+        if commit.round_number > self._deriver.get_derived_round():
+            # A majority has computed it, so this member's hosts need not wait for this member.
+            async with TaskScope() as scope:
+                sources = (self._deriver.wait_for_commit(commit), self._copy_delta(commit))
+                tasks = [scope.create_task(source) for source in sources]
+                await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        if delta := stripe.deltas.get(digest):
+            return delta
         async with self._permits:
             return stripe.deltas.put(digest, await stripe.read_delta(commit.round_number, digest))
+
+    async def _copy_delta(self, commit: StripeCommit) -> None:
+        stripe, digest = self._stripe, commit.result.delta
+        try:
+            stripe.deltas.put(digest, await stripe.peers.fetch_object(commit.round_number, digest))
+        except RequestError:
+            await self._deriver.wait_for_commit(commit)
 
     async def _resolve_commit(
         self, request: ObjectRead | UpdatesRead, get_digest: Callable[[StripeResult], Digest]
