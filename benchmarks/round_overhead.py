@@ -17,7 +17,7 @@ import psutil
 import uvloop
 
 from benchmarks.audited_run import BEACON_LENGTH, check_head_checkpoint, start_audited_run
-from benchmarks.reporting import count_cores, create_parser, print_result
+from benchmarks.reporting import count_cores, create_parser, print_progress, print_result
 from roundledger.client.events import RequestFailed, WeightsLoaded
 from roundledger.harness.fleet_messages import FleetEvent
 from roundledger.ledger.state import LedgerState
@@ -53,7 +53,9 @@ class RoundRecorder:
         self._loaded_counts: Counter[int] = Counter()
 
     def record_event(self, item: FleetEvent) -> None:
-        if not isinstance(item.event, WeightsLoaded):
+        if isinstance(item.event, RequestFailed):
+            if not self.failed_request_count:
+                print_progress(f"first failed request: {item.event.message}")
             self.failed_request_count += 1
             return
         number = item.event.slot.round_number
