@@ -10,7 +10,7 @@ from itertools import takewhile
 import msgspec
 
 from roundledger.ledger import conditions, planning
-from roundledger.ledger.state import LedgerState
+from roundledger.ledger.state import Contribution, LedgerState, Round
 from roundledger.ledger.throughput import AuditThroughput
 from roundledger.ledger.transition import Outcome
 from roundledger.protocol import entries
@@ -18,6 +18,7 @@ from roundledger.protocol.api.nodes import AggregatorReport
 from roundledger.protocol.api.participation import Presence
 from roundledger.protocol.api.reads import Blocker
 from roundledger.protocol.beacon import BeaconChain
+from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.entries import Command
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.server.replica.clock import CLOCK_INTERVAL_MS, LedgerClock
@@ -121,7 +122,7 @@ class Planner:
         if signed_headers := self._headers.take_admissible():
             commands.append(entries.Accept(signed_headers))
         if self.round_blocker is None:
-            commands += self._plan_round(now_ms)
+            commands += self._plan_round(now_ms, signed_headers)
         return commands or ([entries.Tick()] if self._needs_tick() else [])
 
     def compute_delay_ms(self, now_ms: int) -> int:
@@ -149,7 +150,8 @@ class Planner:
                 interval_ms = min(interval_ms, remaining_ms)
         return self._last_scheduling_ms + min(interval_ms, CLOCK_INTERVAL_MS)
 
-    def _plan_round(self, now_ms: int) -> Iterator[Command]:
+    def _plan_round(self, now_ms: int, accepted: Sequence[SignedHeader]) -> Iterator[Command]:
+        """`accepted` holds the headers of the `Accept` entry that precedes these commands."""
         state, round_ = self._state, self._state.current_round
         if round_ is None:
             yield from self._plan_opening(state)
@@ -157,7 +159,10 @@ class Planner:
             is_in_grace = self._grace_end_ms is None or now_ms < self._grace_end_ms
             # During the grace period, a round seals only if it is complete.
             time_ms = round_.opened_ms if is_in_grace else self.clock.time_ms
-            if conditions.find_seal_blocker(state, round_, time_ms) is None:
+            if (
+                conditions.find_seal_blocker(state, _predict_round(round_, accepted), time_ms)
+                is None
+            ):
                 yield entries.Seal(round_.open_index)
         elif results := self.reports.find_results(round_.seal_index):
             yield entries.Commit(round_.seal_index, results)
@@ -219,6 +224,18 @@ class Planner:
         return self.clock.time_ms - state.time_ms >= interval_ms and any(
             deadline_ms > state.time_ms for deadline_ms in _iterate_deadlines_ms(state)
         )
+
+
+def _predict_round(round_: Round, accepted: Sequence[SignedHeader]) -> Round:
+    """Return `round_` with the slots of the admissible headers `accepted` filled."""
+    if not accepted:
+        return round_
+    filled = {header.body.slot.host_index: Contribution(0, header, 0) for header in accepted}
+    return msgspec.structs.replace(
+        round_,
+        contributions=round_.contributions | filled,
+        host_indexes=round_.host_indexes.union(filled),
+    )
 
 
 def _iterate_deadlines_ms(state: LedgerState) -> Iterator[int]:
