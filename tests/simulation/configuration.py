@@ -7,15 +7,7 @@ reach states that a little of everything does not.
 from dataclasses import dataclass, field
 
 from roundledger.consensus.settings import LogSettings
-from roundledger.harness.behaviors import (
-    ChallengeFalsely,
-    CorruptOperation,
-    Equivocate,
-    IgnoreAudits,
-    Leave,
-    PassFakes,
-    Straggle,
-)
+from roundledger.harness import behaviors
 from roundledger.protocol.manifest import MILLION, AuditPolicy, Coverage, Policy
 from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.server.replica.settings import ReplicaSettings
@@ -24,7 +16,15 @@ from tests.simulation.adversaries import SendSecondUpdate
 
 # Hosts below this index are honest, fast and stay to the end.
 RELIABLE_HOST_COUNT = 2
-HONEST_BEHAVIORS = (IgnoreAudits, Leave, Straggle)
+HONEST_BEHAVIORS = (
+    behaviors.DelayMoves,
+    behaviors.IgnoreAudits,
+    behaviors.Leave,
+    behaviors.SkipRounds,
+    behaviors.StaySilent,
+    behaviors.Straggle,
+)
+NON_AUDITING_BEHAVIORS = (behaviors.GuessPasses, behaviors.IgnoreAudits, behaviors.Leave)
 # With these values, a short run of a tiny model takes the paths of a long run of a large one.
 REDUCED_LIMITS = {
     "client.reader:ROUNDS_PER_PAGE": 2,
@@ -69,7 +69,7 @@ class ParticipantPlan:
 
     @property
     def stops_auditing(self):
-        stops = any(isinstance(behavior, IgnoreAudits | Leave) for behavior in self.behaviors)
+        stops = any(isinstance(behavior, NON_AUDITING_BEHAVIORS) for behavior in self.behaviors)
         return self.is_auditor and stops
 
 
@@ -176,35 +176,49 @@ def _draw_participants(random, round_ms):
         first_round = random.randint(1, 4)
         return {"first_round": first_round, "last_round": random.choice([first_round, None])}
 
-    def draw_plan(*behaviors, **roles):
+    def draw_plan(*plan_behaviors, **roles):
         roles = {"is_host": random.random() < 0.3, "is_auditor": random.random() < 0.3} | roles
         return ParticipantPlan(
-            behaviors=behaviors,
+            behaviors=plan_behaviors,
             start_ms=random.choice([0, 0, 0, random.randint(0, 4 * round_ms)]),
             process_count=1 + (random.random() < 0.12),
             **roles,
         )
 
     def draw_departure():
-        return Leave(round_number=random.randint(2, 5))
+        return behaviors.Leave(round_number=random.randint(2, 5))
 
-    delay_ms = random.choice([0, round_ms, 4 * round_ms])
+    def draw_defence():
+        tactics = [behaviors.StaySilent(), behaviors.DelayMoves(), behaviors.ContradictCommitment()]
+        return random.sample([*tactics, draw_departure()], random.randint(0, 1))
+
+    forgery = random.choice(
+        [behaviors.FalsifyCommitment, behaviors.RandomizeUpdate, behaviors.UseWrongShard]
+    )
+    message_forgery = random.choice([behaviors.SignOtherSlot, behaviors.ReplayUploads])
+    host_behaviors = [
+        [draw_departure()],
+        [behaviors.SkipRounds(0.5), behaviors.StaySilent()],
+        [behaviors.Straggle(int(random.uniform(0.8, 1.2) * round_ms))],
+        [behaviors.CorruptOperation(**draw_rounds())],
+        [behaviors.CorruptOperation(step_index=1, **draw_rounds()), *draw_defence()],
+        [forgery(**draw_rounds()), *draw_defence()],
+        [message_forgery(**draw_rounds())],
+        [behaviors.Equivocate(**draw_rounds())],
+        [SendSecondUpdate(random.choice([0, round_ms, 4 * round_ms]), **draw_rounds())],
+    ]
+    auditor_behaviors = [
+        [behaviors.CorruptOperation(timing="as_substitute")],
+        [behaviors.ChallengeFalsely(**draw_rounds()), *draw_defence()],
+        [behaviors.PassFakes()],
+        [random.choice([behaviors.IgnoreAudits, behaviors.GuessPasses])(**draw_rounds())],
+    ]
     optional_plans = [
-        draw_plan(draw_departure(), is_host=True),
-        draw_plan(Straggle(int(random.uniform(0.8, 1.2) * round_ms)), is_host=True),
-        draw_plan(CorruptOperation(**draw_rounds()), is_host=True),
-        draw_plan(CorruptOperation(step_index=1, **draw_rounds()), is_host=True),
-        draw_plan(CorruptOperation(**draw_rounds()), draw_departure(), is_host=True),
-        draw_plan(Equivocate(**draw_rounds()), is_host=True),
-        draw_plan(SendSecondUpdate(delay_ms, **draw_rounds()), is_host=True),
-        # Unless it also hosts, it cheats only as a substitute.
-        draw_plan(CorruptOperation(), is_auditor=True),
-        draw_plan(ChallengeFalsely(**draw_rounds()), is_auditor=True),
-        draw_plan(PassFakes(), is_auditor=True),
-        draw_plan(IgnoreAudits(**draw_rounds()), is_auditor=True),
+        *(draw_plan(*item, is_host=True) for item in host_behaviors),
+        *(draw_plan(*item, is_auditor=True) for item in auditor_behaviors),
     ]
     return (
         *(draw_plan(is_host=True) for _ in range(RELIABLE_HOST_COUNT)),
         *(draw_plan(is_auditor=True) for _ in range(random.randint(0, 2))),
-        *random.sample(optional_plans, random.randint(0, 5)),
+        *random.sample(optional_plans, random.randint(0, 6)),
     )

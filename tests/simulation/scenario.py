@@ -5,11 +5,18 @@ import logging
 from contextlib import nullcontext
 from random import Random
 
+from roundledger.consensus.status import ReplicaHealth, ReplicaState
 from tests.simulation.configuration import draw_configuration
 from tests.simulation.faults import FAULTS, TRIGGER_COMMANDS, disable_minority
 from tests.simulation.injector import FaultInjector
 from tests.simulation.simulation import Simulation
-from tests.simulation.workload import INTERVENTIONS, RandomClient, read_every_copy, replay_offline
+from tests.simulation.workload import (
+    INTERVENTIONS,
+    RandomClient,
+    audit_unassigned,
+    read_every_copy,
+    replay_offline,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -42,6 +49,8 @@ class Scenario:
         client = asyncio.create_task(RandomClient(simulation, simulation.create_random()).run())
         await self._inject_faults()
         client.cancel()
+        if random.random() < 0.3:
+            await audit_unassigned(self._injector)
         # A replica that has not rejoined cannot stand in for one that fails next.
         await simulation.wait_until_healthy(self._find_inactive_replica, "progress")
         with disable_minority(self._injector) if random.random() < 0.4 else nullcontext():
@@ -60,12 +69,18 @@ class Scenario:
 
     def _find_inactive_replica(self):
         simulation = self.simulation
-        names = [
-            name for name in simulation.replica_names if name not in simulation.destroyed_names
-        ]
-        return next(
-            (f"{name} is not ready" for name in names if not simulation.is_ready(name)), None
+        if not (leader_name := simulation.find_leader()):
+            return "no replica leads"
+        status = simulation.processes[leader_name].call(
+            simulation.nodes[leader_name].log.get_status
         )
+        for name, health in zip(simulation.replica_names, status.replicas, strict=True):
+            is_member = health == ReplicaHealth(ReplicaState.ACTIVE, status.last_index)
+            if name not in simulation.destroyed_names and not (
+                is_member and simulation.is_ready(name)
+            ):
+                return f"{name} has not rejoined: {health}"
+        return None
 
     async def _inject_faults(self):
         random, loop = self._random, self.simulation.loop

@@ -155,7 +155,7 @@ class AuditChecker:
         is_undrawn = max(self._reveal_indexes.values(), default=0) < round_.seal_index
         return bool(is_undrawn or self._awaits_screens(round_)) or any(
             item.audit_reason in (AuditReason.SAMPLE, AuditReason.SCREEN)
-            and not (self._has_passed(item.header) or item.header in self._held_rounds)
+            and not self._has_passed(item.header)
             for item in state.rounds[round_.number].contributions.values()
         )
 

@@ -45,7 +45,7 @@ class Monitor:
         self.oracle = oracle = Oracle(cluster.keyed_run)
         self.lineage = lineage = LineageModel(oracle, honest_indexes, self.counts)
         self.durability = DurabilityChecker(cluster, self.guard_check)
-        self.replies = ReplyChecker(cluster.run, self.log, lineage, oracle, self.durability)
+        self.replies = ReplyChecker(self.state, self.log, lineage, oracle, self.durability)
         self.replies.eligible_indexes.update(honest_indexes)
         self._audits = AuditChecker(cluster.run, lineage, oracle, honest_indexes, self.counts)
         # An ordered set.
@@ -165,7 +165,7 @@ class _CheckedService:
 
     async def dispatch(self, endpoint, request):
         monitor = self._monitor
-        if endpoint is UPLOAD_STRIPE:
+        if endpoint is UPLOAD_STRIPE and monitor.replies.is_authentic(request.header):
             monitor.oracle.observe_upload(request)
         min_log_index = len(monitor.log) if endpoint is GET_COMMIT_POSITION else self._start_index
         if endpoint in (PROPOSE, REPORT_STRIPES):

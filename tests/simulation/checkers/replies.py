@@ -1,12 +1,15 @@
 """P5, and the meaning of each reply: every reply agrees with the model at its own position."""
 
 from collections import defaultdict
+from contextlib import suppress
+from functools import cache
 
 from roundledger.protocol.api import nodes, participation, reads, stripes
 from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.api.stripes import ContributionStatus
 from roundledger.protocol.checkpoints import build_checkpoint
 from roundledger.protocol.digests import hash_object
+from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import (
     EpochSupersededError,
     InvalidRequestError,
@@ -15,6 +18,7 @@ from roundledger.protocol.replies import (
     StaleBaseError,
     UnavailableError,
 )
+from roundledger.protocol.signatures import verify_signature
 from roundledger.verify.certificates import verify_certificate, verify_inclusion_proof
 from tests.simulation.checkers import require_condition, require_equal
 
@@ -27,8 +31,9 @@ STATUS_BY_PHASE = {
 
 
 class ReplyChecker:
-    def __init__(self, run, log, lineage, oracle, durability):
-        self._manifest = run.manifest
+    def __init__(self, state, log, lineage, oracle, durability):
+        self._state = state
+        self._manifest = state.manifest
         self._log = log
         self._lineage = lineage
         self._oracle = oracle
@@ -39,12 +44,23 @@ class ReplyChecker:
         self.failing_disk_names = set()
         # By slot and executor, then by header: the nodes that are obliged to remember it.
         self.witnesses = defaultdict(lambda: defaultdict(set))
+        self.is_authentic = cache(self._verify_header)
+
+    def _verify_header(self, signed_header):
+        with suppress(KeyError, VerificationError):
+            executor = self._state.participants[signed_header.body.executor_index]
+            return bool(verify_signature(self._state.run_id, signed_header, executor.public_key))
+        return False
 
     def check_reply(self, node_name, endpoint, request, reply, min_log_index):
         """`reply` may be a `RequestError`. Any answer must include `min_log_index`."""
         if isinstance(reply, stripes.ByteRange):
             self._check_bytes(request, reply)
         elif endpoint is stripes.UPLOAD_STRIPE:
+            if not self.is_authentic(request.header):
+                is_refused = isinstance(reply, InvalidRequestError | UnavailableError)
+                require_condition(is_refused, "P7", "a forged signature got %r", reply)
+                return
             self._record_witness(node_name, request.header, reply)
         position = getattr(reply, "position", None)
         if position is None or isinstance(reply, UnavailableError):
@@ -195,8 +211,8 @@ class ReplyChecker:
                 require_condition(request.epoch < view.epoch, "P5", "%s got %r", request, error)
 
     def _record_witness(self, node_name, signed_header, reply):
-        is_late = isinstance(reply, StaleBaseError | RoundClosedError)
-        must_keep = is_late and node_name not in self.failing_disk_names
+        is_refused = isinstance(reply, StaleBaseError | RoundClosedError | InvalidRequestError)
+        must_keep = is_refused and node_name not in self.failing_disk_names
         if must_keep or self._durability.has_stored(node_name, signed_header.signature):
             header = signed_header.body
             self.witnesses[header.slot, header.executor_index][header].add(node_name)
