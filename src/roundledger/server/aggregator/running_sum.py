@@ -10,6 +10,10 @@ from roundledger.server.aggregator.stripe import Stripe
 from roundledger.storage.disk import DamagedRecordError
 from roundledger.training.aggregation import StripeSum
 
+# Adding a batch reads and writes all totals, however sparse its payloads are. They therefore wait
+# until they have one byte for this many parameters. Dense payloads never wait.
+MAX_PARAMETERS_PER_BATCH_BYTE = 4
+
 
 class RunningSum:
     def __init__(self, stripe: Stripe, round_number: int, base_digest: Digest) -> None:
@@ -20,10 +24,14 @@ class RunningSum:
         # A multiset, because two hosts can submit the same bytes.
         self._digests: Counter[Digest] = Counter()
         self._arrival_count = 0
+        min_batch_bytes = stripe.parameter_count // MAX_PARAMETERS_PER_BATCH_BYTE
+        self._min_batch_count = min(stripe.batch_count, min_batch_bytes // stripe.payload_bytes)
 
     async def add_arrivals(self) -> None:
-        """Add every stored update, on the assumption that the ledger will accept it."""
+        """Add stored updates, on the assumption that the ledger will accept them."""
         arrivals = self._stripe.rounds.list_arrivals(self.round_number, self.base_digest)
+        if len(arrivals) - self._arrival_count < self._min_batch_count:
+            return
         digests, self._arrival_count = arrivals[self._arrival_count :], len(arrivals)
         with suppress(DamagedRecordError):  # `correct` adds them once they are repaired.
             await self._add_updates(digests)
