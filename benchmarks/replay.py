@@ -9,6 +9,7 @@ limit_blas_threads()
 
 # ruff: noqa: E402
 import argparse
+import os
 import statistics
 import subprocess
 import sys
@@ -37,6 +38,11 @@ from roundledger.verify.ledger_scan import scan_ledger
 from roundledger.verify.replay import replay_export
 
 EXECUTION_SAMPLE_COUNT = 300
+
+
+def read_cpu_seconds() -> float:
+    """Return the CPU time of this process and of its children that have exited."""
+    return sum(os.times()[:4])
 
 
 def measure_stages(directory: ExportDirectory) -> dict[str, float]:
@@ -99,9 +105,9 @@ def measure_replays(options: argparse.Namespace) -> dict[str, object]:
     for _ in range(options.repeats):
         stage_seconds = measure_stages(directory)
         floor_seconds.append(sum(stage_seconds.values()) / thread_count)
-        cpu_start = time.process_time()
+        cpu_start = read_cpu_seconds()
         replay_seconds.append(measure_replay(reexecute=False))
-        replay_cpu_seconds.append(time.process_time() - cpu_start)
+        replay_cpu_seconds.append(read_cpu_seconds() - cpu_start)
     result = {
         "final_rounds": finalization.round_number,
         "contribution_count": finalization.lineage_contribution_count,
@@ -131,7 +137,7 @@ def main() -> None:
     parser.add_argument("--export", type=Path, help="the directory of an existing export")
     parser.add_argument("--hosts", type=int, default=600, help="hosts of a new export")
     parser.add_argument("--rounds", type=int, default=100, help="rounds of a new export")
-    parser.add_argument("--threads", type=int, default=count_cores(), help="threads of the replay")
+    parser.add_argument("--threads", type=int, default=count_cores(), help="cores of the replay")
     parser.add_argument("--repeats", type=int, default=3, help="runs of the default mode")
     parser.add_argument("--skip-reexecute", action="store_true", help="time the default mode only")
     options = parser.parse_args()

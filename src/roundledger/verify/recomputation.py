@@ -4,11 +4,10 @@ Summing a round needs no earlier round, so many are summed at once. Only the opt
 waits for the stripe's previous state.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass
 
-from roundledger.protocol.audits import compute_knowledge_digest, get_claimed_result
 from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.contributions import Header
 from roundledger.protocol.digests import Digest
@@ -16,32 +15,17 @@ from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.evidence import Verdict
 from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.merkle import compute_merkle_root
-from roundledger.training.aggregation import StripeState, advance_stripe
+from roundledger.training.aggregation import StripeState, advance_stripe, serialize_weights
 from roundledger.training.codecs import create_codec
 from roundledger.training.execution import execute_contribution
-from roundledger.training.program import Program, create_initial_stripe
+from roundledger.training.program import create_initial_stripe
 from roundledger.training.weights import Weights
-from roundledger.verify.export_directory import ExportDirectory, sum_update_file
+from roundledger.verify.job_runner import JobRunner
+from roundledger.verify.jobs import AuditedHeader, Mismatch, ReexecutionJob, SumJob, SumResult
 from roundledger.verify.ledger_scan import BasePath
 from roundledger.verify.task_window import TaskWindow
 
-REEXECUTIONS_PER_TASK = 8
-
-
-@dataclass(frozen=True)
-class AuditedHeader:
-    header: Header
-    # By the index of each auditor whose pass stands: the knowledge digests that it logged.
-    knowledge_digests: Mapping[int, Sequence[Digest]]
-
-
-@dataclass(frozen=True, order=True)
-class Mismatch:
-    """A statement in a final round that re-execution disproves."""
-
-    round_number: int
-    host_index: int
-    description: str
+REEXECUTIONS_PER_TASK = 20
 
 
 @dataclass(frozen=True)
@@ -64,14 +48,16 @@ def _wait_for_weights(checkpoint: _Checkpoint) -> Weights:
 class Recomputation:
     """Each method submits tasks that start from the latest checkpoint submitted before it."""
 
-    def __init__(self, directory: ExportDirectory, program: Program, window: TaskWindow) -> None:
+    def __init__(self, runner: JobRunner, window: TaskWindow) -> None:
+        directory, program = runner.context.directory, runner.context.program
         # Complete once `window` has closed.
         self.mismatches: list[Mismatch] = []
         self._directory = directory
         self._run_id = directory.run.run_id
         self._program = program
         self._window = window
-        self._dataset = directory.read_dataset()
+        self._runner = runner
+        self._dataset = runner.context.dataset
         self._checkpoint: _Checkpoint = [
             window.submit_task(self._load_initial_stripe, stripe_index)
             for stripe_index in range(program.recipe.stripe_count)
@@ -113,8 +99,10 @@ class Recomputation:
         self, commit: CommittedRound, stripe_index: int, previous: Future[_DerivedStripe]
     ) -> _DerivedStripe:
         recipe = self._program.recipe
-        path = self._directory.get_updates_path(commit.round_number, stripe_index)
-        stripe_sum, digests = sum_update_file(path, recipe, stripe_index, commit.contribution_count)
+        job = SumJob(commit.round_number, stripe_index, commit.contribution_count)
+        summed = self._runner.run_job(job, SumResult)
+        stripe_sum, digests = summed.build_sum(recipe, stripe_index), summed.payload_digests
+        del summed
         state, _, result = advance_stripe(recipe, previous.result().state, stripe_sum)
         return _DerivedStripe(state, result, digests)
 
@@ -149,20 +137,9 @@ class Recomputation:
 
     def _reexecute_headers(self, batch: Sequence[AuditedHeader], base: _Checkpoint) -> None:
         weights = _wait_for_weights(base)
-        for item in batch:
-            header, slot = item.header, item.header.slot
-            execution = execute_contribution(self._program, slot, weights, self._dataset)
-            descriptions = [
-                f"auditor {index} signed a pass without the true step digests"
-                for index, digests in item.knowledge_digests.items()
-                if compute_knowledge_digest(self._run_id, index, execution.step_digests)
-                not in digests
-            ]
-            if execution.compute_result(self._run_id, slot) != get_claimed_result(header):
-                descriptions.append(f"executor {header.executor_index} signed a false result")
-            self.mismatches.extend(
-                [Mismatch(slot.round_number, slot.host_index, text) for text in descriptions]
-            )
+        stripes = tuple(map(serialize_weights, weights.get_stripes()))
+        job = ReexecutionJob(list(batch), weights.stripe_digests, stripes)
+        self.mismatches.extend(self._runner.run_job(job, list[Mismatch]))
 
     def _verify_verdict(
         self, log_index: int, verdict: Verdict, path: BasePath, checkpoint: _Checkpoint

@@ -5,7 +5,6 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
-from typing import Any
 
 from roundledger.dispute.proofs import verify_fraud_proof
 from roundledger.ledger.authentication import (
@@ -26,15 +25,22 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.history import Advisory, CommittedRound, Conviction, FinalRound
-from roundledger.protocol.signatures import PublicKey, Signed, verify_signature
-from roundledger.training.registry import load_program
-from roundledger.verify.export_directory import ExportDirectory, open_export
+from roundledger.protocol.signatures import PublicKey
+from roundledger.verify.export_directory import open_export
+from roundledger.verify.job_runner import JobRunner, choose_process_count
+from roundledger.verify.jobs import (
+    AuditedHeader,
+    JobContext,
+    Mismatch,
+    SignatureJob,
+    verify_logged_signature,
+)
 from roundledger.verify.ledger_scan import ScannedEntry, scan_ledger
-from roundledger.verify.recomputation import AuditedHeader, Mismatch, Recomputation
+from roundledger.verify.recomputation import Recomputation
 from roundledger.verify.reporting import ProgressCallback, ignore_progress, label_errors
 from roundledger.verify.task_window import TaskWindow
 
-SIGNATURES_PER_TASK = 256
+SIGNATURES_PER_TASK = 512
 
 
 class ReexecutionMismatchError(VerificationError):
@@ -78,8 +84,15 @@ def replay_export(
     certified = directory.read_certificate().finalization
     # This first pass also authenticates the whole chain before the transition sees an entry.
     disputed_headers = _collect_final_disputes(directory.iterate_entries(certified.as_of))
-    with TaskWindow(thread_count) as window:
-        replay = _Replay(directory, certified, disputed_headers, window, reexecute)
+    process_count = choose_process_count(
+        directory, certified.lineage_contribution_count, reexecute, thread_count
+    )
+    with (
+        JobRunner(JobContext(directory), process_count) as runner,
+        # The further threads keep the workers busy while tasks wait for each other.
+        TaskWindow(thread_count + process_count) as window,
+    ):
+        replay = _Replay(runner, certified, disputed_headers, window, reexecute)
         for entry in scan_ledger(directory.run, directory.iterate_entries(certified.as_of)):
             replay.check_entry(entry)
             if entry.outcome.final_round:
@@ -117,28 +130,21 @@ def _run_entry_check(log_index: int, check: Callable[[], object]) -> None:
         check()
 
 
-def _verify_signatures(run_id: Digest, batch: Sequence[tuple[int, Signed[Any], PublicKey]]) -> None:
-    for log_index, signed, public_key in batch:
-        try:
-            verify_signature(run_id, signed, public_key)
-        except VerificationError as error:
-            raise VerificationError(f"ledger entry {log_index}: {error}") from error
-
-
 class _Replay:
     """Checks what the transition takes on trust."""
 
     def __init__(
         self,
-        directory: ExportDirectory,
+        runner: JobRunner,
         certified: Finalization,
         disputed_headers: set[Header],
         window: TaskWindow,
         reexecute: bool,
     ) -> None:
-        self._run = directory.run
-        self._program = load_program(self._run.manifest.recipe)
-        self.recomputation = Recomputation(directory, self._program, window)
+        self._run = runner.context.directory.run
+        self._program = runner.context.program
+        self._runner = runner
+        self.recomputation = Recomputation(runner, window)
         self.counts = Counter(
             participant_signatures=0,
             stored_updates=0,
@@ -150,7 +156,7 @@ class _Replay:
         self._certified = certified
         self._window = window
         self._reexecute = reexecute
-        self._signatures: list[tuple[int, Signed[Any], PublicKey]] = []
+        self._signatures = SignatureJob()
         # By contribution id, then by auditor index.
         self._knowledge_digests: dict[int, dict[int, list[Digest]]] = {}
         self._disputed_headers = disputed_headers
@@ -194,9 +200,8 @@ class _Replay:
                 self._check_final_round(state, entry.outcome.final_round, entry.final_contributions)
 
     def submit_signatures(self) -> None:
-        self.counts["participant_signatures"] += len(self._signatures)
-        self._window.submit_task(_verify_signatures, self._run.run_id, self._signatures)
-        self._signatures = []
+        self._window.submit_task(self._runner.run_job, self._signatures, type(None))
+        self._signatures = SignatureJob()
 
     def verify_finalization(self, state: LedgerState) -> None:
         if self._certified_round is None:
@@ -216,9 +221,16 @@ class _Replay:
             check = partial(verify_command_signatures, self._run, state, command)
             self._window.submit_task(_run_entry_check, state.log_index, check)
         for signed, signer_index in iterate_signed_statements(command):
-            self._signatures.append((state.log_index, signed, get_public_key(state, signer_index)))
-            if len(self._signatures) == SIGNATURES_PER_TASK:
-                self.submit_signatures()
+            self.counts["participant_signatures"] += 1
+            item = state.log_index, signed, get_public_key(state, signer_index)
+            if isinstance(command, entries.Accept):
+                self._signatures.headers.append(item)
+            elif isinstance(command, entries.RecordPasses):
+                self._signatures.passes.append(item)
+            else:
+                verify_logged_signature(state.run_id, *item)
+        if len(self._signatures.headers) + len(self._signatures.passes) >= SIGNATURES_PER_TASK:
+            self.submit_signatures()
 
     def _check_final_round(
         self, state: LedgerState, final_round: FinalRound, contributions: Sequence[Contribution]
