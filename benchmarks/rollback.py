@@ -73,9 +73,8 @@ async def send_equivocation(local_run: LocalRun, spec: ParticipantSpec) -> None:
         )
 
 
-async def run_rollback(options: argparse.Namespace) -> tuple[LedgerState, float]:
-    """Return the re-derived state, and the seconds since the conviction."""
-    settings = RunSettings(
+def build_settings(options: argparse.Namespace) -> RunSettings:
+    return RunSettings(
         training=TrainingSettings(program_settings={"shard_count": options.hosts}),
         rounds=RoundSettings(
             round_seconds=options.round_seconds,
@@ -89,6 +88,11 @@ async def run_rollback(options: argparse.Namespace) -> tuple[LedgerState, float]
         audits=AuditSettings(best_effort=False),
         cluster=ClusterSettings(replica_count=options.replicas, beacon_length=BEACON_LENGTH),
     )
+
+
+async def run_rollback(options: argparse.Namespace) -> tuple[LedgerState, float]:
+    """Return the re-derived state, and the seconds since the conviction."""
+    settings = build_settings(options)
     async with start_audited_run(settings, options.client_processes) as (local_run, _, host_specs):
         observer, cluster = local_run.observer, local_run.cluster
         # By (epoch, head round): when the ledger first had that head.
@@ -160,16 +164,22 @@ def measure_rollback(options: argparse.Namespace) -> dict[str, object]:
     }
 
 
-def main() -> None:
-    parser = create_parser(__doc__)
+def create_rollback_parser(description: str | None) -> argparse.ArgumentParser:
+    parser = create_parser(description)
     parser.add_argument("--hosts", type=int, default=600, help="number of hosts")
     parser.add_argument("--rounds", type=int, default=4, help="number of rounds rolled back")
     parser.add_argument("--replicas", type=int, default=3, help="replicas, and copies of an update")
     parser.add_argument("--round-seconds", type=float, default=3, help="scales every timeout")
+    parser.add_argument(
+        "--client-processes", type=int, default=choose_process_count(600), help="for the hosts"
+    )
+    return parser
+
+
+def main() -> None:
+    parser = create_rollback_parser(__doc__)
     parser.add_argument("--kill-leader", action="store_true", help="kill the leader halfway")
-    parser.add_argument("--client-processes", type=int, help="default: 3/4 of the cores")
     options = parser.parse_args()
-    options.client_processes = options.client_processes or choose_process_count(options.hosts)
     print_result(measure_rollback(options), options.json)
 
 
