@@ -57,6 +57,11 @@ BAD_REQUESTS = {
     "unfinished header": (b"GET / HTTP/1.1\r\nName: " + b"a" * 20_000, "invalid"),
     "two lengths": (build_request("POST", "/echo", {"content-length": 1}, b"ab"), "invalid"),
     "many headers": (build_request("GET", "/", {f"H{n}": n for n in range(99)}), "invalid"),
+    "repeated header": (b"GET /items/1 HTTP/1.1\r\n" + b"H:\r\n" * 99 + b"\r\n", "invalid"),
+    "chunked GET": (
+        build_request("GET", "/items/1", {"Transfer-Encoding": "chunked"}) + b"1\r\nx\r\n" * 99,
+        "invalid",
+    ),
     "unknown route": (build_request("GET", "/missing%0d%0a%ff"), "not_found"),
     "invalid UTF-8 path": (b"GET /items/\xff HTTP/1.0\r\n\r\n", "invalid"),
     "invalid UTF-8 query": (b"GET /items/1?text=\xff&\xfe=1 HTTP/1.0\r\n\r\n", "invalid"),
@@ -74,7 +79,8 @@ BAD_REQUESTS = {
         "invalid",
     ),
     "false array size": (build_request("POST", "/echo", body=b"\xdd\xff\xff\xff\xff"), "invalid"),
-    "no length": (
+    "no length": (build_request("POST", "/echo"), "invalid"),
+    "chunked POST": (
         build_request("POST", "/echo", {"Transfer-Encoding": "chunked"}) + b"0\r\n\r\n",
         "invalid",
     ),
@@ -95,6 +101,12 @@ def test_bad_request_gets_a_typed_error_and_reaches_no_handler(name, caplog):
     assert response.headers["Cache-Control"] == "no-store"
     assert request_count == 0
     assert not caplog.records
+
+
+def test_upgrade_with_a_body_is_named_as_the_cause():
+    headers = {"Connection": "Upgrade", "Upgrade": "h2c"}
+    response, _ = exchange_once(build_request("POST", "/echo", headers, encode(Echo())))
+    assert b"cannot ask for an Upgrade" in response.body
 
 
 def test_unavailable_has_retry_after():
@@ -150,8 +162,9 @@ def test_request_that_arrives_byte_by_byte_and_keep_alive():
     [
         build_request("GET", "/items/1") + build_request("GET", "/items/2"),
         build_request("GET", "/items/1", {"Connection": "Upgrade", "Upgrade": "h2c"}),
+        b"GET /items/1 HTTP/1.0\r\nConnection: keep-alive\r\n\r\n",
     ],
-    ids=["pipelining", "upgrade"],
+    ids=["pipelining", "upgrade", "HTTP/1.0 keep-alive"],
 )
 def test_unsupported_feature_gets_one_answer_and_ends_the_keep_alive(request_bytes):
     response, request_count = exchange_once(request_bytes)
@@ -177,14 +190,14 @@ def test_head_reports_the_size():
 
 
 @asynccontextmanager
-async def start_fixed_server(status, headers, body):
+async def start_fixed_server(status, headers, body, prefix=b""):
     """Yield a transport to a server that always sends one reply, and the requests that it saw."""
     requests = []
 
     async def handle_connection(reader, writer):
         requests.append(await reader.readuntil(b"\r\n\r\n"))
         head = f"HTTP/1.1 {status} X\r\n{headers}\r\nContent-Length: {len(body)}\r\n\r\n"
-        writer.write(head.encode() + body)
+        writer.write(prefix + head.encode() + body)
         writer.close()
 
     async with await asyncio.start_server(handle_connection, "127.0.0.1", 0) as server:
@@ -214,9 +227,10 @@ def test_client_treats_a_foreign_reply_as_unavailable(status, headers, body, mes
     asyncio.run(scenario())
 
 
-def test_client_accepts_a_cache_that_ignores_the_range():
+@pytest.mark.parametrize("prefix", [b"", b"HTTP/1.1 103 Early Hints\r\nLink: </a>\r\n\r\n"])
+def test_client_accepts_a_cache_that_ignores_the_range(prefix):
     async def scenario():
-        async with start_fixed_server(200, "Age: 1", b"0123456789") as (transport, _):
+        async with start_fixed_server(200, "Age: 1", b"0123456789", prefix) as (transport, _):
             read = DatasetRead(DIGEST, 0, offset=2, max_bytes=3)
             reply = await transport.call("node", GET_DATASET_CHUNK, read, timeout_ms=TIMEOUT_MS)
             assert (reply.data, reply.total_bytes) == (b"234", 10)

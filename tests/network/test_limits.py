@@ -19,6 +19,7 @@ from roundledger.protocol.encoding import encode
 from tests.network.support import (
     DIGEST,
     ECHO,
+    GET_ITEM,
     OBJECTS,
     OWNER_SEED,
     RUN_ID,
@@ -180,6 +181,26 @@ def test_request_rate(open_connections):
                 response = await read_response(reader)
             assert (response.status, response.headers["Retry-After"]) == (503, "1")
             assert b"max_requests_per_second=4" in response.body
+
+    uvloop.run(scenario())
+
+
+def test_json_time(open_connections):
+    async def return_long_list(_):
+        return [0] * 50_000
+
+    async def scenario():
+        async with start_http(max_json_ms_per_second=200) as fixture:
+            fixture.service.bind(GET_ITEM, return_long_list)
+            sockets = open_connections(fixture.port, 100, build_request("GET", "/items/1"))
+            refusal_count = 0
+            for client in sockets:
+                reader, writer = await asyncio.open_connection(sock=client.dup())
+                with closing(writer):
+                    response = await read_response(reader)
+                refusal_count += b"max_json_ms_per_second=200" in response.body
+            assert 0 < refusal_count < len(sockets)
+            assert await fixture.call(ECHO, Echo()) == Echo()
 
     uvloop.run(scenario())
 

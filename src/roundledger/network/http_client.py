@@ -3,13 +3,19 @@
 import asyncio
 import socket
 import ssl
+from http import HTTPStatus
 from urllib.parse import quote, urlsplit
 
 import aiohappyeyeballs
 import httptools
 
 from roundledger.network.bandwidth import PACED_CHUNK_BYTES, BandwidthLimit
-from roundledger.network.http_stream import WRITE_CHUNK_BYTES, HttpStream, format_head
+from roundledger.network.http_stream import (
+    WRITE_BUFFER_BYTES,
+    WRITE_CHUNK_BYTES,
+    HttpStream,
+    format_head,
+)
 from roundledger.network.tls import ServerTrust, get_client_context
 from roundledger.protocol.errors import DecodingError
 from roundledger.protocol.rpc import progress_listener
@@ -37,6 +43,12 @@ class ServerConnection(HttpStream[httptools.HttpResponseParser]):
     def on_headers_complete(self) -> None:
         super().on_headers_complete()
         self.status = self.parser.get_status_code()
+
+    def on_message_complete(self) -> None:
+        if self.status < HTTPStatus.OK:
+            self.expect_message()  # A proxy may send informational responses before the final one.
+        else:
+            super().on_message_complete()
 
 
 class ConnectionPool:
@@ -68,6 +80,10 @@ class ConnectionPool:
         connected_socket = await aiohappyeyeballs.start_connection(
             await loop.getaddrinfo(self._host, self._port, type=socket.SOCK_STREAM),
             happy_eyeballs_delay=_CONNECTION_ATTEMPT_DELAY_SECONDS,
+        )
+        # Otherwise the kernel takes megabytes at once, and a slow upload appears to stall.
+        connected_socket.setsockopt(
+            socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, WRITE_BUFFER_BYTES
         )
         _, connection = await loop.create_connection(
             lambda: ServerConnection(self._open_connections),
@@ -108,7 +124,9 @@ class Exchange:
             format_head(start_line, {"Host": pool.host_header, **headers}),
             memoryview(body),
         )
-        chunk_bytes = PACED_CHUNK_BYTES if limit else WRITE_CHUNK_BYTES
+        # Progress is visible only between writes, so a long body takes short ones.
+        unpaced_bytes = WRITE_CHUNK_BYTES if len(view) <= WRITE_CHUNK_BYTES else WRITE_BUFFER_BYTES
+        chunk_bytes = PACED_CHUNK_BYTES if limit else unpaced_bytes
         # A server can refuse a request before it has read the body.
         while (head or view) and not connection.has_head:
             chunk, view = view[:chunk_bytes], view[chunk_bytes:]

@@ -9,7 +9,12 @@ from http import HTTPStatus
 import httptools
 
 from roundledger.network.fair_share import FairShare
-from roundledger.network.http_stream import WRITE_CHUNK_BYTES, HttpStream, format_head
+from roundledger.network.http_stream import (
+    WRITE_CHUNK_BYTES,
+    HttpStream,
+    MalformedHttpError,
+    format_head,
+)
 from roundledger.network.listener import ConnectionPermit
 from roundledger.network.settings import HttpSettings
 from roundledger.protocol.encoding import Buffer
@@ -31,6 +36,7 @@ class ClientLimits:
         self.request_share = FairShare(settings.max_requests_per_second)
         self.upload_share = FairShare(settings.max_upload_bytes)
         self.download_share = FairShare(settings.max_download_bytes)
+        self.json_share = FairShare(settings.max_json_ms_per_second)
         self.counters: Counter[str] = Counter()
 
     async def run(self) -> None:
@@ -41,6 +47,7 @@ class ClientLimits:
             cutoff = loop.time()
             await asyncio.sleep(1)
             self.request_share.release_all()
+            self.json_share.release_all()
             for connection in [item for item in self.connections if item.deadline < cutoff]:
                 self.counters["timed_out_connections"] += 1
                 connection.abort()
@@ -97,6 +104,15 @@ class ClientConnection(HttpStream[httptools.HttpRequestParser]):
         self.count_head_bytes(len(part))
         self.method = self.parser.get_method()
         self.target += part
+
+    def on_headers_complete(self) -> None:
+        # Refused before the parser reaches the body, where every tiny chunk costs a callback.
+        if b"transfer-encoding" in self.headers:
+            raise MalformedHttpError("Transfer-Encoding is not supported; send Content-Length")
+        # httptools would skip such a body and report the request as complete.
+        if self.parser.should_upgrade() and self.get_header(b"content-length").strip("0"):
+            raise MalformedHttpError("a request with a body cannot ask for an Upgrade")
+        super().on_headers_complete()
 
     def abort(self) -> None:
         """Close without waiting for the client to read buffered output."""

@@ -5,6 +5,7 @@ import logging
 import math
 import socket
 import ssl
+import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from functools import partial
@@ -143,7 +144,7 @@ class HttpServer:
         self, endpoint: Endpoint[Any, Any], connection: ClientConnection, parameters: dict[str, str]
     ) -> None:
         request = parse_parameters(parameters, endpoint.request_type)
-        page = _encode_reply(connection, await self._service.dispatch(endpoint, request))
+        page = _encode_read_reply(connection, await self._service.dispatch(endpoint, request))
         await _send_page(connection, page)
 
     async def _handle_object(
@@ -188,8 +189,25 @@ class HttpServer:
         await _send_page(connection, page)
 
 
+def _accepts_messagepack(connection: ClientConnection) -> bool:
+    return MESSAGEPACK_TYPE in connection.get_header(b"accept")
+
+
+def _encode_read_reply(connection: ClientConnection, reply: object) -> Page:
+    """JSON costs 40 times as much as MessagePack, so a request count does not bound its time."""
+    if _accepts_messagepack(connection):
+        return _encode_reply(connection, reply)
+    limits, address = connection.limits, connection.address
+    if not limits.json_share.has_room(address):
+        raise limits.build_limit_error(address, "max_json_ms_per_second")
+    start_seconds = time.thread_time()
+    page = _encode_reply(connection, reply)
+    limits.json_share.charge_units(address, int(1000 * (time.thread_time() - start_seconds)))
+    return page
+
+
 def _encode_reply(connection: ClientConnection, reply: object) -> Page:
-    if MESSAGEPACK_TYPE in connection.get_header(b"accept"):
+    if _accepts_messagepack(connection):
         return Page(encode(reply), _MESSAGEPACK_HEADERS)
     return Page(msgspec.json.encode(convert_to_json(reply)) + b"\n", _JSON_HEADERS)
 

@@ -17,6 +17,8 @@ MAX_HEADER_COUNT = 64
 # The part of a body that is accepted before anyone asks for it.
 READ_BUFFER_BYTES = 64 * 1024
 WRITE_CHUNK_BYTES = 256 * 1024
+# A writer waits above this. It is the default of a plaintext transport, but TLS has 512 KiB.
+WRITE_BUFFER_BYTES = 64 * 1024
 
 ParserT = TypeVar("ParserT", httptools.HttpRequestParser, httptools.HttpResponseParser)
 
@@ -51,7 +53,7 @@ class HttpStream(asyncio.Protocol, Generic[ParserT]):
         self.headers: dict[bytes, bytes] = {}
         self.has_head = self.is_complete = False
         self._chunks: list[bytes] = []
-        self._bytes_since_body = self._head_bytes = self._buffered_bytes = 0
+        self._bytes_since_body = self._head_bytes = self._header_count = self._buffered_bytes = 0
         self._max_buffered_bytes = READ_BUFFER_BYTES
         self._resume_reading()
 
@@ -96,6 +98,7 @@ class HttpStream(asyncio.Protocol, Generic[ParserT]):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
+        self.transport.set_write_buffer_limits(WRITE_BUFFER_BYTES)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.is_reusable, self.is_closed = False, True
@@ -138,14 +141,17 @@ class HttpStream(asyncio.Protocol, Generic[ParserT]):
 
     def on_header(self, name: bytes, value: bytes) -> None:
         self.count_head_bytes(len(name) + len(value))
+        self._header_count += 1
+        if self._header_count > MAX_HEADER_COUNT:
+            raise MalformedHttpError(f"more than {MAX_HEADER_COUNT} headers")
         if not self.has_head:  # A trailer must not replace a header.
             self.headers[name.lower()] = value
 
     def on_headers_complete(self) -> None:
-        if len(self.headers) > MAX_HEADER_COUNT:
-            raise MalformedHttpError(f"more than {MAX_HEADER_COUNT} headers")
         self.has_head = True
-        self.is_reusable = self.parser.should_keep_alive()
+        # An HTTP/1.0 peer keeps a connection only if our messages confirm it, which they do not.
+        parser = self.parser
+        self.is_reusable = parser.should_keep_alive() and parser.get_http_version() == "1.1"
 
     def on_body(self, chunk: bytes) -> None:
         self._chunks.append(chunk)
