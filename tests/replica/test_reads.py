@@ -10,6 +10,7 @@ from roundledger.ledger.transition import apply_entry
 from roundledger.protocol.api import browsing, participation, reads
 from roundledger.protocol.orders import ReplaceReplicaKey
 from roundledger.protocol.replies import EpochSupersededError, NotFoundError, UnavailableError
+from roundledger.server.replica.feed import MAX_CONCURRENT_PUBLIC_READS
 from roundledger.server.replica.history import DETAILS_DIRECTORY, TOTALS_DIRECTORY
 from roundledger.server.replica.peer_api import COSIGN_ROUND
 from roundledger.server.replica.settings import ReplicaSettings
@@ -106,6 +107,27 @@ def test_served_entries_reproduce_the_state():
         assert state == cluster.state
 
     cluster.run_scenario(run_scenario)
+
+
+def test_public_reads_of_the_log_take_turns(monkeypatch):
+    cluster, active_counts = ReplicaCluster(), [0]
+
+    async def read_slowly(*_):
+        active_counts.append(active_counts[-1] + 1)
+        await asyncio.sleep(0.01)
+        active_counts.append(active_counts[-1] - 1)
+        return [b""]
+
+    async def run_scenario():
+        await cluster.finalize_rounds(1)
+        name, request = cluster.get_leader_name(), reads.EntriesRead(1)
+        monkeypatch.setattr(cluster.nodes[name].log, "read_entries", read_slowly)
+        await asyncio.gather(
+            *(cluster.session.call([name], reads.READ_ENTRIES, request) for _ in range(40))
+        )
+
+    cluster.run_scenario(run_scenario)
+    assert max(active_counts) == MAX_CONCURRENT_PUBLIC_READS
 
 
 def test_many_readers_share_one_round_of_cosigning():

@@ -1,5 +1,7 @@
 """Committed entries and state snapshots, for readers and for nodes that follow the ledger."""
 
+import asyncio
+
 from roundledger.ledger.state import encode_state
 from roundledger.protocol.api import nodes
 from roundledger.protocol.api.common import MAX_WAIT_MS, Empty, Reply
@@ -10,6 +12,8 @@ from roundledger.server.replica.liveness import LivenessReporter
 
 # A reply ends with the entry that reaches this size.
 MAX_REPLY_BYTES = 1024 * 1024
+# Anyone can read old entries, and each such read takes a worker thread that log writes need too.
+MAX_CONCURRENT_PUBLIC_READS = 4
 
 
 class FeedService:
@@ -19,6 +23,7 @@ class FeedService:
         self._applier = applier
         self._state = applier.state
         self._liveness = liveness
+        self._read_permits = asyncio.Semaphore(MAX_CONCURRENT_PUBLIC_READS)
 
     async def read_entries(self, request: EntriesRead) -> EntriesReply:
         state, first_index = self._state, request.first_index
@@ -31,7 +36,8 @@ class FeedService:
             await self._applier.prepare_read(request)
         position = state.position
         last_index = min(position.log_index, first_index + request.max_count - 1)
-        return EntriesReply(position, await self._read_range(first_index, last_index))
+        async with self._read_permits:
+            return EntriesReply(position, await self._read_range(first_index, last_index))
 
     async def follow_ledger(self, request: nodes.FollowRequest) -> nodes.FollowReply:
         state, log, first_index = self._state, self._log, request.first_index
