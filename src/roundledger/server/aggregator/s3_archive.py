@@ -2,15 +2,16 @@
 
 import asyncio
 from collections.abc import Callable
+from contextlib import closing
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
 
 import boto3
 from botocore.config import Config
-from botocore.exceptions import BotoCoreError, ClientError
 
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.replies import UnavailableError
+from roundledger.server.aggregator.archive import ARCHIVE_BLOCK_BYTES
 from roundledger.server.aggregator.settings import ArchiveSettings
 from roundledger.storage.local_files import read_file
 
@@ -56,9 +57,14 @@ class S3Archive:
     async def read_object(self, key: str) -> bytes | None:
         def get_object() -> bytes | None:
             try:
-                return self._client.get_object(Bucket=self._bucket, Key=key)["Body"].read()
+                body = self._client.get_object(Bucket=self._bucket, Key=key)["Body"]
             except self._client.exceptions.NoSuchKey:
                 return None
+            with closing(body):
+                # One more byte is enough for an oversized object to fail the caller's comparison.
+                data = body.read(ARCHIVE_BLOCK_BYTES + 1)
+                # Only a read at the end raises for a truncated response.
+                return data if len(data) > ARCHIVE_BLOCK_BYTES else data + body.read(1)
 
         return await self._send_request(key, get_object)
 
@@ -71,5 +77,6 @@ class S3Archive:
         try:
             async with self._permits:
                 return await asyncio.to_thread(send)
-        except (BotoCoreError, ClientError) as error:
+        except Exception as error:
+            # Not every failure is a `BotoCoreError`: a TLS error within a body is urllib3's.
             raise UnavailableError(f"the archive request for {key} failed: {error}") from error
