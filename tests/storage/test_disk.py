@@ -52,6 +52,22 @@ def test_first_sync_covers_every_new_directory(tmp_path):
     assert inodes == [(tmp_path / name).stat().st_ino for name in names]
 
 
+def test_inaccessible_parent_is_not_synced(tmp_path):
+    with patch("os.access", return_value=False):
+        disk = FileDisk(tmp_path)
+    with patch("roundledger.storage.disk._sync_directory") as sync_directory:
+        disk.delete_file("file")
+    sync_directory.assert_called_once_with(tmp_path)
+
+
+def test_lock_syncs_the_ancestors_that_it_creates(tmp_path):
+    with (
+        patch("roundledger.storage.disk._sync_directory") as sync_directory,
+        lock_directory(tmp_path / "parent" / "data"),
+    ):
+        sync_directory.assert_called_once_with(tmp_path)
+
+
 def test_short_writes_continue_and_a_full_disk_leaves_no_partial_append(tmp_path):
     def write_three_bytes(descriptor, buffers, offset):
         if offset >= 12:

@@ -84,6 +84,14 @@ def _sync_directory(path: Path) -> None:
         os.close(descriptor)
 
 
+def _create_directory(directory: Path) -> None:
+    """Create `directory`, and make the names of its new ancestors durable."""
+    missing_parents = [path for path in directory.parents if not path.exists()]
+    directory.mkdir(parents=True, exist_ok=True)
+    for path in missing_parents:
+        _sync_directory(path.parent)
+
+
 class _PosixFile:
     def __init__(self, disk: "FileDisk", path: Path, descriptor: int) -> None:
         self._disk = disk
@@ -169,11 +177,11 @@ class FileDisk:
     def __init__(self, root: Path) -> None:
         self._root = root.absolute()
         self._durable_directories = {self._root.parent}
+        if self._root.exists() and not os.access(self._root.parent, os.R_OK | os.W_OK):
+            # Someone else created `root`, and syncing its parent can fail, as for a private /home.
+            self._durable_directories.add(self._root)
         with _translate_errors("create", root):
-            missing_parents = [path for path in self._root.parents if not path.exists()]
-            self._root.mkdir(parents=True, exist_ok=True)
-            for path in missing_parents:
-                _sync_directory(path.parent)
+            _create_directory(self._root)
 
     def open_file(self, name: str, *, create: bool = False) -> File:
         path = self._root / name
@@ -224,7 +232,7 @@ class FileDisk:
 def lock_directory(directory: Path) -> Iterator[None]:
     """Create `directory` and hold it exclusively. The kernel releases a dead process's lock."""
     with _translate_errors("lock", directory):
-        directory.mkdir(parents=True, exist_ok=True)
+        _create_directory(directory.absolute())
         lock_file = (directory / "lock").open("ab")
     with lock_file:
         try:

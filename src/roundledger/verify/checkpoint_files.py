@@ -90,10 +90,12 @@ def save_checkpoint(path: Path, loaded: LoadedCheckpoint) -> None:
     tensors = split_tensors(load_program(recipe).tensor_shapes, parameters)
     header = {METADATA_KEY: b16encode(encode(metadata)).decode()}
     with replace_file(path) as partial_path:
+        mode = partial_path.stat().st_mode
         try:
             save_file(tensors, partial_path, header)
         except SafetensorError as error:
             raise StorageError(f"cannot write {path}: {error}") from error
+        partial_path.chmod(mode)  # safetensors replaces the file with one of mode 0600.
 
 
 def load_checkpoint(path: Path, owner_key: PublicKey | None) -> LoadedCheckpoint:
