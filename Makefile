@@ -13,7 +13,7 @@ $(INSTALLED): pyproject.toml requirements.lock
 	$(BIN)/pip install --quiet --constraint requirements.lock --editable '.[dev]'
 	touch $@
 
-# Numba does not invalidate a cached kernel when another file that it depends on changes.
+# Numba never removes the cached kernels of earlier versions of the source.
 $(COMPILED): $(INSTALLED) $(shell find $(TRAINING) -name '*.py')
 	find $(TRAINING) -name '*.nb[ci]' -delete
 	$(BIN)/python -m roundledger.training.warmup

@@ -72,8 +72,8 @@ Hashing and encoding still release the GIL. Beyond about four threads, use proce
 The decoder's kernels compile in 11 s, and all kernels with every codec in 43 s on a busy machine;
 with a filled cache the same command takes 2.6 s. `make install` therefore compiles once. Numba
 invalidates a cached function only when its own file changes: after an edit of `matmul.py`, its caller
-in `kernels.py` still loaded from the cache. The Makefile clears the cache whenever a file of
-`training/` changes.
+in `kernels.py` still loaded from the cache. A cache file's name therefore has a hash of the kernel's
+dependencies; see [library-review.md](library-review.md).
 
 ## Norm cap
 

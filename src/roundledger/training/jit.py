@@ -1,7 +1,10 @@
 """The decorator for every compiled kernel."""
 
+import hashlib
 from collections.abc import Callable
+from enum import EnumType
 from functools import cached_property
+from pathlib import Path
 from typing import Any, Generic, ParamSpec, TypeVar
 
 import numpy as np
@@ -25,8 +28,27 @@ class Kernel(Generic[P, R]):
     def _dispatcher(self) -> Any:
         import numba
 
+        # Numba notices changes only in the kernel's own file, and names cache files after this.
+        self._function.__qualname__ += f"_{self._hash_dependencies()}"
         # The NumPy error model omits zero-divisor checks, which would prevent vectorization.
         return numba.njit(cache=True, nogil=True, error_model="numpy")(self._function)
+
+    def _hash_dependencies(self) -> str:
+        """Hash the files and the global constants of this kernel and of all that it calls."""
+        hasher, functions = hashlib.blake2b(digest_size=8), [self._function]
+        for function in functions:
+            hasher.update(Path(function.__code__.co_filename).read_bytes())
+            for value in map(function.__globals__.get, function.__code__.co_names):
+                match value:
+                    case Kernel() if value._function not in functions:
+                        functions.append(value._function)
+                    case np.ndarray():
+                        hasher.update(value.tobytes())
+                    case EnumType():
+                        hasher.update(repr(value.__members__).encode())
+                    case int() | float() | tuple() | np.generic():
+                        hasher.update(f"{value!r},".encode())
+        return hasher.hexdigest()
 
     @property
     def _numba_type_(self) -> Any:
