@@ -46,7 +46,7 @@ def check_enrollment(state: LedgerState, enrollment: Enrollment) -> None:
 def enroll_participant(state: LedgerState, enrollment: Enrollment) -> None:
     check_enrollment(state, enrollment)
     invite = enrollment.invite.body
-    state.enrolled_keys.add(enrollment.public_key)
+    state.enrolled_keys[enrollment.public_key] = None
     rank_key = int.from_bytes(hash_values("rank", state.run_id, invite.participant_index)[:7])
     state.participants[invite.participant_index] = Participant(
         enrollment.public_key, state.log_index, invite.is_host, invite.is_auditor, rank_key

@@ -190,7 +190,8 @@ class LedgerState(Struct):
     orders: list[Signed[Order]] = field(default_factory=list)
 
     participants: dict[int, Participant] = field(default_factory=dict)
-    enrolled_keys: set[bytes] = field(default_factory=set)
+    # A set in insertion order, so that a snapshot does not depend on the process's hash seed.
+    enrolled_keys: dict[bytes, None] = field(default_factory=dict)
     # Enrolled with that role, and neither revoked nor convicted.
     active_hosts: set[int] = field(default_factory=set)
     active_auditors: set[int] = field(default_factory=set)
