@@ -32,14 +32,14 @@ SKIPPED_COMMANDS = {
     r"^(useradd|systemctl|journalctl) |/(etc|opt)/roundledger": "it needs root on a server",
     r"^curl .*\.example\.org": "it needs the deployed machines",
     r"^roundledger loadtest .* --attach": "it needs the deployed machines",
+    r"^python -m tests\.(compatibility|formats)": "it rewrites files of the checkout",
     r"^pip ": "it changes the installation; test_package.py installs in a temporary directory",
 }
-# Applied in order. Test suites, benchmarks and bare command names are only checked to exist.
+# Applied in order. Test suites and benchmarks are only checked to exist.
 SUBSTITUTIONS = {
     r"^make ": f"make --dry-run --directory '{ROOT}' ",
     r"^(python -m (benchmarks\.\w+|tests\.simulation)).*": r"\1 --help",
     r"^pytest": f"cd '{ROOT}' && pytest --collect-only",
-    r"^(roundledger [a-z]+)$": r"\1 --help",
     r"^for node .* systemctl enable .*": "roundledger up run",
     r"^(roundledger up [^-].*)": r"\1 --ephemeral-ports",
     r"--machine ([a-e])\.example\.org": lambda match: f"--machine 127.0.0.{ord(match[1])}",
