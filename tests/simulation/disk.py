@@ -52,6 +52,9 @@ class _MemoryFile:
             raise
         inode.synced_size, inode.truncated_bytes, inode.is_name_durable = len(inode.data), b"", True
 
+    def evict_pages(self, end_offset):
+        """The simulated disk has no page cache."""
+
     def truncate(self, size):
         self._require_open()
         self._disk.begin_write("truncate", self._name)

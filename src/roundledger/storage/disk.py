@@ -7,6 +7,7 @@ with `/` between directories. A file has one writer at a time and any number of 
 import fcntl
 import os
 import shutil
+import sys
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -45,6 +46,9 @@ class File(Protocol):
 
     def truncate(self, size: int) -> None:
         """Shorten the file to `size`. The change is durable after `sync`."""
+
+    def evict_pages(self, end_offset: int) -> None:
+        """Advise the page cache that the synced bytes before `end_offset` are not needed soon."""
 
     def close(self) -> None: ...
 
@@ -145,6 +149,11 @@ class _PosixFile:
         with _translate_errors("truncate", self._path):
             os.ftruncate(self._descriptor, size)
         self._size, self._synced_size = size, min(size, self._synced_size)
+
+    def evict_pages(self, end_offset: int) -> None:
+        if sys.platform == "linux" and end_offset:
+            with _translate_errors("evict", self._path):
+                os.posix_fadvise(self._descriptor, 0, end_offset, os.POSIX_FADV_DONTNEED)
 
     def close(self) -> None:
         # A late call must fail instead of reaching the next file that gets this descriptor.

@@ -135,6 +135,9 @@ class SegmentFile:
         # from the page cache without being durable.
         self.truncate(min(offset, self.get_size()))
 
+    def evict_pages(self, end_offset: int) -> None:
+        self._file.evict_pages(end_offset)
+
     def close(self) -> None:
         self._file.close()
 

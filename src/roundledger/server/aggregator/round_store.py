@@ -7,6 +7,7 @@ signed header. A segment spans rollbacks, so it can hold updates on several base
 import asyncio
 import re
 from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import chain
 from typing import NamedTuple
@@ -52,6 +53,8 @@ class _RoundFile:
     arrivals: dict[Digest, list[Digest]] = field(default_factory=dict)
     # A seal whose updates are known to be in `extents`.
     held_seal_index: int | None = None
+    # No record before this offset is expected to be read again.
+    evictable_bytes: int = 0
 
     def add_record(self, identity: SignedHeader | Digest, extent: Extent) -> None:
         if isinstance(identity, bytes):
@@ -171,6 +174,17 @@ class RoundStore:
                 payloads.append(payload)
         return [*payloads, *await self.read(round_number, uncached)]
 
+    def allow_eviction(self, round_number: int, digest: Digest) -> None:
+        """Let the next write reuse the cached pages of the records before that of `digest`."""
+        file = self._files.get(round_number)
+        if file and (extent := file.extents.get(digest)):
+            file.evictable_bytes = extent.offset
+
+    async def evict_round(self, round_number: int) -> None:
+        """Free the cached pages of a round's segment, for the writes of later rounds."""
+        with suppress(StorageError):
+            await asyncio.to_thread(self._evict_file, self._format_name(round_number))
+
     def discard(self, round_number: int, digests: Iterable[Digest]) -> None:
         """Treat objects as missing, so that repair appends new copies of them."""
         if file := self._files.get(round_number):
@@ -182,6 +196,7 @@ class RoundStore:
     async def retire(self, round_number: int, new_name: str | None = None) -> None:
         """Rename a final round's segment to `new_name`, or delete it."""
         name = self._format_name(round_number)
+        await self.evict_round(round_number)
         async with self._write_lock:
             try:
                 if new_name:
@@ -220,6 +235,10 @@ class RoundStore:
             raise
         return file
 
+    def _evict_file(self, name: str) -> None:
+        with SegmentFile(self._disk, name) as segment:
+            segment.evict_pages(segment.get_size())
+
     def _read_extents(self, name: str, extents: Sequence[Extent]) -> list[memoryview | None]:
         objects: list[memoryview | None] = []
         with SegmentFile(self._disk, name) as segment:
@@ -244,7 +263,7 @@ class RoundStore:
             self._files[round_number] = await asyncio.to_thread(self._open_file, round_number, [])
         file = self._files[round_number]
         try:
-            offsets = await asyncio.to_thread(_append_objects, file.segment, objects)
+            offsets = await asyncio.to_thread(_append_objects, file, objects)
         finally:
             self._changes.notify()
         for (_, identity, data), offset in zip(objects, offsets, strict=True):
@@ -255,11 +274,12 @@ class RoundStore:
             del self._recent_payloads[next(iter(self._recent_payloads))]
 
 
-def _append_objects(segment: SegmentFile, objects: Sequence[StoredObject]) -> list[int]:
+def _append_objects(file: _RoundFile, objects: Sequence[StoredObject]) -> list[int]:
     records = []
     for stored in objects:
         label = encode(_Label(stored.identity))
         records.append((len(label).to_bytes(_LABEL_SIZE_BYTES, "little") + label, stored.data))
-    offsets = segment.append(records)
-    segment.sync()
+    file.segment.evict_pages(file.evictable_bytes)
+    offsets = file.segment.append(records)
+    file.segment.sync()
     return offsets

@@ -63,6 +63,7 @@ class StatisticsProvider:
             collector = StatisticsCollector(stripe.recipe, stripe.index, total, sketch_seed=seed)
             async for payloads in stripe.iterate_payloads(commit):
                 await asyncio.to_thread(collector.add_payloads, next(host_batches), payloads)
+        await stripe.rounds.evict_round(commit.round_number)
         return self._replies.put(commit.seal_index, StatisticsReply(collector.build_statistics()))
 
 
