@@ -47,7 +47,9 @@ class Repairer:
         ledger = self._stripe.ledger
         log_index, file_sizes = ledger.state.log_index, self._get_file_sizes()
         await asyncio.sleep(RELAY_GRACE_MS / 1000)
-        growing_rounds = dict(self._get_file_sizes().items() - file_sizes.items())
+        grown_rounds = dict(self._get_file_sizes().items() - file_sizes.items())
+        # Fetching what a slow disk has yet to write would store it twice.
+        growing_rounds = grown_rounds.keys() | self._stripe.rounds.unwritten_counts.keys()
         failures = []
         for round_ in reversed(list(ledger.state.rounds.values())):
             try:

@@ -6,6 +6,7 @@ signed header. A segment spans rollbacks, so it can hold updates on several base
 
 import asyncio
 import re
+from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -87,6 +88,8 @@ class RoundStore:
         self._files: dict[int, _RoundFile] = {}
         # Payloads that were just written, so that the running sum need not read them back.
         self._recent_payloads: dict[Digest, Buffer] = {}
+        # By round number: the objects that `store` has yet to make durable.
+        self.unwritten_counts: Counter[int] = Counter()
         self._write_lock = asyncio.Lock()
         self._group_commit = Batcher(self._write_batch)
 
@@ -141,7 +144,12 @@ class RoundStore:
 
     async def store(self, objects: list[StoredObject]) -> None:
         """Return when `objects` are durable, or raise `UnavailableError`."""
-        await self._group_commit.submit_item(objects)
+        round_numbers = Counter(stored.round_number for stored in objects)
+        self.unwritten_counts += round_numbers
+        try:
+            await self._group_commit.submit_item(objects)
+        finally:
+            self.unwritten_counts -= round_numbers
 
     async def read(self, round_number: int, digests: Sequence[Digest]) -> list[memoryview]:
         """Read verified objects from the disk. Any that are damaged stop counting as held."""
