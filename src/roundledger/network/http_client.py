@@ -11,6 +11,7 @@ import httptools
 
 from roundledger.network.bandwidth import PACED_CHUNK_BYTES, BandwidthLimit
 from roundledger.network.http_stream import (
+    READ_BUFFER_BYTES,
     WRITE_BUFFER_BYTES,
     WRITE_CHUNK_BYTES,
     HttpStream,
@@ -28,7 +29,7 @@ _CONNECTION_ATTEMPT_DELAY_SECONDS = 0.25
 
 class ServerConnection(HttpStream[httptools.HttpResponseParser]):
     def __init__(self, open_connections: set["ServerConnection"]) -> None:
-        super().__init__(httptools.HttpResponseParser)
+        super().__init__(httptools.HttpResponseParser, READ_BUFFER_BYTES)
         self.status = 0
         self._open_connections = open_connections
 

@@ -24,6 +24,8 @@ DEFAULT_RETRY_AFTER_MS = 1000
 # A request over the rate limit waits for the next second. Refusing it at once would cost as much
 # as answering it, and would let the client send the next one sooner.
 _RATE_WAIT_MS = 1500
+# Small, because thousands of uploads can wait for their turn.
+_READ_AHEAD_BYTES = 2048
 _STATUS_LINES = {status.value: f"HTTP/1.1 {status.value} {status.phrase}" for status in HTTPStatus}
 
 
@@ -74,7 +76,7 @@ class ClientConnection(HttpStream[httptools.HttpRequestParser]):
         limits: ClientLimits,
         handle_request: Callable[["ClientConnection"], Awaitable[None]],
     ) -> None:
-        super().__init__(httptools.HttpRequestParser)
+        super().__init__(httptools.HttpRequestParser, _READ_AHEAD_BYTES)
         self.limits = limits
         self.address = permit.address
         # The event loop time after which the connection is aborted.
@@ -94,9 +96,9 @@ class ClientConnection(HttpStream[httptools.HttpRequestParser]):
         super().connection_lost(exc)
         self._release_if_unused()
 
-    def data_received(self, data: bytes) -> None:
+    def buffer_updated(self, nbytes: int) -> None:
         if not self.is_discarding_input:
-            super().data_received(data)
+            super().buffer_updated(nbytes)
             if self._task is None and (self.has_head or self.parse_error is not None):
                 self._task = self.loop.create_task(self._serve_request())
 

@@ -24,6 +24,7 @@ from roundledger.network.http_mapping import MESSAGEPACK_TYPE, Router, parse_par
 from roundledger.network.http_objects import ObjectReply
 from roundledger.network.http_stream import READ_BUFFER_BYTES
 from roundledger.network.listener import Listener
+from roundledger.network.pacer import Pacer
 from roundledger.network.settings import HttpSettings
 from roundledger.protocol.api.stripes import ByteRange
 from roundledger.protocol.encoding import convert_to_json, decode, encode
@@ -37,6 +38,8 @@ from roundledger.protocol.replies import (
 )
 from roundledger.protocol.rpc import Binding, Endpoint, Service
 
+# Between these batches, the event loop serves other nodes and hands work to the disk.
+REQUESTS_PER_ITERATION = 32
 _MESSAGEPACK_HEADERS = {"Content-Type": MESSAGEPACK_TYPE, "Cache-Control": "no-store"}
 _JSON_HEADERS = {
     "Content-Type": "application/json",
@@ -60,6 +63,7 @@ class HttpServer:
     def __init__(self, service: Service, settings: HttpSettings) -> None:
         self._service = service
         self._limits = ClientLimits(settings)
+        self._pacer = Pacer(REQUESTS_PER_ITERATION)
         self._listener = Listener(
             lambda permit: ClientConnection(permit, self._limits, self._handle_request),
             settings.max_connections,
@@ -107,6 +111,7 @@ class HttpServer:
         try:
             if not limits.request_share.try_acquire(connection.address):
                 await limits.wait_for_rate(connection.address)
+            await self._pacer.wait_for_turn()
             handler, parameters = self._find_handler(connection)
             await handler(connection, parameters)
         except RequestError as error:

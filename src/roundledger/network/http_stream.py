@@ -5,6 +5,7 @@ journal/http-engine.md for why there is no framework in between.
 """
 
 import asyncio
+import threading
 from collections.abc import Callable, Mapping
 from typing import Generic, TypeVar, cast
 
@@ -14,7 +15,7 @@ from roundledger.protocol.encoding import Buffer
 
 MAX_HEAD_BYTES = 16 * 1024
 MAX_HEADER_COUNT = 64
-# The part of a body that is accepted before anyone asks for it.
+# A body up to this size is bounded by the number of connections alone.
 READ_BUFFER_BYTES = 64 * 1024
 WRITE_CHUNK_BYTES = 256 * 1024
 # A writer waits above this. It is the default of a plaintext transport, but TLS has 512 KiB.
@@ -33,10 +34,22 @@ def format_head(start_line: str, headers: Mapping[str, str]) -> bytes:
     return f"{start_line}\r\n{lines}\r\n".encode()
 
 
-class HttpStream(asyncio.Protocol, Generic[ParserT]):
+class _ReceiveBuffer(threading.local):
+    """Shared by an event loop's connections, each of which parses its input at once."""
+
+    def __init__(self) -> None:
+        self.view = memoryview(bytearray(WRITE_CHUNK_BYTES))
+
+
+_receive_buffer = _ReceiveBuffer()
+
+
+class HttpStream(asyncio.BufferedProtocol, Generic[ParserT]):
     """Pipelining is not supported: a second message that arrives early ends the keep-alive."""
 
-    def __init__(self, create_parser: Callable[[object], ParserT]) -> None:
+    def __init__(self, create_parser: Callable[[object], ParserT], read_ahead_bytes: int) -> None:
+        """Until a body is asked for, all but about `read_ahead_bytes` stay in the kernel."""
+        self._read_ahead_bytes = read_ahead_bytes
         self.loop = asyncio.get_running_loop()
         self.parser: ParserT = create_parser(self)
         # Another message may follow the current one.
@@ -54,7 +67,7 @@ class HttpStream(asyncio.Protocol, Generic[ParserT]):
         self.has_head = self.is_complete = False
         self._chunks: list[bytes] = []
         self._bytes_since_body = self._head_bytes = self._header_count = self._buffered_bytes = 0
-        self._max_buffered_bytes = READ_BUFFER_BYTES
+        self._max_buffered_bytes = self._read_ahead_bytes
         self._resume_reading()
 
     def is_closing(self) -> bool:
@@ -112,13 +125,16 @@ class HttpStream(asyncio.Protocol, Generic[ParserT]):
         self._is_writing_paused = False
         self._notify_waiter()
 
-    def data_received(self, data: bytes) -> None:
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return _receive_buffer.view[: 2 * self._max_buffered_bytes or None]
+
+    def buffer_updated(self, nbytes: int) -> None:
         if self.is_discarding_input or self.is_closed:
             return
         try:
             # The parser buffers an unfinished header or trailer without calling back.
-            self._bytes_since_body += len(data)
-            self.parser.feed_data(data)
+            self._bytes_since_body += nbytes
+            self.parser.feed_data(_receive_buffer.view[:nbytes])
             self._check_head_size(self._bytes_since_body)
         except (
             httptools.HttpParserError,

@@ -46,7 +46,7 @@ class Listener:
 
     def __init__(
         self,
-        create_protocol: Callable[[ConnectionPermit], asyncio.Protocol],
+        create_protocol: Callable[[ConnectionPermit], asyncio.BaseProtocol],
         max_connections: int,
         handshake_timeout_ms: int,
     ) -> None:

@@ -6,6 +6,7 @@ from roundledger.ledger import duties
 from roundledger.ledger.authentication import get_public_key
 from roundledger.ledger.conditions import find_open_blocker
 from roundledger.ledger.transition import Outcome
+from roundledger.network.pacer import Pacer
 from roundledger.protocol.api.common import MAX_WAIT_MS
 from roundledger.protocol.api.participation import AuditTask, Duties, PollRequest, Presence
 from roundledger.protocol.replies import UnavailableError
@@ -14,7 +15,6 @@ from roundledger.server.replica.applier import Applier
 from roundledger.server.replica.cluster import BRIEF_WAIT_MS, Cluster
 from roundledger.server.replica.duty_versions import DutyVersions
 from roundledger.server.replica.liveness import LivenessReporter
-from roundledger.server.replica.pacer import Pacer
 
 # Allows for clones of a key, and for polls whose connection broke unnoticed.
 MAX_POLLS_PER_PARTICIPANT = 32

@@ -11,6 +11,7 @@ from roundledger.ledger.audits import find_answered_audit
 from roundledger.ledger.authentication import get_public_key, verify_command_signatures
 from roundledger.ledger.certification import build_final_slot
 from roundledger.ledger.state import Audit, ChallengeLimitError, RejectedCommandError
+from roundledger.network.pacer import Pacer
 from roundledger.protocol import entries
 from roundledger.protocol.api import participation
 from roundledger.protocol.api.common import Reply
@@ -25,7 +26,6 @@ from roundledger.server.replica.applier import Applier
 from roundledger.server.replica.cluster import Cluster
 from roundledger.server.replica.final_rounds import FinalRounds
 from roundledger.server.replica.history import HistoryStore
-from roundledger.server.replica.pacer import Pacer
 from roundledger.server.replica.peer_api import LEADER_PROPOSE, PEER_TIMEOUT_MS
 from roundledger.server.waiting import Batcher
 
