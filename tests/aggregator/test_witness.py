@@ -1,12 +1,14 @@
 import asyncio
 from contextlib import suppress
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.replies import InvalidRequestError, RequestError, UnavailableError
-from roundledger.server.aggregator.witness import MAX_HEADERS_PER_EXECUTOR
+from roundledger.server.aggregator import header_log
+from roundledger.server.aggregator.witness import FILE_NAME, MAX_HEADERS_PER_EXECUTOR
 from tests.aggregator.cluster import Cluster, run_simulated
 from tests.simulation.loop import wait_until
 
@@ -125,3 +127,16 @@ async def test_a_node_that_restarts_while_cut_off_keeps_a_header_through_another
     cluster.start_node(0)
     await expect_conviction(cluster)
     await wait_until(lambda: not cluster.list_files(0, "spool"))
+
+
+@run_simulated
+async def test_headers_that_became_final_during_a_restart_do_not_stay_on_the_disk():
+    cluster = await Cluster().start()
+    with patch.object(header_log, "MIN_REWRITE_RECORD_COUNT", 1):
+        await cluster.run_rounds(3)
+        cluster.crash_node(2)
+        await cluster.finalize_rounds()
+        cluster.start_node(2)
+        await asyncio.sleep(5)
+    assert cluster.list_files(2, FILE_NAME)
+    assert await header_log.HeaderLog(cluster.disks[2], FILE_NAME, list).recover() == []

@@ -1,4 +1,4 @@
-"""A file of headers that are kept as evidence. It is rewritten whenever it has doubled."""
+"""A file of headers that are kept as evidence. It is rewritten when it has doubled or is stale."""
 
 import asyncio
 from collections.abc import Callable
@@ -13,6 +13,7 @@ from roundledger.storage.segment import SegmentFile
 from roundledger.storage.snapshot import replace_segment
 
 MIN_REWRITE_RECORD_COUNT = 1024
+MAX_STALE_FRACTION = 1 / 4
 
 
 class KeptHeader(Record, frozen=True):
@@ -31,6 +32,8 @@ class HeaderLog:
         self._unwritten: list[KeptHeader] = []
         # How many more records may be appended. At 0, the next write replaces the file.
         self._append_allowance = 0
+        self._stale_count = 0
+        self._needs_rewrite = False
         self._group_commit: Batcher[None] = Batcher(self._write_headers)
 
     async def recover(self) -> list[KeptHeader]:
@@ -53,16 +56,24 @@ class HeaderLog:
         if self._unwritten:
             await self._group_commit.submit_item(None)
 
+    async def discard_stale_records(self, stale_count: int, kept_count: int) -> None:
+        """Rewrite the file once it has many records that a restart would settle again."""
+        self._stale_count += stale_count
+        if self._stale_count >= max(MIN_REWRITE_RECORD_COUNT, MAX_STALE_FRACTION * kept_count):
+            self._needs_rewrite = True
+            await self._group_commit.submit_item(None)
+
     async def _write_headers(self, _: object) -> None:
-        if not (count := len(self._unwritten)):
+        count, needs_rewrite, self._needs_rewrite = len(self._unwritten), self._needs_rewrite, False
+        if not (count or needs_rewrite):
             return
         allowance, self._append_allowance = self._append_allowance - count, 0
-        if allowance >= 0:
+        if allowance >= 0 and not needs_rewrite:
             await asyncio.to_thread(self._append_records, self._unwritten[:count])
         else:
             # One entry keeps `flush` waiting. More would accumulate while the disk fails.
             del self._unwritten[1:]
-            count, records = 1, self._list_kept_headers()
+            count, records, self._stale_count = min(count, 1), self._list_kept_headers(), 0
             await asyncio.to_thread(self._replace_records, records)
             allowance = len(records) + MIN_REWRITE_RECORD_COUNT
         del self._unwritten[:count]

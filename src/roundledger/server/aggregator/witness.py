@@ -8,7 +8,6 @@ so two headers meet even if they went to different nodes and neither was ever ac
 import asyncio
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
-from itertools import islice
 
 from roundledger.ledger.admission import Admission, is_eligible, judge_header
 from roundledger.ledger.transition import Outcome
@@ -187,13 +186,20 @@ class HeaderWitness:
             self._headers.pop(executor_index, None)
 
     async def _settle_headers(self) -> None:
-        while batch := list(islice(self._unsettled.values(), MAX_FORWARDED_HEADERS)):
+        # In this order, each final round is fetched once.
+        while headers := sorted(
+            self._unsettled.values(), key=lambda signed: signed.body.slot.round_number
+        ):
             await self._ledger.synchronize()
-            batch.sort(key=lambda signed: signed.body.slot.round_number)
-            if forwarded := [signed for signed in batch if await self._compare_with_ledger(signed)]:
-                await self._forward_headers(forwarded)
-            for signed in batch:
-                del self._unsettled[signed.body]
+            for start in range(0, len(headers), MAX_FORWARDED_HEADERS):
+                await self._settle_batch(headers[start : start + MAX_FORWARDED_HEADERS])
+            await self._log.discard_stale_records(len(headers), self.count_headers())
+
+    async def _settle_batch(self, batch: Sequence[SignedHeader]) -> None:
+        if forwarded := [signed for signed in batch if await self._compare_with_ledger(signed)]:
+            await self._forward_headers(forwarded)
+        for signed in batch:
+            del self._unsettled[signed.body]
 
     async def _compare_with_ledger(self, signed: SignedHeader) -> bool:
         """Return whether the header remains evidence, which it does unless it is final."""
