@@ -208,3 +208,16 @@ async def test_screens_select_a_zero_update(crashed_indexes):
     await wait_until(lambda: round_.is_screened)
     screens = decode(cluster.replica.encoded_entries[-1], Entry).command
     assert screens == RecordScreens(round_.seal_index, (5,))
+
+
+@run_simulated
+async def test_retry_before_a_round_reopens_on_the_same_base_is_not_refused():
+    cluster = await Cluster().start()
+    await cluster.fill_round()
+    [upload] = cluster.build_uploads(0)
+    cluster.replica.convict_participant(1)
+    await asyncio.sleep(1)
+    with pytest.raises(UnavailableError, match="about to reopen"):
+        await cluster.send_upload(0, upload)
+    cluster.replica.open_round()
+    assert await cluster.send_upload(0, upload) == "accepted"

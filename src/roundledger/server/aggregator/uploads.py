@@ -134,7 +134,17 @@ class UploadHandler:
                 return ContributionStatus.COMMITTED
             case Admission.ACCEPTED:
                 return ContributionStatus.ACCEPTED
+            case Admission.STALE_BASE if self._is_about_to_reopen(header):
+                raise UnavailableError(
+                    f"round {round_number} is about to reopen on the same base",
+                    retry_after_ms=self._stripe.settings.retry_interval_ms,
+                )
         raise self._build_refusal(header, admission)
+
+    def _is_about_to_reopen(self, header: Header) -> bool:
+        state, slot = self._ledger.state, header.slot
+        head_digest = state.build_checkpoint(state.head_commit).compute_weights_digest()
+        return (slot.round_number, slot.base_digest) == (state.head_round + 1, head_digest)
 
     def _build_refusal(self, header: Header, admission: Admission) -> RequestError:
         error_type, reason = _REFUSALS[admission]
