@@ -4,7 +4,7 @@ INSTALLED := .venv/.installed
 COMPILED := .venv/.compiled
 TRAINING := src/roundledger/training
 
-.PHONY: install demo test test-integration lint
+.PHONY: install demo test test-full test-integration lint
 
 install: $(COMPILED)
 
@@ -24,6 +24,10 @@ demo: install
 
 test: install
 	$(BIN)/pytest --numprocesses auto --ignore tests/integration
+
+# The tests on real processes, with 600 hosts. They need about 10 GB in the temporary directory.
+test-full: install
+	ROUNDLEDGER_FULL_SIZE=1 $(BIN)/pytest --timeout 3600 -o tmp_path_retention_policy=failed tests/cluster
 
 test-integration: install
 	$(BIN)/pip install --quiet --constraint requirements.lock --editable '.[integration]'
