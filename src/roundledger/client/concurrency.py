@@ -27,11 +27,18 @@ class TaskScope:
     ) -> None:
         for task in self._tasks:
             task.cancel()
+        if isinstance(error, asyncio.CancelledError):
+            # The group would raise it again, in a reference cycle that keeps every cancelled
+            # frame, and the weights in it, until a full collection. It propagates without that.
+            error_type = error = traceback = None
         try:
             await self._group.__aexit__(error_type, error, traceback)
         except BaseExceptionGroup as errors:
             first_error = errors.exceptions[0]
             raise first_error from first_error.__cause__
+        finally:
+            # The group refers to the current task, which would close another such cycle.
+            self._group = asyncio.TaskGroup()
 
     def create_task(self, coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
         task = self._group.create_task(coroutine)

@@ -170,6 +170,7 @@ class _Call(Generic[RequestT, ReplyT]):
         finally:
             for task in self._attempts:
                 task.cancel()
+            self._attempts.clear()  # A cancelled task refers to this call through its traceback.
 
     async def _wait_for_attempt(self) -> asyncio.Task[ReplyT | Exception]:
         """Start attempts as they become due, until one has ended."""
