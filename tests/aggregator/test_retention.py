@@ -48,6 +48,20 @@ async def test_each_round_is_archived_once_and_stays_readable():
 
 
 @run_simulated
+async def test_a_lost_state_is_copied_instead_of_replayed_from_the_archive():
+    cluster = await Cluster(archive=MemoryArchive()).start()
+    await cluster.run_rounds(3, is_finalized=True)
+    await wait_until_archived(cluster)
+    cluster.crash_node(1)
+    for name in cluster.list_files(1, "snapshots/"):
+        cluster.disks[1].delete_file(name)
+    cluster.archive.read_keys.clear()
+    cluster.start_node(1)
+    await cluster.wait_until_ready()
+    assert not cluster.archive.read_keys
+
+
+@run_simulated
 async def test_other_members_upload_for_a_dead_one():
     cluster = await Cluster(archive=MemoryArchive()).start()
     cluster.crash_node(1)

@@ -146,8 +146,11 @@ class Deriver:
         return True
 
     async def _catch_up(self, newest: HeldState) -> None:
-        lag_rounds = self._stripe.ledger.state.head_round - newest.round_number
-        if lag_rounds > MAX_REPLAY_ROUNDS:
+        state = self._stripe.ledger.state
+        lag_rounds = state.head_round - newest.round_number
+        # Each round that is replayed from the archive can transfer more bytes than the state has.
+        may_read_archive = self._stripe.history.archive and newest.round_number < state.final_round
+        if lag_rounds > (MAX_REPAIR_WAIT_ROUNDS if may_read_archive else MAX_REPLAY_ROUNDS):
             with suppress(RequestError):
                 await self._copy_head_state()
                 return
