@@ -1,0 +1,85 @@
+# Carrying 1.2 billion parameters
+
+## Problem
+
+Everything had been built and tested at 100,000 parameters. At full size, each of 16 server machines
+holds 225 million parameters, takes in 2.2 GB per round and sends 736 MB of deltas. The first runs with
+that load per machine needed 1.5 to 31 s from seal to commit, against a target of 3 s. With 35 s rounds,
+only 123 to 600 of the 600 hosts got in.
+
+All figures are from `benchmarks.real_size` with synthetic payloads, on eight-core virtual machines.
+Some of those lose up to half of their cycles to other tenants. Variants ran once each, side by side on
+different machines, so only large differences count.
+
+## Layout
+
+One event loop moves about 0.6 GB/s through TLS, and one thread advances a stripe at 7 ns per
+parameter, 3 of them for hashing. Each machine therefore runs three aggregators with three stripes
+each: 48 stripes of 25 million parameters, and 409 kB per request. The nine optimizer steps of a machine
+take 1.6 core-seconds on an idle core, so 0.2 s is the floor from seal to commit. No other layout was
+measured.
+
+## Changes, in order
+
+Four server machines, 300 million parameters and 600 hosts; rounds seal when every host is in.
+
+| Variant | Seal to commit, by round (s) | Median round (s) |
+|---|---|---|
+| Before | 1.5, 19.9, 5.0, 11.1 | 37.8 |
+| One kernel call per batch of sparse payloads | 2.6, 1.9, 1.8, 3.8, 2.5 | 22.3 |
+| The next state's memory is mapped while the round is open | 2.2, 0.7, 0.5, 2.6, 1.1 | 19.2 |
+| Screens, snapshots and archiving wait for the delta's distribution | 0.9, 0.8, 0.7, 2.0, 1.0 | 21.2 |
+| Stripe-sized arrays are recycled | 0.5, 0.6, 0.6, 0.6 | 22.8 |
+| Sparse payloads wait for a batch of 15 | 0.7, 1.0, 0.7, 1.1 | 19.9 |
+
+The last two rows ran on the same machines, with two host processes per machine instead of three and
+with coverage audits every two rounds instead of six.
+
+- **The GIL.** Summing and screening called a kernel per block and payload: 115,000 calls of about
+  15 µs per stripe and round. That is cheap in a microbenchmark with one thread. Beside a busy event loop,
+  each call must win the GIL back, so the running sum fell behind and was finished after the seal.
+- **Page faults.** A step takes 0.18 s per stripe in memory that is mapped and took 0.50 s in fresh
+  memory. Host machines spent 6 of 8 cores in the kernel while they copied weights. Recycling ties a
+  block to a finalizer of the array that owns it, so a download or a snapshot that still reads an old
+  state keeps it. Updating in place would have needed a lock shared with every reader.
+- **Deferring bulk work** made no difference that these runs can show: the median host had the delta
+  after 4.4 to 6.5 s without it and 4.1 to 7.3 s with it, but their hosts upload at once, which hides it.
+  It stays because finality, and with it a 1.8 GB snapshot and the archive's traffic, falls exactly on a
+  commit when the window is a whole number of rounds.
+- **Full batches** cut a server's user time over four rounds from 216-222 s to 174-213 s. Alone, 20
+  payloads take 114 ms one at a time and 61 ms together.
+
+Two ideas were not built. Computing the result before the seal would win 0.5 s in this benchmark, whose
+hosts all finish early, and nothing in a real fleet, where somebody always arrives in the last second.
+Serving each stripe's delta before the commit would win at most the same 0.5 s, and would give hosts
+weights that no ledger entry names.
+
+## Faults that only this size showed
+
+- **A late joiner ran out of memory** at about 18 GB, for 4.8 GB of weights. Its load is cancelled at
+  every new round. `asyncio.TaskGroup` left the cancelled frames in two reference cycles, each round's
+  stripes stayed in them, and the cycle collector counts objects, not bytes. Any host would have leaked a
+  copy of the weights at each cancelled slot. The first fix, not raising the cancellation through the
+  group, was not enough: the group also refers to its parent task.
+- **A replacement machine downloaded the whole archive** through its peers, only to delete it again:
+  2.1 TB for each day of the run. This one was found by reading. It now copies each round's index.
+- **That fix let the replacement replay archived rounds** instead of copying the head state. It was
+  not ready after 60 s while it received a steady 60 MB/s, which fits that cause. With an archive, a
+  member that is behind the final round now copies the state first.
+- **A dead machine was suspected for 20 to 40 s**, less than a round, so every round's first delta read
+  would have gone to it and waited 1.8 s for its hedge. Suspicion now lasts four to eight rounds.
+- **The disk plan depends on coverage**, not only on the window. With the default `coverage_rounds = 6`,
+  round 1 was final only after round 6, whatever the window. The benchmark sets both to 2.
+
+A restart had not finished within 150 s on a machine with twice as many busy threads as cores. After
+these changes, four servers that were killed together, with empty page caches and a snapshot of the
+head, were ready in 5.3 to 5.7 s.
+
+## Left as it is
+
+- Hedging still goes by elapsed time. Below 15 Mbit/s, eight parallel delta reads take longer than the
+  hedge delay, so the first ones are duplicated until a latency has been measured.
+- A rollback leaves the abandoned uploads in each round's file until that round is final. Four rounds
+  raised the disk use to 19 GB per machine.
+- A dispute that is still open when its executor is convicted ends in a re-execution, because the
+  challenger must still be judged. That is cheap for the synthetic program and not for a real one.
