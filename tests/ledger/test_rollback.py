@@ -122,6 +122,20 @@ def test_substitutes_are_chosen_in_the_order_in_which_they_filled_their_own_slot
     assert substitutes == [3, 2, AUDITORS[0]]
 
 
+def test_substitutes_wait_while_much_of_a_large_round_is_late():
+    for filled_count, expected_ms in ((40, 100), (10, 300)):
+        script = LedgerScript(host_count=60)
+        script.run_rounds(2)
+        script.convict_participant(0)
+        script.run_rounds()
+        opened_ms = script.open_round().opened_ms
+        script.accept_hosts(range(1, 1 + filled_count))
+        script.time_ms = opened_ms + expected_ms - 1
+        assert script.appoint_substitutes(AUDITORS) == ()
+        script.time_ms += 1
+        assert len(script.appoint_substitutes(AUDITORS)) == 59 - filled_count
+
+
 def test_revoked_host_is_substituted_at_once_and_keeps_the_credit():
     script = build_script_with_absent_host()
     script.apply_order(orders.Revoke((1,)))

@@ -10,6 +10,7 @@ from collections import OrderedDict
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from operator import itemgetter
+from weakref import WeakKeyDictionary
 
 import numpy as np
 
@@ -73,6 +74,7 @@ class WeightsCache:
         self._stripes = [_Stripe(index, version_count) for index in range(recipe.stripe_count)]
         self._delta_codec = create_codec(recipe.delta_codec)
         self._transfers_every_delta = transfers_every_delta
+        self._transferred_versions: WeakKeyDictionary[Downloader, Version] = WeakKeyDictionary()
         self._lineage = Lineage()
         self._stripe_permits = asyncio.Semaphore(MAX_PARALLEL_STRIPES)
 
@@ -88,13 +90,14 @@ class WeightsCache:
         self._lineage.add_assignment(assignment)
         round_number = assignment.round_number - 1
         deltas: dict[Digest, Buffer] = {}
-        if self._transfers_every_delta:
+        target = Version(round_number, assignment.base_digest)
+        if self._transfers_every_delta and self._transferred_versions.get(downloader) != target:
             payloads = await run_concurrently(
                 downloader.fetch_delta(stripe_index, round_number, digest)
                 for stripe_index, digest in enumerate(assignment.stripe_deltas)
             )
             deltas.update(zip(assignment.stripe_deltas, payloads, strict=True))
-        target = Version(round_number, assignment.base_digest)
+            self._transferred_versions[downloader] = target
         return await self._load_version(downloader, target, assignment.stripe_weights, deltas)
 
     async def load_weights(

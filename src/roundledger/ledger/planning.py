@@ -23,6 +23,11 @@ from roundledger.protocol.manifest import Coverage
 
 # The queue length of the referee while the run has no auditor.
 REFEREE_AUDIT_CAPACITY = 64
+# While more slots than both of these are unfilled, appointments wait, for at most that many
+# substitute timeouts from the round's opening. See journal/goodput.md.
+CONGESTED_SLOT_PERCENT = 25
+MIN_CONGESTED_SLOT_COUNT = 32
+MAX_CONGESTED_TIMEOUTS = 3
 
 
 def needs_beacon(state: LedgerState, time_ms: int) -> bool:
@@ -130,6 +135,16 @@ def plan_audits(
     return AssignAudits(_list_capacity_changes(state, capacities), coverage, best_effort)
 
 
+def _is_recomputation_congested(state: LedgerState, round_: Round, time_ms: int) -> bool:
+    """When many hosts are late, the cause is a shared one, and duplicate work would add to it."""
+    slot_count = len(round_.host_indexes)
+    max_late_count = max(MIN_CONGESTED_SLOT_COUNT, slot_count * CONGESTED_SLOT_PERCENT // 100)
+    return (
+        slot_count - len(round_.contributions) > max_late_count
+        and time_ms < round_.opened_ms + MAX_CONGESTED_TIMEOUTS * state.policy.substitute_timeout_ms
+    )
+
+
 def _rank_substitutes(state: LedgerState, round_: Round, candidates: Iterable[int]) -> list[int]:
     """Prefer whoever filled a slot first, since the round waits for its slowest substitute.
 
@@ -154,6 +169,8 @@ def plan_substitutes(
         return None
     unfilled_hosts = round_.list_unfilled_hosts()
     due_hosts = [host for host in unfilled_hosts if is_substitute_due(state, round_, host, time_ms)]
+    if _is_recomputation_congested(state, round_, time_ms):
+        due_hosts = [host for host in due_hosts if host in state.revocations]
     if not due_hosts:
         return None
     workloads = Counter(unfilled_hosts)

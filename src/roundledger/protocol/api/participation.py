@@ -57,7 +57,7 @@ class DisputeTask(Message, frozen=True):
 
 
 class Duties(Reply, frozen=True):
-    # Changes when there is something new to do or to show, but not when a duty is completed.
+    # Changes when there is something to do, to show or to stop, but not when a duty is completed.
     version: Unsigned
     assignment: Assignment | None
     # The hosts whose unfilled slots of the open round this participant may fill, itself included.

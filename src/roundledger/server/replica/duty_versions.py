@@ -9,6 +9,7 @@ from roundledger.ledger.conditions import find_open_blocker
 from roundledger.ledger.state import LedgerState
 from roundledger.ledger.transition import Outcome
 from roundledger.protocol import entries
+from roundledger.protocol.contributions import Header
 
 
 class DutyVersions:
@@ -56,6 +57,8 @@ class DutyVersions:
                 return [audit.assignees[-1] for audit in audits if audit.deadline_ms == deadline_ms]
             case entries.AppointSubstitutes(_, appointments):
                 return [appointment.substitute_index for appointment in appointments]
+            case entries.Accept(signed_headers):
+                return [i for signed in signed_headers for i in self._list_superseded(signed.body)]
             case entries.OpenDispute() | entries.RecordVerdict() | entries.RecordEquivocation():
                 previous_parties = self._dispute_parties
                 self._dispute_parties = self._list_dispute_parties()
@@ -64,6 +67,13 @@ class DutyVersions:
                 return [*previous_parties, *self._dispute_parties, *convicted]
             case _:
                 return []
+
+    def _list_superseded(self, header: Header) -> list[int]:
+        """Return the other executors of a slot with substitutes, who can stop working on it."""
+        round_, host_index = self._state.open_round, header.slot.host_index
+        substitution = round_.substitutions.get(host_index) if round_ else None
+        executor_indexes = [host_index, *substitution.executor_indexes] if substitution else []
+        return [index for index in executor_indexes if index != header.executor_index]
 
     def _list_dispute_parties(self) -> list[int]:
         return [
