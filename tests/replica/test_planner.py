@@ -9,6 +9,7 @@ from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.manifest import MILLION
 from roundledger.protocol.orders import Pause, ReplaceBeacon
 from roundledger.server.replica.clock import MAX_STEP_MS
+from roundledger.server.replica.duty_versions import DutyVersions
 from roundledger.server.replica.pending_headers import PendingHeaders
 from roundledger.server.replica.planner import LIVENESS_TIMEOUT_MS, Planner
 from roundledger.server.replica.settings import ReplicaSettings
@@ -109,6 +110,7 @@ def test_conflicting_headers_convict_before_anything_else_is_logged():
 
 def test_round_seals_at_its_deadline_and_the_beacon_follows_in_a_later_plan():
     leader = create_leader_of_open_round()
+    leader.add_reports()
     assert entries.Seal not in leader.advance_time(ROUND_MS - STEP_MS)
     assert leader.planner.compute_delay_ms(leader.now_ms) == STEP_MS
     assert leader.advance_time(STEP_MS) == [entries.Seal]
@@ -117,6 +119,7 @@ def test_round_seals_at_its_deadline_and_the_beacon_follows_in_a_later_plan():
 
 def test_new_leader_seals_only_after_full_reports_and_the_grace_period():
     leader = create_leader_of_open_round()
+    leader.planner.clock.time_ms = leader.script.state.open_round.deadline_ms
     assert entries.Seal not in leader.advance_time(2 * ROUND_MS, leadership_id=TERM - 1)
     assert entries.Seal not in leader.advance_time(ROUND_MS, indexes=[0])
     assert "waiting for aggregator-1, aggregator-2" in leader.planner.round_blocker.message
@@ -157,7 +160,9 @@ def test_finalization_needs_recent_confirmations_of_a_majority():
     script.pass_all_audits()
     leader, held = ScriptedLeader(script), [script.state.rounds[1].seal_index]
     leader.add_reports([1], held=held)
-    assert entries.Finalize not in leader.advance_time(5 * ROUND_MS, indexes=[0], held=held)
+    for _ in range(5):
+        leader.add_reports([2])  # It is reachable, so the window elapses, but it holds nothing.
+        assert entries.Finalize not in leader.advance_time(ROUND_MS, indexes=[0], held=held)
     assert leader.planner.finality_blocker.code == "storage"
     leader.add_reports([1], held=held)
     assert leader.apply_plan() == [entries.Finalize]
@@ -194,6 +199,7 @@ def test_missing_beacon_chain_is_reported():
 
 def test_pauses_and_outages_do_not_use_up_a_deadline():
     leader = create_leader_of_open_round()
+    leader.add_reports()
     leader.advance_time(100)
     leader.now_ms += 3_600_000
     leader.apply_plan()
@@ -209,6 +215,7 @@ def test_ticks_stop_when_no_deadline_is_ahead():
     script.run_rounds()
     script.apply_order(Pause())
     leader, window_ms = ScriptedLeader(script), script.state.policy.window_ms
+    leader.add_reports()
     tick_count = window_ms // SETTINGS.tick_interval_ms
     assert leader.advance_time(window_ms) == [entries.Tick] * tick_count
     assert leader.advance_time(window_ms) == []
@@ -222,6 +229,30 @@ def test_substitutes_are_appointed_when_their_timeout_ends_and_not_at_the_next_i
     opened_ms = script.open_round().opened_ms
     leader = ScriptedLeader(script)
     leader.planner.add_presences([Presence(AUDITORS[0], 0, True)], leader.now_ms)
-    while entries.AppointSubstitutes not in leader.apply_plan() and script.time_ms < 100 * ROUND_MS:
+    leader.add_reports()
+    for _ in range(10):
+        if entries.AppointSubstitutes in leader.apply_plan():
+            break
         leader.now_ms += leader.planner.compute_delay_ms(leader.now_ms)
     assert script.time_ms - opened_ms == 130
+
+
+def test_deadline_does_not_approach_while_no_majority_of_aggregators_reports():
+    leader = create_leader_of_open_round()
+    start_ms = leader.planner.clock.time_ms
+    leader.advance_time(2 * ROUND_MS, indexes=(0,))
+    leader.advance_time(3 * STEP_MS)
+    assert 0 < leader.planner.clock.time_ms - start_ms <= 3 * STEP_MS
+
+
+def test_substitute_is_told_when_the_host_has_filled_the_slot():
+    script = LedgerScript()
+    script.run_rounds(2)
+    script.convict_participant(0)
+    script.run_rounds()
+    script.open_round()
+    script.accept_hosts([2, 3])
+    script.time_ms += ROUND_MS
+    script.appoint_substitutes([2])
+    versions = DutyVersions(script.state)
+    assert versions.observe_entry(script.append(entries.Accept((script.build_header(1),)))) == [2]

@@ -106,7 +106,9 @@ class Planner:
         """Return the commands to log, in order, with `clock.time_ms` as their time."""
         self.clock.advance(now_ms)
         self.round_blocker = self._check_group_quorums(now_ms)
-        if self._grace_end_ms is None and self.round_blocker is None:
+        if self.round_blocker:
+            self.clock.stop()  # Nobody can upload, or download the weights for a challenge.
+        elif self._grace_end_ms is None:
             self._grace_end_ms = now_ms + self._settings.failover_grace_ms
         # Everything else waits, because a conviction may abandon the rounds that it would advance.
         if proofs := self._headers.take_equivocations():
