@@ -10,17 +10,13 @@ import aiohappyeyeballs
 import httptools
 
 from roundledger.network.bandwidth import PACED_CHUNK_BYTES, BandwidthLimit
-from roundledger.network.http_stream import (
-    READ_BUFFER_BYTES,
-    WRITE_BUFFER_BYTES,
-    WRITE_CHUNK_BYTES,
-    HttpStream,
-    format_head,
-)
+from roundledger.network.http_stream import WRITE_CHUNK_BYTES, HttpStream, format_head
 from roundledger.network.tls import ServerTrust, get_client_context
 from roundledger.protocol.errors import DecodingError
 from roundledger.protocol.rpc import progress_listener
 
+# The default of a plaintext transport. With TLS it is 512 KiB, which hides an upload's progress.
+BUFFER_BYTES = 64 * 1024
 # Shorter than the servers' default `idle_timeout_ms`, so that a request never meets their close.
 MAX_IDLE_SECONDS = 840
 # RFC 8305: the head start of one address of a host name before the next is tried as well.
@@ -29,7 +25,7 @@ _CONNECTION_ATTEMPT_DELAY_SECONDS = 0.25
 
 class ServerConnection(HttpStream[httptools.HttpResponseParser]):
     def __init__(self, open_connections: set["ServerConnection"]) -> None:
-        super().__init__(httptools.HttpResponseParser, READ_BUFFER_BYTES)
+        super().__init__(httptools.HttpResponseParser, BUFFER_BYTES)
         self.status = 0
         self._open_connections = open_connections
 
@@ -83,9 +79,7 @@ class ConnectionPool:
             happy_eyeballs_delay=_CONNECTION_ATTEMPT_DELAY_SECONDS,
         )
         # Otherwise the kernel takes megabytes at once, and a slow upload appears to stall.
-        connected_socket.setsockopt(
-            socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, WRITE_BUFFER_BYTES
-        )
+        connected_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, BUFFER_BYTES)
         _, connection = await loop.create_connection(
             lambda: ServerConnection(self._open_connections),
             sock=connected_socket,
@@ -126,7 +120,7 @@ class Exchange:
             memoryview(body),
         )
         # Progress is visible only between writes, so a long body takes short ones.
-        unpaced_bytes = WRITE_CHUNK_BYTES if len(view) <= WRITE_CHUNK_BYTES else WRITE_BUFFER_BYTES
+        unpaced_bytes = WRITE_CHUNK_BYTES if len(view) <= WRITE_CHUNK_BYTES else BUFFER_BYTES
         chunk_bytes = PACED_CHUNK_BYTES if limit else unpaced_bytes
         # A server can refuse a request before it has read the body.
         while (head or view) and not connection.has_head:

@@ -24,8 +24,10 @@ DEFAULT_RETRY_AFTER_MS = 1000
 # A request over the rate limit waits for the next second. Refusing it at once would cost as much
 # as answering it, and would let the client send the next one sooner.
 _RATE_WAIT_MS = 1500
-# Small, because thousands of uploads can wait for their turn.
-_READ_AHEAD_BYTES = 2048
+# A body up to this size counts against `max_connections` alone.
+BUFFER_BYTES = 2048
+# Bodies up to this size have their own share, so that they never wait behind bulk transfers.
+SMALL_BODY_BYTES = 64 * 1024
 _STATUS_LINES = {status.value: f"HTTP/1.1 {status.value} {status.phrase}" for status in HTTPStatus}
 
 
@@ -38,6 +40,7 @@ class ClientLimits:
         self.request_share = FairShare(settings.max_requests_per_second)
         self.upload_share = FairShare(settings.max_upload_bytes)
         self.download_share = FairShare(settings.max_download_bytes)
+        self.small_body_share = FairShare(settings.max_small_body_bytes)
         self.json_share = FairShare(settings.max_json_ms_per_second)
         self.counters: Counter[str] = Counter()
 
@@ -76,7 +79,7 @@ class ClientConnection(HttpStream[httptools.HttpRequestParser]):
         limits: ClientLimits,
         handle_request: Callable[["ClientConnection"], Awaitable[None]],
     ) -> None:
-        super().__init__(httptools.HttpRequestParser, _READ_AHEAD_BYTES)
+        super().__init__(httptools.HttpRequestParser, BUFFER_BYTES)
         self.limits = limits
         self.address = permit.address
         # The event loop time after which the connection is aborted.
@@ -96,9 +99,9 @@ class ClientConnection(HttpStream[httptools.HttpRequestParser]):
         super().connection_lost(exc)
         self._release_if_unused()
 
-    def buffer_updated(self, nbytes: int) -> None:
+    def data_received(self, data: Buffer) -> None:
         if not self.is_discarding_input:
-            super().buffer_updated(nbytes)
+            super().data_received(data)
             if self._task is None and (self.has_head or self.parse_error is not None):
                 self._task = self.loop.create_task(self._serve_request())
 

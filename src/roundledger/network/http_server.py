@@ -16,15 +16,16 @@ from urllib.parse import parse_qsl, unquote
 import msgspec
 
 from roundledger.network.http_connections import (
+    BUFFER_BYTES,
     DEFAULT_RETRY_AFTER_MS,
+    SMALL_BODY_BYTES,
     ClientConnection,
     ClientLimits,
 )
 from roundledger.network.http_mapping import MESSAGEPACK_TYPE, Router, parse_parameters
 from roundledger.network.http_objects import ObjectReply
-from roundledger.network.http_stream import READ_BUFFER_BYTES
 from roundledger.network.listener import Listener
-from roundledger.network.pacer import Pacer
+from roundledger.network.scheduler import FairScheduler
 from roundledger.network.settings import HttpSettings
 from roundledger.protocol.api.stripes import ByteRange
 from roundledger.protocol.encoding import convert_to_json, decode, encode
@@ -36,10 +37,11 @@ from roundledger.protocol.replies import (
     TooLargeError,
     UnavailableError,
 )
-from roundledger.protocol.rpc import Binding, Endpoint, Service
+from roundledger.protocol.rpc import Binding, Endpoint, Service, caller_address
 
 # Between these batches, the event loop serves other nodes and hands work to the disk.
 REQUESTS_PER_ITERATION = 32
+ADDRESS_MS_PER_ITERATION = 5
 _MESSAGEPACK_HEADERS = {"Content-Type": MESSAGEPACK_TYPE, "Cache-Control": "no-store"}
 _JSON_HEADERS = {
     "Content-Type": "application/json",
@@ -63,7 +65,7 @@ class HttpServer:
     def __init__(self, service: Service, settings: HttpSettings) -> None:
         self._service = service
         self._limits = ClientLimits(settings)
-        self._pacer = Pacer(REQUESTS_PER_ITERATION)
+        self._scheduler = FairScheduler(REQUESTS_PER_ITERATION, ADDRESS_MS_PER_ITERATION)
         self._listener = Listener(
             lambda permit: ClientConnection(permit, self._limits, self._handle_request),
             settings.max_connections,
@@ -108,10 +110,11 @@ class HttpServer:
     async def _handle_request(self, connection: ClientConnection) -> None:
         limits = self._limits
         limits.counters["requests"] += 1
+        caller_address.set(connection.address)
         try:
             if not limits.request_share.try_acquire(connection.address):
                 await limits.wait_for_rate(connection.address)
-            await self._pacer.wait_for_turn()
+            await self._scheduler.wait_for_turn(connection.address)
             handler, parameters = self._find_handler(connection)
             await handler(connection, parameters)
         except RequestError as error:
@@ -149,7 +152,13 @@ class HttpServer:
         self, endpoint: Endpoint[Any, Any], connection: ClientConnection, parameters: dict[str, str]
     ) -> None:
         request = parse_parameters(parameters, endpoint.request_type)
-        page = _encode_read_reply(connection, await self._service.dispatch(endpoint, request))
+        batch_number = self._scheduler.batch_number
+        reply = await self._service.dispatch(endpoint, request)
+        if self._scheduler.batch_number != batch_number:
+            # One entry or one load can end thousands of waits, and each reply needs encoding.
+            await self._scheduler.wait_for_turn(connection.address, is_continuation=True)
+        page = _encode_read_reply(connection, reply)
+        del reply
         await _send_page(connection, page)
 
     async def _handle_object(
@@ -176,12 +185,14 @@ class HttpServer:
                 f"the body has {body_bytes} bytes; the limit of {endpoint.name} "
                 f"is {binding.max_request_bytes}"
             )
-        # A body that fits the connection's own buffer is bounded by `max_connections`.
-        is_counted = body_bytes > READ_BUFFER_BYTES
-        if is_counted and not await limits.upload_share.acquire(
+        share, limit_name = limits.upload_share, "max_upload_bytes"
+        if body_bytes <= SMALL_BODY_BYTES:
+            share, limit_name = limits.small_body_share, "max_small_body_bytes"
+        is_counted = body_bytes > BUFFER_BYTES
+        if is_counted and not await share.acquire(
             connection.address, body_bytes, timeout_ms=limits.settings.stall_timeout_ms
         ):
-            raise limits.build_limit_error(connection.address, "max_upload_bytes")
+            raise limits.build_limit_error(connection.address, limit_name)
         try:
             request = decode(await connection.read_body(body_bytes), endpoint.request_type)
             page = _encode_reply(connection, await self._service.dispatch(endpoint, request))
@@ -190,7 +201,7 @@ class HttpServer:
             raise InvalidRequestError(str(error)) from error
         finally:
             if is_counted:
-                limits.upload_share.release(connection.address, body_bytes)
+                share.release(connection.address, body_bytes)
         await _send_page(connection, page)
 
 
@@ -219,12 +230,15 @@ def _encode_reply(connection: ClientConnection, reply: object) -> Page:
 
 async def _send_page(connection: ClientConnection, page: Page) -> None:
     limits, address, body_bytes = connection.limits, connection.address, len(page.body)
+    share, limit_name = limits.download_share, "max_download_bytes"
+    if body_bytes <= SMALL_BODY_BYTES:
+        share, limit_name = limits.small_body_share, "max_small_body_bytes"
     # The page is already in memory, so waiting for room would not bound anything.
-    is_counted = body_bytes > READ_BUFFER_BYTES
-    if is_counted and not limits.download_share.try_acquire(address, body_bytes):
-        raise limits.build_limit_error(address, "max_download_bytes")
+    is_counted = body_bytes > BUFFER_BYTES
+    if is_counted and not share.try_acquire(address, body_bytes):
+        raise limits.build_limit_error(address, limit_name)
     try:
         await connection.send_response(HTTPStatus.OK, page.headers, page.body)
     finally:
         if is_counted:
-            limits.download_share.release(address, body_bytes)
+            share.release(address, body_bytes)

@@ -15,11 +15,7 @@ from roundledger.protocol.encoding import Buffer
 
 MAX_HEAD_BYTES = 16 * 1024
 MAX_HEADER_COUNT = 64
-# A body up to this size is bounded by the number of connections alone.
-READ_BUFFER_BYTES = 64 * 1024
 WRITE_CHUNK_BYTES = 256 * 1024
-# A writer waits above this. It is the default of a plaintext transport, but TLS has 512 KiB.
-WRITE_BUFFER_BYTES = 64 * 1024
 
 ParserT = TypeVar("ParserT", httptools.HttpRequestParser, httptools.HttpResponseParser)
 
@@ -41,15 +37,15 @@ class _ReceiveBuffer(threading.local):
         self.view = memoryview(bytearray(WRITE_CHUNK_BYTES))
 
 
-_receive_buffer = _ReceiveBuffer()
+receive_buffer = _ReceiveBuffer()
 
 
 class HttpStream(asyncio.BufferedProtocol, Generic[ParserT]):
     """Pipelining is not supported: a second message that arrives early ends the keep-alive."""
 
-    def __init__(self, create_parser: Callable[[object], ParserT], read_ahead_bytes: int) -> None:
-        """Until a body is asked for, all but about `read_ahead_bytes` stay in the kernel."""
-        self._read_ahead_bytes = read_ahead_bytes
+    def __init__(self, create_parser: Callable[[object], ParserT], buffer_bytes: int) -> None:
+        """`buffer_bytes` bounds the input that is read ahead, and the output left by a write."""
+        self._buffer_bytes = buffer_bytes
         self.loop = asyncio.get_running_loop()
         self.parser: ParserT = create_parser(self)
         # Another message may follow the current one.
@@ -67,7 +63,7 @@ class HttpStream(asyncio.BufferedProtocol, Generic[ParserT]):
         self.has_head = self.is_complete = False
         self._chunks: list[bytes] = []
         self._bytes_since_body = self._head_bytes = self._header_count = self._buffered_bytes = 0
-        self._max_buffered_bytes = self._read_ahead_bytes
+        self._max_buffered_bytes = self._buffer_bytes
         self._resume_reading()
 
     def is_closing(self) -> bool:
@@ -111,7 +107,7 @@ class HttpStream(asyncio.BufferedProtocol, Generic[ParserT]):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
-        self.transport.set_write_buffer_limits(WRITE_BUFFER_BYTES)
+        self.transport.set_write_buffer_limits(self._buffer_bytes)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.is_reusable, self.is_closed = False, True
@@ -126,15 +122,18 @@ class HttpStream(asyncio.BufferedProtocol, Generic[ParserT]):
         self._notify_waiter()
 
     def get_buffer(self, sizehint: int) -> memoryview:
-        return _receive_buffer.view[: 2 * self._max_buffered_bytes or None]
+        return receive_buffer.view[: 2 * self._max_buffered_bytes or None]
 
     def buffer_updated(self, nbytes: int) -> None:
+        self.data_received(receive_buffer.view[:nbytes])
+
+    def data_received(self, data: Buffer) -> None:
         if self.is_discarding_input or self.is_closed:
             return
         try:
             # The parser buffers an unfinished header or trailer without calling back.
-            self._bytes_since_body += nbytes
-            self.parser.feed_data(_receive_buffer.view[:nbytes])
+            self._bytes_since_body += len(data)
+            self.parser.feed_data(data)
             self._check_head_size(self._bytes_since_body)
         except (
             httptools.HttpParserError,

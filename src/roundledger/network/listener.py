@@ -10,17 +10,18 @@ import logging
 import socket
 import ssl
 from collections.abc import Callable
-from contextlib import ExitStack
-from weakref import WeakValueDictionary
 
 from roundledger.network.fair_share import FairShare
+from roundledger.network.scheduler import FairScheduler
 from roundledger.network.tls import check_listener
+from roundledger.network.tls_stream import StreamProtocol, TlsStream
 
 # The kernel lowers this to net.core.somaxconn.
 LISTEN_BACKLOG = 65_535
 _MAX_ACCEPTS_PER_ITERATION = 100
 # A handshake takes about 4 ms of CPU, and consensus heartbeats must pass during a burst of them.
 _MAX_HANDSHAKES_PER_ITERATION = 8
+_HANDSHAKE_MS_PER_ITERATION = 30
 _ACCEPT_RETRY_SECONDS = 1
 # One subscriber controls a whole IPv6 prefix of this length.
 _IPV6_PREFIX_BITS = 64
@@ -46,7 +47,7 @@ class Listener:
 
     def __init__(
         self,
-        create_protocol: Callable[[ConnectionPermit], asyncio.BaseProtocol],
+        create_protocol: Callable[[ConnectionPermit], StreamProtocol],
         max_connections: int,
         handshake_timeout_ms: int,
     ) -> None:
@@ -54,10 +55,7 @@ class Listener:
         self.refused_count = 0
         self._create_protocol = create_protocol
         self._timeout_seconds = handshake_timeout_ms / 1000
-        self._handshake_semaphore = asyncio.Semaphore(_MAX_HANDSHAKES_PER_ITERATION)
-        self._address_semaphores: WeakValueDictionary[str, asyncio.Semaphore] = (
-            WeakValueDictionary()
-        )
+        self._scheduler = FairScheduler(_MAX_HANDSHAKES_PER_ITERATION, _HANDSHAKE_MS_PER_ITERATION)
 
     async def serve(self, bound_socket: socket.socket, tls_context: ssl.SSLContext | None) -> None:
         """Accept connections until cancelled, then close `bound_socket`."""
@@ -100,30 +98,28 @@ class Listener:
     ) -> None:
         try:
             if tls_context:
-                await self._wait_for_handshake_turn(connection, permit.address)
-            await asyncio.get_running_loop().connect_accepted_socket(
-                lambda: self._create_protocol(permit),
-                connection,
-                ssl=tls_context,
-                ssl_handshake_timeout=self._timeout_seconds if tls_context else None,
-            )
+                await self._open_tls_connection(connection, tls_context, permit)
+            else:
+                await asyncio.get_running_loop().connect_accepted_socket(
+                    lambda: self._create_protocol(permit), connection
+                )
         except Exception as error:  # One connection's failure must not end the listener.
             if not isinstance(error, OSError):
                 logger.exception("cannot open a connection from %s", permit.address)
             permit.release()
 
-    async def _wait_for_handshake_turn(self, connection: socket.socket, address: str) -> None:
-        """Wait for the hello, then round-robin by address. A failure closes `connection`."""
-        address_semaphore = self._address_semaphores.setdefault(
-            address, asyncio.Semaphore(_MAX_HANDSHAKES_PER_ITERATION)
-        )
-        with ExitStack() as cleanup:
-            cleanup.enter_context(connection)
+    async def _open_tls_connection(
+        self, connection: socket.socket, tls_context: ssl.SSLContext, permit: ConnectionPermit
+    ) -> None:
+        loop, stream = asyncio.get_running_loop(), TlsStream(tls_context)
+        await loop.connect_accepted_socket(lambda: stream, connection)
+        try:
             async with asyncio.timeout(self._timeout_seconds):
-                await _wait_until_readable(connection)
-                async with address_semaphore, self._handshake_semaphore:
-                    await asyncio.sleep(0)
-            cleanup.pop_all()
+                await stream.complete_handshake(self._scheduler, permit.address)
+            stream.attach_protocol(self._create_protocol(permit))
+        except BaseException:
+            stream.close()
+            raise
 
 
 async def _wait_until_readable(source: socket.socket) -> None:

@@ -35,6 +35,10 @@ def count_usable_cores() -> int:
     return len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
 
 
+def get_physical_memory_bytes() -> int:
+    return os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+
+
 def raise_file_limit() -> int:
     """Raise the soft limit on open files towards the hard limit, and return it."""
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)

@@ -10,7 +10,7 @@ MEBIBYTE = 1024 * 1024
 
 
 class HttpSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """Limits on clients. One address can use up to half of each of the first five."""
+    """Limits on clients. One address can use up to half of each of the first six."""
 
     max_connections: Positive = 65_536
     max_requests_per_second: Positive = 40_000
@@ -18,6 +18,8 @@ class HttpSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     max_upload_bytes: Positive = 1024 * MEBIBYTE
     # The total size of the reply bodies that wait for their readers.
     max_download_bytes: Positive = 512 * MEBIBYTE
+    # The same for requests and replies of up to 64 KiB, which the two limits above leave out.
+    max_small_body_bytes: Positive = 512 * MEBIBYTE
     # The event loop's time for JSON replies that take 1 ms or more. A burst of them stalls the
     # node for this long, so it is below the election timeout.
     max_json_ms_per_second: Positive = 200

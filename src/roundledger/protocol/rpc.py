@@ -24,6 +24,10 @@ progress_listener: ContextVar[Callable[[float], None] | None] = ContextVar(
     "progress_listener", default=None
 )
 
+# The address that the current request counts against. The nodes' own work counts as one address.
+NODE_ADDRESS = "nodes"
+caller_address: ContextVar[str] = ContextVar("caller_address", default=NODE_ADDRESS)
+
 
 class NodeRole(StrEnum):
     REPLICA = "replica"

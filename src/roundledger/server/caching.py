@@ -1,8 +1,13 @@
 """Keeping recent results, and sharing those that are being computed."""
 
 import asyncio
+import sys
 from collections.abc import Callable, Coroutine, Hashable
 from typing import Any, Generic, TypeVar
+
+from roundledger.network.fair_share import FairShare
+from roundledger.protocol.replies import UnavailableError
+from roundledger.protocol.rpc import NODE_ADDRESS, caller_address
 
 KeyT = TypeVar("KeyT", bound=Hashable)
 ValueT = TypeVar("ValueT")
@@ -34,16 +39,27 @@ class LruCache(Generic[KeyT, ValueT]):
 class SingleFlight(Generic[KeyT, ValueT]):
     """Shares one computation among concurrent callers. It continues if they time out."""
 
-    def __init__(self) -> None:
-        self.running: dict[KeyT, asyncio.Task[ValueT]] = {}
+    def __init__(self, max_count: int = sys.maxsize) -> None:
+        """The `max_count` concurrent computations are divided among the callers' addresses."""
+        self._tasks: dict[KeyT, asyncio.Task[ValueT]] = {}
+        self._share = FairShare(max_count)
 
     async def compute(self, key: KeyT, start: Callable[[], Coroutine[Any, Any, ValueT]]) -> ValueT:
-        if key not in self.running:
-            self.running[key] = asyncio.create_task(start())
-            self.running[key].add_done_callback(lambda _: self._remove_task(key))
-        return await asyncio.shield(self.running[key])
+        async def compute_as_node() -> ValueT:
+            # Others may join, so the first caller's exhausted shares must not fail it.
+            caller_address.set(NODE_ADDRESS)
+            return await start()
 
-    def _remove_task(self, key: KeyT) -> None:
-        task = self.running.pop(key)
+        if key not in self._tasks:
+            address = caller_address.get()
+            if not self._share.try_acquire(address):
+                raise UnavailableError(f"too many uncached reads are in progress for {address}")
+            self._tasks[key] = asyncio.create_task(compute_as_node())
+            self._tasks[key].add_done_callback(lambda _: self._remove_task(key, address))
+        return await asyncio.shield(self._tasks[key])
+
+    def _remove_task(self, key: KeyT, address: str) -> None:
+        self._share.release(address)
+        task = self._tasks.pop(key)
         if not task.cancelled():
             task.exception()  # Marks a failure as retrieved, in case every caller has left.

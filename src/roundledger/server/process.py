@@ -38,6 +38,9 @@ THREAD_COUNT = 32
 # Incoming connections cannot take the other file descriptors, which storage and calls need.
 CLIENT_DESCRIPTOR_FRACTION = 0.75
 PEER_DESCRIPTOR_FRACTION = 0.125
+# The most that a connection holds besides counted bodies. See journal/client-limits.md.
+MAX_CONNECTION_BYTES = 256 * 1024
+CONNECTION_MEMORY_FRACTION = 0.25
 
 _Settings = TypeVar("_Settings", HttpSettings, PeerSettings)
 
@@ -103,11 +106,15 @@ def _bind_listener(address: str) -> socket.socket:
 
 def _limit_connections(settings: _Settings, descriptor_fraction: float) -> _Settings:
     descriptor_count = int(runtime.raise_file_limit() * descriptor_fraction)
-    if descriptor_count >= settings.max_connections:
+    memory_bytes = int(runtime.get_physical_memory_bytes() * CONNECTION_MEMORY_FRACTION)
+    max_count, cause = min(
+        (descriptor_count, "the limit on open files"),
+        (memory_bytes // MAX_CONNECTION_BYTES, "the machine's memory"),
+    )
+    if max_count >= settings.max_connections:
         return settings
-    message = "the limit on open files lowers max_connections=%d to %d"
-    logger.warning(message, settings.max_connections, descriptor_count)
-    return replace(settings, max_connections=descriptor_count)
+    logger.warning("%s lowers max_connections=%d to %d", cause, settings.max_connections, max_count)
+    return replace(settings, max_connections=max_count)
 
 
 def _build_http_server(node: Node, config: NodeConfig) -> HttpServer:

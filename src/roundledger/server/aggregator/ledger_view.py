@@ -21,7 +21,7 @@ from roundledger.server.node import NodeContext
 from roundledger.server.waiting import get_monotonic_ms
 
 MAX_CACHED_FINAL_ROUNDS = 8
-MAX_CONCURRENT_ROUND_READS = 64
+MAX_CONCURRENT_ROUND_READS = 128
 # How long a request waits for an entry that its sender has already seen.
 CATCH_UP_WAIT_MS = 1_000
 
@@ -64,7 +64,9 @@ class LedgerView(LedgerFollower):
         # Both by round number. An entry of the first is stale if its commit was abandoned.
         self._non_final_rounds: dict[int, RoundContent] = {}
         self._final_rounds: LruCache[int, RoundContent] = LruCache(MAX_CACHED_FINAL_ROUNDS)
-        self._round_reads: SingleFlight[int, RoundContent] = SingleFlight()
+        self._round_reads: SingleFlight[int, RoundContent] = SingleFlight(
+            MAX_CONCURRENT_ROUND_READS
+        )
         # The monotonic time of the latest seal or commit.
         self.round_closed_ms = -math.inf
         self.entry_listeners.append(self._observe_entry)
@@ -132,8 +134,6 @@ class LedgerView(LedgerFollower):
                 self._final_rounds.put(round_number, content)
 
     async def _read_final_round(self, round_number: int) -> RoundContent:
-        if len(self._round_reads.running) > MAX_CONCURRENT_ROUND_READS:
-            raise UnavailableError(f"{MAX_CONCURRENT_ROUND_READS} final rounds are being read")
         request = RoundRead(round_number, min_log_index=self.state.log_index)
         reply = await self.call_replica(GET_ROUND, request)
         if reply.summary.commit is None:

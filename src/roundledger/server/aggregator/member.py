@@ -18,14 +18,13 @@ from roundledger.server.aggregator.states import StateStore
 from roundledger.server.aggregator.stripe import Stripe
 from roundledger.server.aggregator.tasks import ChangeSignal
 from roundledger.server.aggregator.uploads import UploadHandler
-from roundledger.server.aggregator.weights import WeightsBuilder
+from roundledger.server.aggregator.weights import RebuildPermits, WeightsBuilder
 from roundledger.server.aggregator.witness import HeaderWitness
 from roundledger.server.node import NodeContext
 from roundledger.training.codecs.base import Int32Array
 
 # These limits apply to the whole process, and leave worker threads free for the open round.
 MAX_CONCURRENT_READS = 3
-MAX_CONCURRENT_REBUILDS = 2
 MAX_CONCURRENT_MEASUREMENTS = 2
 
 
@@ -41,9 +40,7 @@ class SharedComponents:
     read_permits: asyncio.Semaphore = field(
         default_factory=lambda: asyncio.Semaphore(MAX_CONCURRENT_READS)
     )
-    rebuild_permits: asyncio.Semaphore = field(
-        default_factory=lambda: asyncio.Semaphore(MAX_CONCURRENT_REBUILDS)
-    )
+    rebuild_permits: RebuildPermits = field(default_factory=RebuildPermits)
     measurement_permits: asyncio.Semaphore = field(
         default_factory=lambda: asyncio.Semaphore(MAX_CONCURRENT_MEASUREMENTS)
     )

@@ -19,7 +19,10 @@ from roundledger.server.caching import LruCache, SingleFlight
 from roundledger.training.aggregation import hash_weights
 from roundledger.training.codecs.base import Int32Array
 
-MAX_QUEUED_REBUILDS = 32
+# These two apply to the whole process, and leave worker threads free for the open round.
+MAX_CONCURRENT_AUDIT_REBUILDS = 2
+MAX_CONCURRENT_HISTORY_REBUILDS = 1
+MAX_QUEUED_HISTORY_REBUILDS = 32
 WEIGHT_BYTES = 4
 
 
@@ -28,9 +31,17 @@ class _RoundWeights(NamedTuple):
     values: Int32Array
 
 
+class RebuildPermits:
+    """Anyone can ask for old weights, so the rebuilds that audits need never wait behind those."""
+
+    def __init__(self) -> None:
+        self.audits = asyncio.Semaphore(MAX_CONCURRENT_AUDIT_REBUILDS)
+        self.history = asyncio.Semaphore(MAX_CONCURRENT_HISTORY_REBUILDS)
+
+
 class WeightsBuilder:
     def __init__(
-        self, stripe: Stripe, states: StateStore, deriver: Deriver, permits: asyncio.Semaphore
+        self, stripe: Stripe, states: StateStore, deriver: Deriver, permits: RebuildPermits
     ) -> None:
         self._stripe = stripe
         self._states = states
@@ -39,7 +50,11 @@ class WeightsBuilder:
         self._rebuilt: LruCache[Digest, _RoundWeights] = LruCache(
             stripe.count_cacheable(WEIGHT_BYTES * stripe.parameter_count)
         )
-        self._rebuilds: SingleFlight[Digest, Int32Array] = SingleFlight()
+        # The ledger bounds the number of these.
+        self._audit_rebuilds: SingleFlight[Digest, Int32Array] = SingleFlight()
+        self._history_rebuilds: SingleFlight[Digest, Int32Array] = SingleFlight(
+            MAX_QUEUED_HISTORY_REBUILDS
+        )
 
     def list_states(self) -> list[HeldState]:
         """Return the states in memory, newest first, including the one that awaits its commit."""
@@ -54,16 +69,27 @@ class WeightsBuilder:
         return rebuilt.values if rebuilt else None
 
     async def obtain_weights(self, commit: StripeCommit) -> Int32Array:
-        digest, running = commit.result.weights, self._rebuilds.running
+        digest = commit.result.weights
         if (values := self.find_weights(digest)) is not None:
             return values
-        if digest not in running and len(running) >= MAX_QUEUED_REBUILDS:
-            raise UnavailableError(f"{len(running)} other weights are being rebuilt")
-        return await self._rebuilds.compute(digest, lambda: self._rebuild_weights(commit))
+        rebuilds, permits = self._history_rebuilds, self._permits.history
+        if self._is_needed_for_audits(commit):
+            rebuilds, permits = self._audit_rebuilds, self._permits.audits
+        return await rebuilds.compute(digest, lambda: self._rebuild_weights(commit, permits))
 
-    async def _rebuild_weights(self, commit: StripeCommit) -> Int32Array:
+    def _is_needed_for_audits(self, commit: StripeCommit) -> bool:
+        """Return whether `commit` may be the base of a non-final or a disputed contribution."""
+        stripe, state = self._stripe, self._stripe.ledger.state
+        return commit.round_number >= state.final_round or any(
+            dispute.stripe_weights[stripe.index] == commit.result.weights
+            for dispute in state.disputes
+        )
+
+    async def _rebuild_weights(
+        self, commit: StripeCommit, permits: asyncio.Semaphore
+    ) -> Int32Array:
         stripe = self._stripe
-        async with self._permits:
+        async with permits:
             branch = self._list_abandoned_branch(commit)
             values = await self._walk_lineage(commit.round_number - len(branch))
             for abandoned in branch:

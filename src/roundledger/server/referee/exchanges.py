@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from roundledger.dispute.game import Game
 from roundledger.ledger.authentication import get_public_key
-from roundledger.protocol.api.common import MAX_WAIT_MS, Reply
+from roundledger.protocol.api.common import Reply
 from roundledger.protocol.api.disputes import (
     Answer,
     MoveRequest,
@@ -16,6 +16,7 @@ from roundledger.protocol.api.disputes import (
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.signatures import verify_signature
 from roundledger.server.follower import LedgerFollower
+from roundledger.server.polls import ParkedPolls
 from roundledger.server.waiting import ChangeNotifier
 
 
@@ -34,6 +35,8 @@ class ExchangeRouter:
         self._follower = follower
         # By header digest.
         self._exchanges: dict[Digest, _Exchange] = {}
+        # By header digest and party index.
+        self._polls: ParkedPolls[tuple[Digest, int]] = ParkedPolls()
         self._changes = ChangeNotifier()
         follower.entry_listeners.append(lambda _: self._changes.notify())
 
@@ -44,7 +47,7 @@ class ExchangeRouter:
             while game.question is not None:
                 exchange.question, exchange.asked_parties = game.question, game.asked_parties
                 exchange.answers = {}
-                self._changes.notify()
+                self._polls.wake_polls((header_digest, index) for index in game.asked_parties)
                 await self._changes.wait_until(
                     lambda: self._is_complete(exchange), self._follower.state.policy.move_timeout_ms
                 )
@@ -54,11 +57,10 @@ class ExchangeRouter:
             del self._exchanges[header_digest]
 
     async def get_question(self, read: QuestionRead) -> QuestionReply:
-        def find_question() -> Question | None:
-            return self._find_question(read.header_digest, read.party_index)
-
-        await self._changes.wait_until(find_question, min(read.wait_ms, MAX_WAIT_MS))
-        return QuestionReply(self._follower.state.position, find_question())
+        key = read.header_digest, read.party_index
+        if self._find_question(*key) is None:
+            await self._polls.park_poll(key, read.wait_ms)
+        return QuestionReply(self._follower.state.position, self._find_question(*key))
 
     async def submit_move(self, move: MoveRequest) -> Reply:
         follower, credential = self._follower, move.credential

@@ -1,16 +1,14 @@
 """The long poll through which participants learn what to do."""
 
-import asyncio
-
 from roundledger.ledger import duties
 from roundledger.ledger.authentication import get_public_key
 from roundledger.ledger.conditions import find_open_blocker
 from roundledger.ledger.transition import Outcome
-from roundledger.network.pacer import Pacer
 from roundledger.protocol.api.common import MAX_WAIT_MS
 from roundledger.protocol.api.participation import AuditTask, Duties, PollRequest, Presence
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.signatures import Signed, verify_signature
+from roundledger.server.polls import ParkedPolls
 from roundledger.server.replica.applier import Applier
 from roundledger.server.replica.cluster import BRIEF_WAIT_MS, Cluster
 from roundledger.server.replica.duty_versions import DutyVersions
@@ -18,7 +16,6 @@ from roundledger.server.replica.liveness import LivenessReporter
 
 # Allows for clones of a key, and for polls whose connection broke unnoticed.
 MAX_POLLS_PER_PARTICIPANT = 32
-POLLS_PER_ITERATION = 128
 
 
 class DutyService:
@@ -28,16 +25,15 @@ class DutyService:
         self._state = applier.state
         self._liveness = liveness
         self._versions = DutyVersions(applier.state)
-        self._pacer = Pacer(POLLS_PER_ITERATION)
         # Both by participant index.
         self._verified_presences: dict[int, Signed[Presence]] = {}
-        self._parked_polls: dict[int, list[asyncio.Future[None]]] = {}
+        self._polls: ParkedPolls[int] = ParkedPolls()
         self._leader_blocker_code: str | None = None
         applier.entry_listeners.append(self._observe_entry)
         liveness.view_listeners.append(self._observe_leader_view)
 
     def count_parked_polls(self) -> int:
-        return sum(map(len, self._parked_polls.values()))
+        return len(self._polls)
 
     async def run(self) -> None:
         """End the parked polls whenever this replica stops serving for longer than an election."""
@@ -45,7 +41,7 @@ class DutyService:
         while True:
             await role_changes.wait_until(lambda: not log.is_available(), None)
             if not await role_changes.wait_until(log.is_available, BRIEF_WAIT_MS):
-                self._wake_polls(None)
+                self._polls.wake_polls(None)
                 await role_changes.wait_until(log.is_available, None)
 
     async def poll_duties(self, request: PollRequest) -> Duties:
@@ -67,43 +63,26 @@ class DutyService:
         state, index = self._state, presence.body.participant_index
         if index not in state.participants:
             await self._applier.synchronize()
-        await self._pacer.wait_for_turn()
+        await self._polls.pacer.wait_for_turn()
         verify_signature(state.run_id, presence, get_public_key(state, index))
         self._verified_presences[index] = presence
 
     async def _park_poll(self, participant_index: int, wait_ms: int) -> None:
-        waiters = self._parked_polls.setdefault(participant_index, [])
-        if len(waiters) >= MAX_POLLS_PER_PARTICIPANT:
+        if (poll_count := self._polls.count_polls(participant_index)) >= MAX_POLLS_PER_PARTICIPANT:
             raise UnavailableError(
-                f"participant {participant_index} has {len(waiters)} polls in progress",
+                f"participant {participant_index} has {poll_count} polls in progress",
                 retry_after_ms=wait_ms,
             )
-        loop = asyncio.get_running_loop()
-        waiter = loop.create_future()
-        waiters.append(waiter)
-        timer = loop.call_later(wait_ms / 1000, self._pacer.enqueue, waiter)
-        try:
-            await waiter
-        finally:
-            timer.cancel()
-            waiters.remove(waiter)
-
-    def _wake_polls(self, participant_indexes: list[int] | None) -> None:
-        """None wakes everybody."""
-        if participant_indexes is None:
-            participant_indexes = list(self._parked_polls)
-        for index in participant_indexes:
-            for waiter in self._parked_polls.pop(index, ()):
-                self._pacer.enqueue(waiter)
+        await self._polls.park_poll(participant_index, wait_ms)
 
     def _observe_entry(self, outcome: Outcome) -> None:
-        self._wake_polls(self._versions.observe_entry(outcome))
+        self._polls.wake_polls(self._versions.observe_entry(outcome))
 
     def _observe_leader_view(self) -> None:
         blocker = self._liveness.view.round_blocker
         code = blocker.code if blocker and not self._state.current_round else None
         if code not in (None, self._leader_blocker_code):
-            self._wake_polls(None)
+            self._polls.wake_polls(None)
         self._leader_blocker_code = code
 
     def _list_audit_tasks(self, participant_index: int) -> tuple[AuditTask, ...]:

@@ -4,8 +4,9 @@ import asyncio
 
 from roundledger.ledger.state import encode_state
 from roundledger.protocol.api import nodes
-from roundledger.protocol.api.common import MAX_WAIT_MS, Empty, Reply
+from roundledger.protocol.api.common import Empty, Reply
 from roundledger.protocol.api.reads import EntriesRead, EntriesReply
+from roundledger.server.polls import ParkedPolls
 from roundledger.server.replica.applier import Applier
 from roundledger.server.replica.cluster import Cluster
 from roundledger.server.replica.liveness import LivenessReporter
@@ -24,15 +25,23 @@ class FeedService:
         self._state = applier.state
         self._liveness = liveness
         self._read_permits = asyncio.Semaphore(MAX_CONCURRENT_PUBLIC_READS)
+        # By the awaited log index.
+        self._polls: ParkedPolls[int] = ParkedPolls()
+        applier.entry_listeners.append(lambda _: self._polls.wake_polls([self._state.log_index]))
+
+    async def run(self) -> None:
+        """End the parked polls whenever this replica stops serving."""
+        log, role_changes = self._log, self._cluster.role_changes
+        while True:
+            await role_changes.wait_for_change()
+            if not log.is_available():
+                self._polls.wake_polls(None)
 
     async def read_entries(self, request: EntriesRead) -> EntriesReply:
         state, first_index = self._state, request.first_index
         await self._applier.prepare_read(request)
         if request.wait_ms and state.log_index < first_index:
-            await self._applier.changes.wait_until(
-                lambda: state.log_index >= first_index or not self._log.is_available(),
-                min(request.wait_ms, MAX_WAIT_MS),
-            )
+            await self._polls.park_poll(first_index, request.wait_ms)
             await self._applier.prepare_read(request)
         position = state.position
         last_index = min(position.log_index, first_index + request.max_count - 1)

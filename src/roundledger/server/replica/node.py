@@ -85,6 +85,7 @@ class Replica:
                 self._liveness.run,
                 self._leader.run,
                 self._duties.run,
+                self._feed.run,
                 self._writes.run,
                 self.log.run,
             ):

@@ -3,12 +3,11 @@
 from collections.abc import Awaitable, Callable, Hashable
 from typing import Generic, TypeVar
 
-from roundledger.protocol.replies import UnavailableError
 from roundledger.server.caching import LruCache, SingleFlight
 
 ValueT = TypeVar("ValueT")
 
-MAX_CONCURRENT_LOADS = 64
+MAX_CONCURRENT_LOADS = 128
 
 
 class SharedCache(Generic[ValueT]):
@@ -16,7 +15,7 @@ class SharedCache(Generic[ValueT]):
 
     def __init__(self, max_count: int) -> None:
         self._values: LruCache[Hashable, ValueT] = LruCache(max_count)
-        self._loads: SingleFlight[Hashable, ValueT] = SingleFlight()
+        self._loads: SingleFlight[Hashable, ValueT] = SingleFlight(MAX_CONCURRENT_LOADS)
 
     async def get_value(self, key: Hashable, load_value: Callable[[], Awaitable[ValueT]]) -> ValueT:
         async def fill_cache() -> ValueT:
@@ -24,6 +23,4 @@ class SharedCache(Generic[ValueT]):
 
         if (value := self._values.get(key)) is not None:
             return value
-        if key not in self._loads.running and len(self._loads.running) >= MAX_CONCURRENT_LOADS:
-            raise UnavailableError(f"{MAX_CONCURRENT_LOADS} uncached reads are in progress")
         return await self._loads.compute(key, fill_cache)

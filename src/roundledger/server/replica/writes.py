@@ -11,7 +11,6 @@ from roundledger.ledger.audits import find_answered_audit
 from roundledger.ledger.authentication import get_public_key, verify_command_signatures
 from roundledger.ledger.certification import build_final_slot
 from roundledger.ledger.state import Audit, ChallengeLimitError, RejectedCommandError
-from roundledger.network.pacer import Pacer
 from roundledger.protocol import entries
 from roundledger.protocol.api import participation
 from roundledger.protocol.api.common import Reply
@@ -22,6 +21,7 @@ from roundledger.protocol.entries import Command
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.replies import InvalidRequestError, UnavailableError
 from roundledger.protocol.signatures import Signed, verify_signature
+from roundledger.server.polls import Pacer
 from roundledger.server.replica.applier import Applier
 from roundledger.server.replica.cluster import Cluster
 from roundledger.server.replica.final_rounds import FinalRounds
