@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from roundledger.cli.options import JsonOption, MachinesOption
-from roundledger.cli.output import print_report
+from roundledger.cli.output import escape_text, print_report
 from roundledger.protocol.errors import ConfigurationError
 
 if TYPE_CHECKING:
@@ -58,7 +58,8 @@ def run_loadtest(
     start_seconds = time.monotonic()
 
     def report_progress(message: str) -> None:
-        print(f"{time.monotonic() - start_seconds:7.1f} s  {message}", file=sys.stderr, flush=True)
+        elapsed_seconds = time.monotonic() - start_seconds
+        print(f"{elapsed_seconds:7.1f} s  {escape_text(message)}", file=sys.stderr, flush=True)
 
     report = run_scenario(
         scenario, directory, text=text, is_cluster_running=attach, report_progress=report_progress

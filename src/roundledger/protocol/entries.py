@@ -146,7 +146,7 @@ Command = (
 class Entry(Record, frozen=True):
     """The content of one log index. Indexes that consensus uses for itself are empty."""
 
-    # Ledger time: milliseconds for which the run has had a leader with a quorum.
+    # Ledger time: milliseconds for which the run has had quorums of replicas and aggregators.
     time_ms: Unsigned
     command: Command
 

@@ -22,7 +22,7 @@ MAX_COPY_COUNT = 100
 ClientCount = Annotated[int, Meta(ge=1, le=MAX_CLIENT_COUNT)]
 Delay = Annotated[float, Meta(ge=0, le=MAX_SECONDS)]
 Bandwidth = Annotated[float, Meta(ge=1, le=1e12)]
-GroupName = Annotated[str, Meta(pattern=r"\A[\w-]{1,50}\Z")]
+GroupName = Annotated[str, Meta(min_length=1, max_length=100)]
 
 
 class ParticipantGroup(Struct, frozen=True, forbid_unknown_fields=True):
