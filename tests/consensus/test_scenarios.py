@@ -231,12 +231,17 @@ def test_suspension_leaves_a_majority():
     assert not a.is_leader
 
 
-def test_leader_that_receives_nothing_suspends_nobody():
+@pytest.mark.parametrize("receives_old_replies", [False, True])
+def test_leader_that_receives_nothing_new_suspends_nobody(receives_old_replies):
     group, a, b, c = start_group(suspend_timeout_ms=100)
+    group.run_for(group.settings.heartbeat_interval_ms)
+    old_reply = group.transcript[-1]
     a.stop()  # Messages to it are lost, but it keeps ticking and sending.
     for _ in range(100):
-        a.tick()
         group.run_for(group.settings.heartbeat_interval_ms)
+        if receives_old_replies:
+            a.core.receive(old_reply.message, group.now_ms)
+        a.tick()
     assert b.is_leader or c.is_leader
     assert group.format_committed().endswith("rejoin(C) term(2) suspend(A) confirm_suspend(A)")
 

@@ -262,7 +262,8 @@ class Consensus:
                 self.timer.restart()
                 # A busy leader's ticks are late. Counting them would delay the suspension.
                 absence_ms = min(max(tick_ms, elapsed_ms), self.timer.contact_timeout_ms)
-                leadership.suspend_absent_replicas(absence_ms)
+                contact_age_ms = now_ms - leadership.compute_contact_ms(self.own, now_ms)
+                leadership.suspend_absent_replicas(absence_ms, contact_age_ms)
             is_report_due = self._tick_count % TICKS_PER_HEALTH_REPORT == 0
             leadership.request_heartbeat(self.get_health(now_ms) if is_report_due else ())
 

@@ -84,13 +84,14 @@ class Leadership:
         self._health = health or self._health
         return self._next_sequence
 
-    def suspend_absent_replicas(self, elapsed_ms: int) -> None:
+    def suspend_absent_replicas(self, elapsed_ms: int, contact_age_ms: float) -> None:
+        """`contact_age_ms` is the age of the latest request that a quorum has answered."""
         for progress in self.progress.values():
             progress.absence_ms += elapsed_ms
         # A majority must have answered for at least half of the absence. Otherwise a leader that
         # can send but not receive would suspend a replica that the others need for an election.
         absences_ms = sorted([0, *(progress.absence_ms for progress in self.progress.values())])
-        majority_absence_ms = absences_ms[self._log.membership.majority - 1]
+        majority_absence_ms = max(absences_ms[self._log.membership.majority - 1], contact_age_ms)
         limit_ms = max(self._settings.suspend_timeout_ms, 2 * majority_absence_ms)
         for replica_index, progress in self.progress.items():
             is_overdue = progress.absence_ms >= limit_ms
