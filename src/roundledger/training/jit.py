@@ -1,10 +1,11 @@
 """The decorator for every compiled kernel."""
 
 import hashlib
+import inspect
+import sys
 from collections.abc import Callable
 from enum import EnumType
 from functools import cached_property
-from pathlib import Path
 from typing import Any, Generic, ParamSpec, TypeVar
 
 import numpy as np
@@ -34,10 +35,11 @@ class Kernel(Generic[P, R]):
         return numba.njit(cache=True, nogil=True, error_model="numpy")(self._function)
 
     def _hash_dependencies(self) -> str:
-        """Hash the files and the global constants of this kernel and of all that it calls."""
+        """Hash the modules and the global constants of this kernel and of all that it calls."""
         hasher, functions = hashlib.blake2b(digest_size=8), [self._function]
         for function in functions:
-            hasher.update(Path(function.__code__.co_filename).read_bytes())
+            # The whole module, because a kernel's code object omits the intrinsics that it calls.
+            hasher.update(inspect.getsource(sys.modules[function.__module__]).encode())
             for value in map(function.__globals__.get, function.__code__.co_names):
                 match value:
                     case Kernel() if value._function not in functions:
