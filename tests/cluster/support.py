@@ -34,6 +34,8 @@ from tests.support.runs import TEST_TEXT
 
 IS_FULL_SIZE = os.environ.get("ROUNDLEDGER_FULL_SIZE") == "1"
 TIMEOUT_SECONDS = 1800 if IS_FULL_SIZE else commands.TIMEOUT_SECONDS
+# For tests in which no node fails. Each further machine takes 3 CPU seconds to start.
+REPLICA_COUNT = 3 if IS_FULL_SIZE else 1
 POLL_INTERVAL_SECONDS = 0.05
 DECODER_TRAINING = TrainingSettings(program_settings={} if IS_FULL_SIZE else SMALL_DECODER)
 SYNTHETIC_TRAINING = TrainingSettings("synthetic", program_settings={"parameter_count": 64})

@@ -7,7 +7,7 @@ import pytest
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.reads import GET_STATUS
 from tests.client.scenarios import assert_final_lineage
-from tests.cluster.support import IS_FULL_SIZE, start_test_run
+from tests.cluster.support import IS_FULL_SIZE, REPLICA_COUNT, start_test_run
 from tests.support.commands import run_command
 
 HOST_COUNT, ROUND_SECONDS = (600, 3) if IS_FULL_SIZE else (4, 0.25)
@@ -19,6 +19,7 @@ async def run_paused_auditors(path, backlog_bound, expected_code):
     async with start_test_run(
         path,
         HOST_COUNT,
+        replica_count=REPLICA_COUNT,
         round_seconds=ROUND_SECONDS,
         seal_when_complete=False,
         min_contributions=HOST_COUNT,

@@ -12,7 +12,7 @@ from roundledger.protocol.api.stripes import UPLOAD_STRIPE, ContributionStatus
 from roundledger.protocol.history import Offence
 from roundledger.protocol.replies import UnavailableError
 from tests.client.scenarios import assert_final_lineage
-from tests.cluster.support import DECODER_TRAINING, IS_FULL_SIZE, start_test_run
+from tests.cluster.support import DECODER_TRAINING, IS_FULL_SIZE, REPLICA_COUNT, start_test_run
 
 AGGREGATOR_NAMES = ("aggregator-0", "aggregator-1", "aggregator-2")
 MINORITY_NAMES = ("replica-0", "aggregator-0")
@@ -75,13 +75,14 @@ def test_retry_counts_once_and_equivocation_convicts_after_a_partition(tmp_path,
 async def run_delivery_order(path, random):
     host_count = ORDERED_HOST_COUNT
     async with start_test_run(
-        path, host_count, training=DECODER_TRAINING, last_round=1
+        path, host_count, training=DECODER_TRAINING, replica_count=REPLICA_COUNT, last_round=1
     ) as test_run:
         hosts = await test_run.enroll_manual_hosts(host_count)
         await test_run.wait_for_state(lambda state: state.open_round)
+        group_names = test_run.run.manifest.list_group_names(0)
         random.shuffle(hosts)
         for host in hosts:
-            await upload_until_accepted(test_run, random.choice(AGGREGATOR_NAMES), host)
+            await upload_until_accepted(test_run, random.choice(group_names), host)
         await test_run.wait_for_state(lambda state: state.is_run_complete)
     (final_round,) = test_run.observer.final_rounds
     accepted = sorted(final_round.contributions, key=lambda item: item.accept_index)

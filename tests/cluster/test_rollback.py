@@ -18,6 +18,7 @@ from tests.cluster.support import (
     DECODER_TRAINING,
     IS_FULL_SIZE,
     POLL_INTERVAL_SECONDS,
+    REPLICA_COUNT,
     start_test_run,
 )
 
@@ -83,6 +84,7 @@ async def run_late_proof(path, first_round, kills_leader):
             path / "run",
             HOST_COUNT,
             training=DECODER_TRAINING,
+            replica_count=3 if kills_leader else REPLICA_COUNT,
             last_round=LAST_ROUND,
             substitute_timeout_seconds=3 if IS_FULL_SIZE else 0.5,
         ) as test_run,

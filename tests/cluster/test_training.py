@@ -14,7 +14,7 @@ from roundledger.training.dataset import WholeDataset, load_default_text
 from roundledger.training.registry import load_program
 from roundledger.training.weights import Weights
 from tests.client.scenarios import SMALL_DECODER
-from tests.cluster.support import IS_FULL_SIZE, start_test_run
+from tests.cluster.support import IS_FULL_SIZE, REPLICA_COUNT, start_test_run
 
 HOST_COUNT, ROUND_COUNT = (32, 100) if IS_FULL_SIZE else (3, 4)
 # Four stripes need more parameters than `SMALL_DECODER` has.
@@ -30,6 +30,7 @@ async def train_weights(path, **changes):
         HOST_COUNT,
         training=replace(TRAINING, **changes),
         text=load_default_text(),
+        replica_count=REPLICA_COUNT,
         last_round=ROUND_COUNT,
     ) as test_run:
         await test_run.start_hosts(HOST_COUNT)
