@@ -81,11 +81,20 @@ def _draw_blocks(state: LedgerState) -> None:
         for host_index, contribution in sorted(round_.contributions.items()):
             if contribution.block_audit_id is None:
                 slots[contribution.header.executor_index].append((round_, host_index))
+    # After an amendment, a round can be due before an earlier one. The leader reveals until no
+    # undrawn round is due, so any due round must end its executors' blocks.
+    due_executors = {
+        contribution.header.executor_index
+        for round_ in rounds
+        if is_coverage_due(state, round_, state.time_ms)
+        for contribution in round_.contributions.values()
+        if contribution.block_audit_id is None
+    }
     for executor_index, candidates in slots.items():
         first, last_number = candidates[0][0], rounds[-1].round_number
         phase = state.participants[executor_index].rank_key - first.round_number
         end_number = first.round_number + phase % first.audit_policy.coverage_rounds
-        if end_number <= last_number or is_coverage_due(state, first, state.time_ms):
+        if end_number <= last_number or executor_index in due_executors:
             draw = _draw_number(state, "block", last_number, executor_index) % len(candidates)
             _select_contribution(state, *candidates[draw], AuditReason.COVERAGE)
             block = [round_.contributions[host_index] for round_, host_index in candidates]

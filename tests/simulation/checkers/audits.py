@@ -9,6 +9,9 @@ from roundledger.protocol.manifest import MILLION, Coverage
 from roundledger.protocol.orders import AmendAuditPolicy
 from tests.simulation.checkers import require_condition, require_equal
 
+# More than this means that reveals draw nothing, and the leader is using up the beacon chain.
+MAX_CONSECUTIVE_REVEALS = 5
+
 
 class AuditChecker:
     def __init__(self, run, lineage, oracle, honest_indexes, counts):
@@ -26,6 +29,7 @@ class AuditChecker:
         self._rounds_with_single_passes = set()
         # By beacon value.
         self._reveal_indexes = {}
+        self._reveal_count = 0
         # By round number: when the latest accepted work was first committed.
         self._window_starts = {}
         # By header digest.
@@ -38,6 +42,11 @@ class AuditChecker:
     def check_entry(self, command, state):
         """Call this after `LineageModel.check_entry`, with the same arguments."""
         lineage = self._lineage
+        is_reveal = isinstance(command, entries.RevealBeacon)
+        self._reveal_count = count = self._reveal_count + 1 if is_reveal else 0
+        require_condition(
+            count <= MAX_CONSECUTIVE_REVEALS, "progress", "%d consecutive reveals", count
+        )
         match command:
             case entries.ApplyOrder(order) if isinstance(order.body.action, AmendAuditPolicy):
                 self._audit_policy = order.body.action.policy
