@@ -4,8 +4,10 @@ import asyncio
 import select
 import socket
 import sys
+import weakref
 from contextlib import ExitStack, closing, suppress
 
+import numpy as np
 import pytest
 import uvloop
 
@@ -14,7 +16,7 @@ from roundledger.network.fair_share import FairShare
 from roundledger.network.http_objects import SEGMENT_BYTES
 from roundledger.network.peer_server import PeerServer
 from roundledger.network.settings import PeerSettings
-from roundledger.protocol.api.stripes import GET_DATASET_CHUNK, DatasetRead
+from roundledger.protocol.api.stripes import GET_DATASET_CHUNK, ByteRange, DatasetRead
 from roundledger.protocol.encoding import encode
 from tests.network.support import (
     DIGEST,
@@ -210,12 +212,14 @@ def test_upload_bytes(open_connections, caplog):
         async with start_http(max_upload_bytes=10_000_000) as fixture:
             sockets = open_connections(fixture.port, 30, UNFINISHED_UPLOAD)
             await wait_until(lambda: fixture.get_metric("requests_total") == 30)
+            await wait_until(lambda: fixture.get_metric("upload_bytes") >= 5_000_000)
             assert fixture.get_metric("upload_bytes") == 5_000_000
             # These exceed their own address's share too, and take turns.
             requests = [Echo(bytes(1_000_000))] * 12
             assert (
                 await asyncio.gather(*(fixture.call(ECHO, item) for item in requests)) == requests
             )
+            await wait_until(lambda: fixture.get_metric("upload_bytes") == 5_000_000)
             for client in sockets:
                 client.close()
             await wait_until(lambda: fixture.get_metric("upload_bytes") == 0)
@@ -229,15 +233,36 @@ def test_download_bytes(open_connections, caplog):
         async with start_http(max_download_bytes=6 * SEGMENT_BYTES) as fixture:
             sockets = open_connections(fixture.port, 30, LARGE_DOWNLOAD)
             await wait_until(lambda: fixture.get_metric("requests_total") == 30)
+            await wait_until(lambda: fixture.get_metric("download_bytes") >= 3 * SEGMENT_BYTES)
             assert fixture.get_metric("download_bytes") == 3 * SEGMENT_BYTES
             reply = await fixture.call(GET_DATASET_CHUNK, DatasetRead(DIGEST, 0))
             assert bytes(reply.data) == OBJECTS[0]
+            await wait_until(lambda: fixture.get_metric("download_bytes") == 3 * SEGMENT_BYTES)
             for client in sockets:
                 client.close()
             await wait_until(lambda: fixture.get_metric("download_bytes") == 0)
 
     uvloop.run(scenario())
     assert not caplog.records
+
+
+def test_slow_downloads_do_not_retain_whole_objects(open_connections):
+    async def scenario():
+        references = []
+
+        async def read_uncached_object(read):
+            data = np.zeros(10 * SEGMENT_BYTES, np.uint8)
+            references.append(weakref.ref(data))
+            return ByteRange(data.data[read.offset :][: read.max_bytes], len(data))
+
+        async with start_http() as fixture:
+            fixture.service.bind(GET_DATASET_CHUNK, read_uncached_object)
+            open_connections(fixture.port, 3, LARGE_DOWNLOAD)
+            await wait_until(lambda: fixture.get_metric("download_bytes") == 3 * SEGMENT_BYTES)
+            assert references
+            assert all(reference() is None for reference in references)
+
+    uvloop.run(scenario())
 
 
 def test_slow_clients_are_disconnected_but_long_polls_are_not(open_connections):

@@ -57,6 +57,9 @@ class ObjectReply:
             raise limits.build_limit_error(address, "max_download_bytes")
         try:
             segment = await self._read_range(self._start, held_bytes)
+            if memoryview(segment.data.obj).nbytes > 2 * SEGMENT_BYTES:
+                # A view would keep the whole object in memory, even after its cache evicts it.
+                segment = ByteRange(memoryview(bytes(segment.data)), segment.total_bytes)
             share.release(address, held_bytes - len(segment.data))
             held_bytes = len(segment.data)
             limits.counters["object_bytes"] += held_bytes
