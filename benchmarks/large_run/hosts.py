@@ -12,8 +12,8 @@ from benchmarks.large_run import worker
 from benchmarks.large_run.records import LedgerRecord, MachineRecord, SlotTimes
 from benchmarks.large_run.workload import Workload, read_workload
 from benchmarks.reporting import count_cores, print_progress
-from roundledger.client.concurrency import TaskScope
 from roundledger.client.connection import connect_run
+from roundledger.concurrency import TaskScope
 from roundledger.harness.fleet import Fleet
 from roundledger.harness.fleet_messages import FleetSettings
 from roundledger.harness.observer import LedgerObserver

@@ -10,7 +10,7 @@ import uvloop
 
 from benchmarks.large_run.records import SlotTimes
 from roundledger.client import events
-from roundledger.client.concurrency import run_concurrently
+from roundledger.concurrency import run_concurrently
 from roundledger.harness.fleet_messages import WorkerCommand
 from roundledger.harness.fleet_worker import FleetWorker, serve_fleet
 from roundledger.harness.scripted import HarnessEvent, ParticipantSpec, ScriptedParticipant

@@ -4,8 +4,8 @@ import asyncio
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from roundledger.client.concurrency import run_concurrently
 from roundledger.client.context import ParticipantSettings
+from roundledger.concurrency import run_concurrently
 from roundledger.harness.behaviors import Leave
 from roundledger.harness.behaviors.base import FakeCreated, ForgeryAnswered
 from roundledger.harness.scripted import ParticipantEnded, ParticipantSpec

@@ -6,7 +6,7 @@ import weakref
 
 import numpy as np
 
-from roundledger.client.concurrency import run_concurrently
+from roundledger.concurrency import run_concurrently
 
 
 def test_cancellation_frees_results_and_frames():

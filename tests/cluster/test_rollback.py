@@ -6,8 +6,8 @@ from contextlib import suppress
 
 import pytest
 
-from roundledger.client.concurrency import TaskScope
 from roundledger.client.invitation import format_invitation
+from roundledger.concurrency import TaskScope
 from roundledger.harness.behaviors import CorruptOperation, Leave
 from roundledger.harness.scripted import ParticipantSpec
 from roundledger.protocol.api.common import Read

@@ -12,9 +12,9 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 from unittest.mock import patch
 
-from roundledger.client.concurrency import TaskScope
 from roundledger.client.invitation import format_invitation
 from roundledger.client.volunteer import join_run
+from roundledger.concurrency import TaskScope
 from roundledger.harness.behaviors import CorruptOperation, Equivocate
 from roundledger.harness.local_run import start_local_run
 from roundledger.owner.creation import create_run

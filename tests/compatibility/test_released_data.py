@@ -5,12 +5,12 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from roundledger.client.concurrency import TaskScope
 from roundledger.client.context import RunResources
 from roundledger.client.invitation import parse_invitation
 from roundledger.client.volunteer import join_run
 from roundledger.client.weights_cache import DEFAULT_CACHE_BYTES, WeightsCache
 from roundledger.client.weights_files import WeightsFiles
+from roundledger.concurrency import TaskScope
 from roundledger.harness.local_run import start_local_run
 from roundledger.harness.scripted import ParticipantSpec
 from roundledger.owner.directory import RunDirectory

@@ -2,12 +2,11 @@
 
 import asyncio
 import math
-from contextlib import suppress
 
-from roundledger.client.concurrency import get_time_ms, run_concurrently
 from roundledger.client.context import ParticipantContext
 from roundledger.client.events import AuditPassed, ChallengeOpened, RequestFailed
 from roundledger.client.reader import Reader
+from roundledger.concurrency import get_monotonic_ms, run_concurrently, wait_for_event
 from roundledger.protocol.api.participation import (
     MAX_PASSES_PER_REQUEST,
     SUBMIT_CHALLENGE,
@@ -118,13 +117,13 @@ class Auditor:
                 await self._queue_event.wait()
             elif not self._host_idle_event.is_set():
                 await self._host_idle_event.wait()
-            elif (delay_ms := self._next_start_ms - get_time_ms()) >= 1:
+            elif (delay_ms := self._next_start_ms - get_monotonic_ms()) >= 1:
                 await asyncio.sleep(delay_ms / 1000)
             else:
                 break
         if max_count := self._context.settings.max_audits_per_round:
             interval_ms = self._context.run.manifest.policy.round_ms / max_count
-            start_ms = max(self._next_start_ms, get_time_ms() - PACING_SLACK_MS)
+            start_ms = max(self._next_start_ms, get_monotonic_ms() - PACING_SLACK_MS)
             self._next_start_ms = start_ms + interval_ms
         return self._queue.pop(0)
 
@@ -162,9 +161,7 @@ class Auditor:
     async def _submit_passes(self) -> None:
         while True:
             await self._pass_event.wait()
-            with suppress(TimeoutError):
-                async with asyncio.timeout(PASS_BATCH_DELAY_MS / 1000):
-                    await self._batch_event.wait()
+            await wait_for_event(self._batch_event, PASS_BATCH_DELAY_MS)
             passes = tuple(self._unsent_passes[:MAX_PASSES_PER_REQUEST])
             del self._unsent_passes[:MAX_PASSES_PER_REQUEST]
             if not self._unsent_passes:

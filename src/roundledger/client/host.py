@@ -3,7 +3,6 @@
 import asyncio
 from dataclasses import dataclass
 
-from roundledger.client.concurrency import TaskScope, get_time_ms
 from roundledger.client.context import ParticipantContext
 from roundledger.client.events import (
     HeaderSigned,
@@ -15,6 +14,7 @@ from roundledger.client.events import (
 )
 from roundledger.client.session import MAX_BACKOFF_MS, MIN_BACKOFF_MS
 from roundledger.client.uploads import Upload
+from roundledger.concurrency import TaskScope, get_monotonic_ms
 from roundledger.protocol.api.participation import Duties
 from roundledger.protocol.api.stripes import ContributionStatus
 from roundledger.protocol.contributions import Header, Slot, compute_trace_commitment
@@ -58,7 +58,7 @@ class Host:
 
     def update_duties(self, duties: Duties) -> None:
         remaining_ms = duties.assignment.remaining_ms if duties.assignment else None
-        self._deadline_ms = None if remaining_ms is None else get_time_ms() + remaining_ms
+        self._deadline_ms = None if remaining_ms is None else get_monotonic_ms() + remaining_ms
         self._duties = duties
         self._reconcile_jobs(duties)
 
@@ -144,4 +144,4 @@ class Host:
     def _get_remaining_ms(self) -> float:
         if self._deadline_ms is None:
             return self._context.run.manifest.policy.round_ms
-        return self._deadline_ms - get_time_ms()
+        return self._deadline_ms - get_monotonic_ms()

@@ -10,7 +10,6 @@ from enum import StrEnum
 from random import Random
 
 from roundledger.client.auditor import Auditor, audit_contribution
-from roundledger.client.concurrency import TaskScope
 from roundledger.client.context import ParticipantContext, ParticipantSettings, RunResources
 from roundledger.client.events import (
     DisputeJoined,
@@ -24,6 +23,7 @@ from roundledger.client.host import Host
 from roundledger.client.responder import DisputeResponder
 from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
+from roundledger.concurrency import TaskScope
 from roundledger.protocol.api.common import MAX_WAIT_MS
 from roundledger.protocol.api.participation import (
     ENROLL,

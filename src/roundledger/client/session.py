@@ -14,7 +14,7 @@ from typing import Any, Generic, cast
 
 from msgspec import Struct, structs
 
-from roundledger.client.concurrency import get_time_ms
+from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import NotFoundError, Position, RequestError, UnavailableError
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport, progress_listener
@@ -99,7 +99,7 @@ class Session:
 
     def suspect_node(self, node_name: str) -> None:
         duration_ms = self.suspicion_ms * self.random.uniform(1, 2)
-        self._suspect_until_ms[node_name] = get_time_ms() + duration_ms
+        self._suspect_until_ms[node_name] = get_monotonic_ms() + duration_ms
 
     def record_success(self, node_name: str, endpoint_name: str, latency_ms: float | None) -> None:
         self._suspect_until_ms.pop(node_name, None)
@@ -118,7 +118,7 @@ class Session:
             code, index = divmod(code, len(remaining))
             ordered.append(remaining.pop(index))
         if self._suspect_until_ms:
-            now_ms = get_time_ms()
+            now_ms = get_monotonic_ms()
             ordered.sort(key=lambda name: max(now_ms, self._suspect_until_ms.get(name, 0)))
         return ordered
 
@@ -140,7 +140,7 @@ class _Call(Generic[RequestT, ReplyT]):
         self._endpoint = endpoint
         self._request = request
         self._verify_reply = verify_reply
-        now_ms = get_time_ms()
+        now_ms = get_monotonic_ms()
         self._wait_end_ms: float = now_ms + getattr(request, "wait_ms", 0)
         # Before this time, silence is no sign of a failure.
         self._reply_due_ms = self._wait_end_ms if hedge_ms is None else now_ms
@@ -148,9 +148,9 @@ class _Call(Generic[RequestT, ReplyT]):
         self._hedge_ms = max(hedge_ms or 0, session.min_hedge_ms, self._slow_latency_ms)
         self._deadline_ms = deadline_ms
         self._minority_count = max(1, (len(node_names) - 1) // 2)
-        self._next_attempt_ms = now_ms
+        self._next_attempt_ms: float = now_ms
         # The earliest time of the next attempt at each node that has none in flight.
-        self._idle_nodes = dict.fromkeys(node_names, now_ms)
+        self._idle_nodes: dict[str, float] = dict.fromkeys(node_names, now_ms)
         # The node name and start time of each attempt in flight, oldest first.
         self._attempts: dict[asyncio.Task[ReplyT | Exception], tuple[str, float]] = {}
         self._nodes_without_failure = set(node_names)
@@ -180,7 +180,7 @@ class _Call(Generic[RequestT, ReplyT]):
             delay_seconds = None
             if node_name is not None:
                 start_ms = max(self._next_attempt_ms, self._idle_nodes[node_name])
-                delay_seconds = max(0, start_ms - get_time_ms()) / 1000
+                delay_seconds = max(0, start_ms - get_monotonic_ms()) / 1000
             if self._attempts:
                 await asyncio.wait(
                     self._attempts, timeout=delay_seconds, return_when=asyncio.FIRST_COMPLETED
@@ -194,7 +194,7 @@ class _Call(Generic[RequestT, ReplyT]):
                 self._start_attempt(node_name)
 
     def _start_attempt(self, node_name: str) -> None:
-        now_ms = get_time_ms()
+        now_ms = get_monotonic_ms()
         del self._idle_nodes[node_name]
         # Not only once the hedge wins: the call may be cancelled, and others start meanwhile.
         for overdue_name, _ in self._attempts.values():
@@ -216,14 +216,14 @@ class _Call(Generic[RequestT, ReplyT]):
     def _postpone_hedge(self, cap_delay_ms: float) -> None:
         """A second transfer would only share this client's slow link with the first."""
         if cap_delay_ms or not self._slow_latency_ms:
-            hedge_time_ms = get_time_ms() + cap_delay_ms + self._hedge_ms
+            hedge_time_ms = get_monotonic_ms() + cap_delay_ms + self._hedge_ms
             self._next_attempt_ms = max(self._next_attempt_ms, hedge_time_ms)
 
     async def _send_request(self, node_name: str) -> ReplyT | Exception:
         """Return errors, because nobody retrieves the exception of an attempt that lost."""
         session, request = self._session, self._request
         progress_listener.set(self._postpone_hedge)
-        wait_ms = max(0, math.ceil(self._wait_end_ms - get_time_ms()))
+        wait_ms = max(0, math.ceil(self._wait_end_ms - get_monotonic_ms()))
         changes: dict[str, Any] = {}
         if getattr(request, "min_log_index", math.inf) < session.position.log_index:
             changes["min_log_index"] = session.position.log_index
@@ -246,7 +246,7 @@ class _Call(Generic[RequestT, ReplyT]):
     def _record_winner(self, winner: asyncio.Task[ReplyT | Exception]) -> None:
         node_name, start_ms = self._attempts.pop(winner)
         # A long poll that ends early says nothing about latency.
-        latency_ms = get_time_ms() - max(start_ms, self._reply_due_ms)
+        latency_ms = get_monotonic_ms() - max(start_ms, self._reply_due_ms)
         self._session.record_success(
             node_name, self._endpoint.name, latency_ms if latency_ms >= 0 else None
         )
@@ -258,7 +258,7 @@ class _Call(Generic[RequestT, ReplyT]):
         if isinstance(error, NotFoundError) and route and route.immutable:
             # Another member of the group may hold the object.
             self._not_found_error = error
-            self._next_attempt_ms = get_time_ms()
+            self._next_attempt_ms = get_monotonic_ms()
         elif isinstance(error, RequestError) and not isinstance(error, UnavailableError):
             self._session.observe_position(error.position)
             raise error
@@ -268,7 +268,7 @@ class _Call(Generic[RequestT, ReplyT]):
             raise self._not_found_error
 
     def _schedule_retry(self, node_name: str, error: Exception) -> None:
-        session, now_ms = self._session, get_time_ms()
+        session, now_ms = self._session, get_monotonic_ms()
         session.suspect_node(node_name)
         if self._first_failure_ms is None:
             self._first_failure_ms = self._next_attempt_ms = now_ms

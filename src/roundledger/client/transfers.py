@@ -7,8 +7,8 @@ from functools import partial
 
 from msgspec import structs
 
-from roundledger.client.concurrency import run_concurrently
 from roundledger.client.session import Session
+from roundledger.concurrency import run_concurrently
 from roundledger.protocol.api import stripes
 from roundledger.protocol.api.stripes import ByteRange, ObjectRead
 from roundledger.protocol.digests import Digest, hash_object

@@ -4,8 +4,8 @@ import asyncio
 from collections.abc import Callable
 from itertools import count
 
-from roundledger.client.concurrency import get_time_ms, run_concurrently
 from roundledger.client.session import Session
+from roundledger.concurrency import get_monotonic_ms, run_concurrently
 from roundledger.protocol.api.common import MAX_WAIT_MS
 from roundledger.protocol.api.stripes import UPLOAD_STRIPE, ContributionStatus, StripeUpload
 from roundledger.protocol.contributions import SignedHeader
@@ -43,12 +43,12 @@ class Upload:
         """Return a status other than `STORED`, or raise an aggregator's final error."""
         rotations = count()
         while True:
-            start_ms = get_time_ms()
+            start_ms = get_monotonic_ms()
             # An aggregator can fail after it stored a stripe, so a repeat prefers other ones.
             status = await self._send_stripes(next(rotations))
             if status is not ContributionStatus.STORED:
                 return status
-            await asyncio.sleep((start_ms + self._compute_hedge_ms() - get_time_ms()) / 1000)
+            await asyncio.sleep((start_ms + self._compute_hedge_ms() - get_monotonic_ms()) / 1000)
 
     async def _send_stripes(self, rotation: int) -> ContributionStatus:
         stripe_count, executor_index = len(self._payloads), self._header.body.executor_index
@@ -84,7 +84,7 @@ class Upload:
             UPLOAD_STRIPE,
             request,
             hedge_ms=hedge_ms,
-            deadline_ms=get_time_ms() + self._get_remaining_ms(),
+            deadline_ms=get_monotonic_ms() + self._get_remaining_ms(),
             rotation=rotation,
         )
         return reply.status

@@ -9,7 +9,6 @@ from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 
-from roundledger.client.concurrency import TaskScope
 from roundledger.client.connection import DEFAULT_RETRY_TIMEOUT_MS, connect_run
 from roundledger.client.context import ParticipantSettings, RunResources
 from roundledger.client.events import ParticipantEvent, RequestFailed
@@ -18,6 +17,7 @@ from roundledger.client.invitation import Invitation
 from roundledger.client.participant import Participant
 from roundledger.client.weights_cache import DEFAULT_CACHE_BYTES, WeightsCache
 from roundledger.client.weights_files import WeightsFiles
+from roundledger.concurrency import TaskScope
 from roundledger.network.http_transport import HttpTransport
 from roundledger.protocol.enrollment import build_enrollment
 from roundledger.protocol.errors import ConfigurationError, VerificationError

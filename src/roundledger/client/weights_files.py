@@ -8,9 +8,9 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import Literal, NoReturn
 
-from roundledger.client.concurrency import run_concurrently
 from roundledger.client.context import RunResources
 from roundledger.client.lineage import Version
+from roundledger.concurrency import run_concurrently
 from roundledger.protocol.encoding import Record, Unsigned, decode, encode
 from roundledger.protocol.errors import DecodingError
 from roundledger.protocol.versions import check_encoded_version

@@ -11,7 +11,7 @@ from contextlib import AsyncExitStack
 from pathlib import Path
 from typing import Any, Self
 
-from roundledger.client.concurrency import TaskScope
+from roundledger.concurrency import TaskScope
 from roundledger.harness.fleet_messages import (
     Action,
     FleetEvent,

@@ -11,11 +11,11 @@ from random import Random
 
 import uvloop
 
-from roundledger.client.concurrency import TaskScope
 from roundledger.client.context import RunResources
 from roundledger.client.executor import ComputePool
 from roundledger.client.volunteer import prepare_program
 from roundledger.client.weights_cache import WeightsCache
+from roundledger.concurrency import TaskScope
 from roundledger.harness.fleet_messages import (
     Action,
     FleetEvent,

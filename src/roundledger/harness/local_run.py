@@ -5,8 +5,8 @@ from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 
-from roundledger.client.concurrency import TaskScope
 from roundledger.client.connection import Connection, connect_run
+from roundledger.concurrency import TaskScope
 from roundledger.harness.cluster import RESTART_INTERVAL_SECONDS, ClusterError, LocalCluster
 from roundledger.harness.fleet import Fleet
 from roundledger.harness.fleet_messages import FleetEvent, FleetSettings

@@ -6,12 +6,12 @@ from random import Random
 
 from msgspec import Struct
 
-from roundledger.client.concurrency import TaskScope
 from roundledger.client.context import ParticipantSettings, RunResources
 from roundledger.client.events import Event, ParticipantEvent
 from roundledger.client.executor import ComputePool, ProgramExecutor
 from roundledger.client.invitation import Invitation
 from roundledger.client.participant import Departure, Participant
+from roundledger.concurrency import TaskScope
 from roundledger.harness.behaviors import AnyBehavior
 from roundledger.harness.behaviors.base import (
     BehaviorContext,

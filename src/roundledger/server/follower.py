@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable
 
+from roundledger.concurrency import get_monotonic_ms
 from roundledger.ledger.state import create_state, decode_state
 from roundledger.ledger.transition import Outcome, apply_entry
 from roundledger.protocol.api import nodes
@@ -11,7 +12,7 @@ from roundledger.protocol.entries import Command
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.rpc import Endpoint, NodeRole, ReplyT, RequestT
 from roundledger.server.node import NodeContext
-from roundledger.server.waiting import AbortableCalls, Batcher, ChangeNotifier, get_monotonic_ms
+from roundledger.server.waiting import AbortableCalls, Batcher, ChangeNotifier
 
 # Polls are short, so that they also detect a replica that has stopped answering.
 POLL_WAIT_MS = 100

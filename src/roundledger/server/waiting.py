@@ -11,10 +11,6 @@ from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport
 ItemT = TypeVar("ItemT")
 
 
-def get_monotonic_ms() -> int:
-    return round(asyncio.get_running_loop().time() * 1000)
-
-
 class ChangeNotifier:
     """Wakes every task that is waiting at the time of `notify`."""
 

@@ -6,10 +6,10 @@ from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
-from roundledger.client.concurrency import run_concurrently
 from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
+from roundledger.concurrency import run_concurrently
 from roundledger.protocol.api.stripes import GET_UPDATES, UpdatesRead
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Buffer

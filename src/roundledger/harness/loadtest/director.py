@@ -7,7 +7,7 @@ from pathlib import Path
 
 from msgspec import structs
 
-from roundledger.client.concurrency import TaskScope
+from roundledger.concurrency import TaskScope
 from roundledger.harness.fleet import Fleet
 from roundledger.harness.loadtest.history import FaultRecord
 from roundledger.harness.loadtest.node_faults import NodeFaults, build_target_table

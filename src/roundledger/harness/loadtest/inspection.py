@@ -4,9 +4,9 @@ import asyncio
 from collections.abc import Iterable, Sequence
 from random import Random
 
-from roundledger.client.concurrency import run_concurrently
 from roundledger.client.reader import Reader
 from roundledger.client.session import Session
+from roundledger.concurrency import run_concurrently
 from roundledger.harness.loadtest.history import FaultRecord
 from roundledger.harness.loadtest.scenario import FaultKind
 from roundledger.protocol.api.stripes import GET_UPDATES, UpdatesRead

@@ -11,10 +11,10 @@ from random import Random
 
 import uvloop
 
-from roundledger.client.concurrency import TaskScope
 from roundledger.client.context import RunResources
 from roundledger.client.executor import ComputePool
 from roundledger.client.weights_cache import WeightsCache
+from roundledger.concurrency import TaskScope
 from roundledger.harness.behaviors import Leave
 from roundledger.harness.behaviors.base import BehaviorContext
 from roundledger.harness.fleet_messages import Action, WorkerCommand, WorkerSetup

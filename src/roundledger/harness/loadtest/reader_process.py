@@ -13,10 +13,10 @@ from pathlib import Path
 import uvloop
 from msgspec import Struct
 
-from roundledger.client.concurrency import TaskScope
 from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.client.transfers import MAX_RANGE_BYTES, Downloader
+from roundledger.concurrency import TaskScope
 from roundledger.harness.loadtest.history import iterate_records, write_records
 from roundledger.harness.loadtest.plan import LoadPlan, read_plan
 from roundledger.harness.loadtest.recording import CallLog, RecordingTransport

@@ -10,10 +10,10 @@ from random import Random
 import uvloop
 from msgspec.structs import replace
 
-from roundledger.client.concurrency import TaskScope
 from roundledger.client.events import WeightsLoaded
 from roundledger.client.reader import Reader
 from roundledger.client.session import Session
+from roundledger.concurrency import TaskScope
 from roundledger.harness.behaviors.base import FakeCreated
 from roundledger.harness.checker import check_history
 from roundledger.harness.fleet import Fleet, FleetError, choose_process_count

@@ -1,6 +1,5 @@
 """When each ledger event happened on this machine's clock, and what waits for one."""
 
-import asyncio
 import itertools
 import time
 from dataclasses import dataclass
@@ -8,6 +7,7 @@ from dataclasses import dataclass
 from roundledger.harness.loadtest.scenario import LedgerEvent
 from roundledger.ledger.state import LedgerState
 from roundledger.ledger.transition import Outcome
+from roundledger.server.waiting import ChangeNotifier
 
 _EVENTS_BY_TAG: dict[object, LedgerEvent] = {event.value: event for event in LedgerEvent}
 
@@ -29,7 +29,7 @@ class Timeline:
         self.events: list[TimedEvent] = []
         self._state = state
         self._epoch = 0
-        self._change_event = asyncio.Event()
+        self._changes = ChangeNotifier()
 
     def observe_entry(self, outcome: Outcome) -> None:
         if outcome.command is None or outcome.rejection:
@@ -46,7 +46,7 @@ class Timeline:
     async def wait_for_event(self, event: LedgerEvent, min_round: int, min_epoch: int = 0) -> None:
         for index in itertools.count():
             if index == len(self.events):
-                await self._change_event.wait()
+                await self._changes.wait_for_change()
             item = self.events[index]
             if item.event is event and item.round_number >= min_round and item.epoch >= min_epoch:
                 return
@@ -75,5 +75,4 @@ class Timeline:
         self.events.append(
             TimedEvent(event, number, state.epoch, now, state.time_ms, state.last_deadline_ms)
         )
-        self._change_event.set()
-        self._change_event = asyncio.Event()
+        self._changes.notify()

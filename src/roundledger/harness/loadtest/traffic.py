@@ -5,7 +5,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 
-from roundledger.client.concurrency import TaskScope, get_time_ms
+from roundledger.concurrency import TaskScope, get_monotonic_ms
 from roundledger.harness.behaviors.base import BehaviorContext, ExecutorWrapper, TransportWrapper
 from roundledger.harness.loadtest.plan import ParticipantPlan
 from roundledger.protocol.api.participation import Duties
@@ -87,7 +87,7 @@ class TrafficTransport(TransportWrapper):
         return reply
 
     async def _traverse_link(self) -> None:
-        if (offline_ms := self._state.offline_until_ms - get_time_ms()) >= 1:
+        if (offline_ms := self._state.offline_until_ms - get_monotonic_ms()) >= 1:
             await asyncio.sleep(offline_ms / 1000)
             raise UnavailableError("the scenario took this participant offline")
         if self._group.round_trip_seconds:
@@ -98,7 +98,7 @@ class TrafficTransport(TransportWrapper):
         if assignment.round_number > state.highest_round:
             state.highest_round = assignment.round_number
             if state.plan.draw_round(assignment.round_number).is_offline:
-                state.offline_until_ms = get_time_ms() + (assignment.remaining_ms or 0)
+                state.offline_until_ms = get_monotonic_ms() + (assignment.remaining_ms or 0)
 
     def _schedule_kill(self, upload: StripeUpload) -> None:
         state, round_number = self._state, upload.header.body.slot.round_number

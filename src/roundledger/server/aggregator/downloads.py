@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Callable
 from contextlib import suppress
 
-from roundledger.client.concurrency import TaskScope
+from roundledger.concurrency import TaskScope
 from roundledger.protocol.api.stripes import ByteRange, ObjectRead, RangeRead, UpdatesRead
 from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.digests import Digest

@@ -4,6 +4,7 @@ import math
 from bisect import bisect_left
 from typing import NamedTuple, Protocol
 
+from roundledger.concurrency import get_monotonic_ms
 from roundledger.ledger.admission import Admission
 from roundledger.ledger.duties import build_assignment
 from roundledger.ledger.state import Round
@@ -18,7 +19,6 @@ from roundledger.protocol.rpc import NodeRole
 from roundledger.server.caching import LruCache, SingleFlight
 from roundledger.server.follower import LedgerFollower
 from roundledger.server.node import NodeContext
-from roundledger.server.waiting import get_monotonic_ms
 
 MAX_CACHED_FINAL_ROUNDS = 8
 MAX_CONCURRENT_ROUND_READS = 128

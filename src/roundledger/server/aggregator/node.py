@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Awaitable, Callable
 from functools import partial
 
-from roundledger.client.concurrency import run_concurrently
+from roundledger.concurrency import run_concurrently
 from roundledger.protocol.api import stripes
 from roundledger.protocol.api.stripes import ByteRange, DatasetRead
 from roundledger.protocol.encoding import encode

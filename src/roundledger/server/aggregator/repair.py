@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 from itertools import islice
 
-from roundledger.client.concurrency import run_concurrently
+from roundledger.concurrency import run_concurrently
 from roundledger.ledger.state import Round
 from roundledger.protocol.api.nodes import REEXECUTE_STRIPE, ReexecuteRequest
 from roundledger.protocol.api.reads import Phase

@@ -4,12 +4,12 @@ import asyncio
 from collections.abc import Sequence
 from typing import NoReturn
 
+from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.api.nodes import REPORT_STRIPES, AggregatorReport
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.ledger_view import LedgerView
 from roundledger.server.aggregator.member import GroupMember, SharedComponents
 from roundledger.server.aggregator.settings import AggregatorSettings
-from roundledger.server.waiting import get_monotonic_ms
 from roundledger.storage.disk import StorageError
 
 # Short, because the first commit after a failover waits for the reports.

@@ -5,6 +5,7 @@ from collections.abc import AsyncIterator, Iterator, Sequence
 from contextlib import suppress
 from typing import TypeVar
 
+from roundledger.concurrency import get_monotonic_ms
 from roundledger.ledger.state import Round
 from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.digests import DIGEST_BYTES, Digest
@@ -20,7 +21,6 @@ from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.server.aggregator.tasks import ChangeSignal
 from roundledger.server.caching import LruCache
 from roundledger.server.node import NodeContext
-from roundledger.server.waiting import get_monotonic_ms
 from roundledger.storage.disk import DamagedRecordError, MissingFileError, StorageError
 from roundledger.training.aggregation import StripeSum
 from roundledger.training.codecs import create_codec

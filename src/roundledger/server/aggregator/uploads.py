@@ -1,8 +1,8 @@
 """Answers the upload of one stripe of an update."""
 
 import asyncio
-from contextlib import suppress
 
+from roundledger.concurrency import wait_for_event
 from roundledger.ledger.admission import Admission, judge_header
 from roundledger.protocol.api.common import MAX_WAIT_MS
 from roundledger.protocol.api.stripes import ContributionStatus, StripeUpload, UploadReply
@@ -109,9 +109,7 @@ class UploadHandler:
             self._pending.replicate(pending, upload.payload)
         )
         if is_durable and upload.wait_ms:
-            with suppress(TimeoutError):
-                async with asyncio.timeout(min(upload.wait_ms, MAX_WAIT_MS) / 1000):
-                    await pending.resolution.wait()
+            await wait_for_event(pending.resolution, min(upload.wait_ms, MAX_WAIT_MS))
         admission = judge_header(self._ledger.state, upload.header.body)
         # A resolved header is admissible again only if a rollback has reopened its round.
         if admission is Admission.ADMISSIBLE and (not is_durable or pending.resolution.is_set()):

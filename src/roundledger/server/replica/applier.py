@@ -5,6 +5,7 @@ import logging
 from collections.abc import Callable, Hashable
 from typing import Any, TypeVar, cast
 
+from roundledger.concurrency import get_monotonic_ms
 from roundledger.ledger.transition import Outcome, apply_entry
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.replies import EpochSupersededError, UnavailableError
@@ -13,7 +14,7 @@ from roundledger.server.replica.history import HistoryStore
 from roundledger.server.replica.peer_api import PEER_TIMEOUT_MS
 from roundledger.server.replica.settings import ReplicaSettings
 from roundledger.server.replica.snapshots import SNAPSHOT_NAME, Snapshot, encode_snapshot
-from roundledger.server.waiting import ChangeNotifier, get_monotonic_ms
+from roundledger.server.waiting import ChangeNotifier
 from roundledger.storage.disk import Disk, StorageError
 from roundledger.storage.snapshot import write_snapshot
 

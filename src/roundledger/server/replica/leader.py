@@ -6,6 +6,7 @@ from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 
+from roundledger.concurrency import get_monotonic_ms
 from roundledger.ledger.disputes import check_challenge
 from roundledger.ledger.participants import check_enrollment, check_order
 from roundledger.ledger.state import LedgerState, RejectedCommandError
@@ -22,7 +23,6 @@ from roundledger.server.replica.cluster import BRIEF_WAIT_MS, Cluster
 from roundledger.server.replica.peer_api import PEER_TIMEOUT_MS, LeaderView, LivenessReport
 from roundledger.server.replica.planner import LIVENESS_TIMEOUT_MS, Planner
 from roundledger.server.replica.settings import ReplicaSettings
-from roundledger.server.waiting import get_monotonic_ms
 
 logger = logging.getLogger(__name__)
 

@@ -3,13 +3,12 @@
 import asyncio
 from collections import Counter
 from collections.abc import Callable
-from contextlib import suppress
 
+from roundledger.concurrency import get_monotonic_ms, wait_for_event
 from roundledger.protocol.api.participation import Presence
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.replica.cluster import Cluster
 from roundledger.server.replica.peer_api import LEADER_REPORT_LIVENESS, LeaderView, LivenessReport
-from roundledger.server.waiting import get_monotonic_ms
 
 # New presences are reported after the shortest interval, and all presences after the longest.
 MIN_REPORT_INTERVAL_MS = 10
@@ -52,9 +51,7 @@ class LivenessReporter:
     async def _send_reports(self) -> None:
         reported_term, full_report_due_ms = None, 0
         while True:
-            with suppress(TimeoutError):
-                async with asyncio.timeout(VIEW_INTERVAL_MS / 1000):
-                    await self._has_news.wait()
+            await wait_for_event(self._has_news, VIEW_INTERVAL_MS)
             self._has_news.clear()
             presences, self._new_presences = self._new_presences, []
             term, now_ms = self._cluster.log.term, get_monotonic_ms()

@@ -8,7 +8,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from roundledger.client.concurrency import get_time_ms
+from roundledger.concurrency import get_monotonic_ms
 from roundledger.consensus.core import Consensus
 from roundledger.consensus.leadership import Leadership
 from roundledger.consensus.log import LogDivergedError, StoredState
@@ -133,7 +133,7 @@ class ReplicatedLog:
             and core.own.is_active
             and self.applied_index >= core.rejoin_index > self._snapshot_index
             and self._read_error is None
-            and core.has_quorum_contact(get_time_ms())
+            and core.has_quorum_contact(get_monotonic_ms())
         )
 
     def is_ready_leader(self) -> bool:
@@ -143,7 +143,7 @@ class ReplicatedLog:
         return is_current and self.is_available()
 
     def get_status(self) -> LogStatus:
-        replicas = self._core.get_health(get_time_ms())
+        replicas = self._core.get_health(get_monotonic_ms())
         is_available = self.is_available()
         waiting_for, stall_reason = explain_stall(replicas, self.leader_index)
         return LogStatus(
@@ -269,7 +269,7 @@ class ReplicatedLog:
         while self._fatal_error is None:
             if self._core.own.is_active:
                 self._require_snapshot_entries(self._core.rejoin_index - 1)
-            self._core.tick(get_time_ms())
+            self._core.tick(get_monotonic_ms())
             self._flush_core()
             await asyncio.sleep(tick_seconds)
         raise self._fatal_error
@@ -290,19 +290,19 @@ class ReplicatedLog:
                     if not (write := self._core.begin_write()):
                         continue
                     await asyncio.to_thread(store.write, write)
-                self._core.end_write(True, get_time_ms())
+                self._core.end_write(True, get_monotonic_ms())
                 self._flush_core()
             except StorageError as error:
                 if not self._core.own.is_disk_failing:
                     logger.error("cannot write the replicated log: %s", error)
-                self._core.end_write(False, get_time_ms())
+                self._core.end_write(False, get_monotonic_ms())
                 self._flush_core()
                 await asyncio.sleep(self._settings.retry_interval_ms / 1000)
 
     def _flush_core(self, caller_index: int | None = None) -> list[VoteReply | AppendReply]:
         """Act on the core's output. The replies for `caller_index` are returned, not sent."""
         replies = []
-        for envelope in self._core.take_envelopes(get_time_ms()):
+        for envelope in self._core.take_envelopes(get_monotonic_ms()):
             message = envelope.message
             if envelope.target_index == caller_index and isinstance(
                 message, VoteReply | AppendReply
@@ -328,7 +328,7 @@ class ReplicatedLog:
 
     def _receive_message(self, message: PeerMessage) -> None:
         try:
-            self._core.receive(message, get_time_ms())
+            self._core.receive(message, get_monotonic_ms())
         except LogDivergedError as error:
             self._fatal_error, self._reader = error, None
 

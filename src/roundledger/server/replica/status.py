@@ -1,5 +1,6 @@
 """The status read, which a replica answers even while it does not serve."""
 
+from roundledger.concurrency import get_monotonic_ms
 from roundledger.ledger import conditions
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.api.common import Read
@@ -7,7 +8,6 @@ from roundledger.protocol.api.reads import Blocker, NodeHealth, Status
 from roundledger.server.replica.applier import Applier
 from roundledger.server.replica.cluster import Cluster
 from roundledger.server.replica.liveness import LivenessReporter
-from roundledger.server.waiting import get_monotonic_ms
 
 # How long one reply is shared while no entry is applied.
 STATUS_LIFETIME_MS = 50

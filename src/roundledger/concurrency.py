@@ -1,7 +1,8 @@
-"""Structured concurrency that raises plain exceptions, which callers can match by type."""
+"""Tasks, timeouts and the clock, for the asyncio code of nodes and clients alike."""
 
 import asyncio
 from collections.abc import Coroutine, Iterable
+from contextlib import suppress
 from types import TracebackType
 from typing import Any, Self, TypeVar
 
@@ -57,6 +58,13 @@ async def run_concurrently(coroutines: Iterable[Coroutine[Any, Any, T]]) -> list
         return [await task for task in tasks]
 
 
-def get_time_ms() -> float:
-    """Return the event loop's monotonic time."""
-    return asyncio.get_running_loop().time() * 1000
+async def wait_for_event(event: asyncio.Event, timeout_ms: int) -> None:
+    """Return once `event` is set, or after `timeout_ms`."""
+    with suppress(TimeoutError):
+        async with asyncio.timeout(timeout_ms / 1000):
+            await event.wait()
+
+
+def get_monotonic_ms() -> int:
+    """Return the event loop's time, which the simulator controls."""
+    return round(asyncio.get_running_loop().time() * 1000)
