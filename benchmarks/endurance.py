@@ -41,9 +41,9 @@ from roundledger.owner.settings import (
 from roundledger.protocol.api.participation import MAX_AUDIT_CAPACITY
 from roundledger.protocol.rpc import NodeRole
 from roundledger.training.dataset import load_default_text
+from roundledger.training.layout import get_update_bytes
 from roundledger.training.warmup import compile_kernels
 from roundledger.verify.export import export_run
-from roundledger.verify.export_directory import get_update_bytes
 from roundledger.verify.replay import replay_export
 
 PERIOD_COUNT = 10

@@ -4,6 +4,7 @@ Without `--export`, the input comes from `roundledger demo` and is deleted after
 """
 
 from roundledger.network.runtime import limit_blas_threads
+from roundledger.training.layout import get_update_bytes
 
 limit_blas_threads()
 
@@ -33,7 +34,7 @@ from roundledger.protocol.digests import hash_object
 from roundledger.training.aggregation import StripeSum
 from roundledger.training.execution import execute_contribution
 from roundledger.training.registry import build_initial_weights, load_program
-from roundledger.verify.export_directory import ExportDirectory, get_update_bytes, open_export
+from roundledger.verify.export_directory import ExportDirectory, open_export
 from roundledger.verify.ledger_scan import scan_ledger
 from roundledger.verify.replay import replay_export
 

@@ -20,6 +20,7 @@ from roundledger.protocol.recipe import CodecName, CodecSpec
 from roundledger.protocol.replies import EpochSupersededError
 from roundledger.training.aggregation import hash_weights
 from roundledger.training.dataset import PartialDataset
+from roundledger.training.layout import get_delta_bytes
 from roundledger.training.registry import build_recipe
 from tests.client.scenarios import ROUND_MS, create_cluster
 from tests.simulation.disk import MemoryDisk
@@ -65,7 +66,7 @@ class Scenario:
         self.session = Session(self.transport, names, random)
         self.downloader = Downloader(self.session, self.manifest)
         self.cache = WeightsCache(recipe, max_bytes=1)
-        self.delta_bytes = self.downloader.get_delta_bytes(0)
+        self.delta_bytes = get_delta_bytes(self.downloader.manifest.recipe, 0)
         self.run = self.cluster.loop.run_until_complete
 
     async def start_cluster(self):

@@ -17,8 +17,8 @@ from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.protocol.rpc import Endpoint, NodeRole
-from roundledger.training.codecs import create_codec
 from roundledger.training.dataset import DatasetChunk, PartialDataset
+from roundledger.training.layout import get_delta_bytes, get_weights_bytes
 
 MAX_RANGE_BYTES = 1024 * 1024
 # An interrupted download loses only the ranges in flight, so small snapshots are split as well.
@@ -62,16 +62,9 @@ class Downloader:
         self._recipe = manifest.recipe
         self._request_permits = asyncio.Semaphore(MAX_PARALLEL_REQUESTS)
 
-    def get_weights_bytes(self, stripe_index: int) -> int:
-        return 4 * len(self._recipe.get_stripe_range(stripe_index))
-
-    def get_delta_bytes(self, stripe_index: int) -> int:
-        parameter_count = len(self._recipe.get_stripe_range(stripe_index))
-        return create_codec(self._recipe.delta_codec).get_encoded_bytes(parameter_count)
-
     def plan_weights(self, stripe_index: int, round_number: int, digest: Digest) -> Download:
         """Return an empty download of one stripe of the weights that `round_number` produced."""
-        total_bytes = self.get_weights_bytes(stripe_index)
+        total_bytes = get_weights_bytes(self._recipe, stripe_index)
         range_bytes = max(MIN_SNAPSHOT_RANGE_BYTES, total_bytes // MIN_SNAPSHOT_RANGE_COUNT)
         request = ObjectRead(stripe_index, round_number, digest)
         return Download(
@@ -80,7 +73,7 @@ class Downloader:
 
     async def fetch_delta(self, stripe_index: int, round_number: int, digest: Digest) -> Buffer:
         request = ObjectRead(stripe_index, round_number, digest)
-        download = Download(stripes.GET_DELTA, request, self.get_delta_bytes(stripe_index))
+        download = Download(stripes.GET_DELTA, request, get_delta_bytes(self._recipe, stripe_index))
         return await self.complete_download(download)
 
     async def fill_dataset(self, dataset: PartialDataset, byte_ranges: Iterable[range]) -> None:

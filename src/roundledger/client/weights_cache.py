@@ -12,8 +12,6 @@ from contextlib import suppress
 from operator import itemgetter
 from weakref import WeakKeyDictionary
 
-import numpy as np
-
 from roundledger.client.lineage import DeltaStep, Lineage, Version
 from roundledger.client.reader import Reader
 from roundledger.client.transfers import Download, Downloader
@@ -22,12 +20,11 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.merkle import compute_merkle_root
-from roundledger.protocol.recipe import Recipe
+from roundledger.protocol.recipe import WEIGHT_BYTES, Recipe
 from roundledger.protocol.replies import Assignment, EpochSupersededError, NotFoundError
-from roundledger.training.aggregation import deserialize_weights, hash_weights
-from roundledger.training.codecs import create_codec
+from roundledger.training.aggregation import apply_delta, deserialize_weights, hash_weights
 from roundledger.training.codecs.base import Int32Array
-from roundledger.training.memory import allocate_array
+from roundledger.training.layout import get_delta_bytes, get_weights_bytes
 from roundledger.training.weights import Weights
 
 DEFAULT_CACHE_BYTES = 1024**3
@@ -70,9 +67,11 @@ class WeightsCache:
         *,
         transfers_every_delta: bool = False,
     ) -> None:
-        version_count = min(MAX_VERSION_COUNT, max(1, max_bytes // (4 * recipe.parameter_count)))
+        version_count = min(
+            MAX_VERSION_COUNT, max(1, max_bytes // (WEIGHT_BYTES * recipe.parameter_count))
+        )
         self._stripes = [_Stripe(index, version_count) for index in range(recipe.stripe_count)]
-        self._delta_codec = create_codec(recipe.delta_codec)
+        self._recipe = recipe
         self._transfers_every_delta = transfers_every_delta
         self._transferred_versions: WeakKeyDictionary[Downloader, Version] = WeakKeyDictionary()
         self._lineage = Lineage()
@@ -138,8 +137,8 @@ class WeightsCache:
         if stripe.partial_snapshot:
             with suppress(NotFoundError):
                 await _fetch_snapshot(downloader, stripe, *stripe.partial_snapshot)
-        weights_bytes = downloader.get_weights_bytes(stripe.index)
-        max_step_count = -(-weights_bytes // downloader.get_delta_bytes(stripe.index))
+        weights_bytes = get_weights_bytes(self._recipe, stripe.index)
+        max_step_count = -(-weights_bytes // get_delta_bytes(self._recipe, stripe.index))
         path = self._lineage.find_path(stripe.versions, target)
         nearby_rounds = [
             version.round_number
@@ -208,9 +207,7 @@ class WeightsCache:
     def _apply_delta(
         self, values: Int32Array, delta: Buffer, sign: int
     ) -> tuple[Int32Array, Digest]:
-        result = allocate_array(len(values), np.int32)
-        result[:] = values
-        self._delta_codec.accumulate([delta], result, sign)
+        result = apply_delta(self._recipe, values, delta, sign)
         result.flags.writeable = False
         return result, hash_weights(result)
 

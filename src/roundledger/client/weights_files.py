@@ -18,8 +18,8 @@ from roundledger.storage.disk import Disk, StorageError
 from roundledger.storage.segment import SegmentFile
 from roundledger.storage.snapshot import replace_segment
 from roundledger.training.aggregation import deserialize_weights, serialize_weights
-from roundledger.training.codecs import create_codec
 from roundledger.training.codecs.base import Int32Array
+from roundledger.training.layout import get_delta_bytes
 
 SAVE_INTERVAL_MS = 30_000
 # A stripe is written again when the deltas since its saved version reach this share of its size.
@@ -68,7 +68,7 @@ class WeightsFiles:
             return
         version, values = newest
         round_count = version.round_number - self._saved_rounds.get(stripe_index, 0)
-        delta_bytes = create_codec(self._recipe.delta_codec).get_encoded_bytes(len(values))
+        delta_bytes = get_delta_bytes(self._recipe, stripe_index)
         if round_count * delta_bytes >= MAX_CATCH_UP_FRACTION * values.nbytes:
             await asyncio.to_thread(self._write_stripe, _Label(1, stripe_index, version), values)
             self._saved_rounds[stripe_index] = version.round_number

@@ -9,6 +9,8 @@ from roundledger.protocol.encoding import Label, Positive, Record, Unsigned
 # Codecs and the norm cap work on chunks, and stripes start at chunk boundaries. The stripe layout
 # therefore has no effect on the trained weights.
 CHUNK_PARAMETERS = 4096
+# A weight is a little-endian int32.
+WEIGHT_BYTES = 4
 MAX_STRIPE_COUNT = 4096
 MAX_VALUE_BITS = 8
 MAX_RATE_SHIFT = 16

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING
 
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.recipe import WEIGHT_BYTES
 from roundledger.protocol.rpc import NodeRole
 from roundledger.server.config import NodeConfig, NodeDirectory
 from roundledger.server.node import Node, NodeContext
@@ -15,8 +16,6 @@ from roundledger.storage.local_files import read_file
 if TYPE_CHECKING:
     import numpy as np
     from numpy.typing import NDArray
-
-_BYTES_PER_WEIGHT = 4
 
 
 def build_node(directory: NodeDirectory, config: NodeConfig, context: NodeContext) -> Node:
@@ -43,7 +42,7 @@ def _build_aggregator(directory: NodeDirectory, config: NodeConfig, context: Nod
     def load_initial_weights(stripe_index: int) -> "NDArray[np.int32]":
         path = directory.get_initial_weights_path(stripe_index)
         weight_count = len(manifest.recipe.get_stripe_range(stripe_index))
-        data = read_file(path, weight_count * _BYTES_PER_WEIGHT)
+        data = read_file(path, weight_count * WEIGHT_BYTES)
         if hash_object(data) != manifest.initial_checkpoint.stripe_weights[stripe_index]:
             raise ConfigurationError(f"{path} does not match the manifest's initial checkpoint")
         return deserialize_weights(data)

@@ -209,10 +209,11 @@ def _step_optimizer(
     return StripeState(weights, optimizer), b"".join(delta_blocks)
 
 
-def apply_delta(recipe: Recipe, weights: Int32Array, payload: Buffer) -> Int32Array:
-    """Return a new array with one stripe's next weights. The caller checks their digest."""
-    next_weights = weights.astype(np.int32, casting="safe")
-    create_codec(recipe.delta_codec).accumulate([payload], next_weights)
+def apply_delta(recipe: Recipe, weights: Int32Array, payload: Buffer, sign: int = 1) -> Int32Array:
+    """Return `weights` plus `sign` times a delta, as a new array. The caller checks its digest."""
+    next_weights = allocate_array(len(weights), np.int32)
+    np.copyto(next_weights, weights, casting="safe")
+    create_codec(recipe.delta_codec).accumulate([payload], next_weights, sign)
     return next_weights
 
 

@@ -1,7 +1,8 @@
-"""The division of parameters into stripes, and the assignment of stripes to aggregators."""
+"""The division of parameters into stripes, their sizes, and their assignment to aggregators."""
 
 from roundledger.protocol.errors import ConfigurationError
-from roundledger.protocol.recipe import CHUNK_PARAMETERS, MAX_STRIPE_COUNT
+from roundledger.protocol.recipe import CHUNK_PARAMETERS, MAX_STRIPE_COUNT, WEIGHT_BYTES, Recipe
+from roundledger.training.codecs import create_codec
 
 
 def compute_stripe_bounds(parameter_count: int, stripe_count: int) -> tuple[int, ...]:
@@ -15,6 +16,20 @@ def compute_stripe_bounds(parameter_count: int, stripe_count: int) -> tuple[int,
         )
     first_chunks = (index * chunk_count // stripe_count for index in range(stripe_count))
     return (*(chunk_index * CHUNK_PARAMETERS for chunk_index in first_chunks), parameter_count)
+
+
+def get_weights_bytes(recipe: Recipe, stripe_index: int) -> int:
+    return WEIGHT_BYTES * len(recipe.get_stripe_range(stripe_index))
+
+
+def get_update_bytes(recipe: Recipe, stripe_index: int) -> int:
+    parameter_count = len(recipe.get_stripe_range(stripe_index))
+    return create_codec(recipe.update_codec).get_encoded_bytes(parameter_count)
+
+
+def get_delta_bytes(recipe: Recipe, stripe_index: int) -> int:
+    parameter_count = len(recipe.get_stripe_range(stripe_index))
+    return create_codec(recipe.delta_codec).get_encoded_bytes(parameter_count)
 
 
 def compute_stripe_groups(

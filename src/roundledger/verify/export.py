@@ -20,13 +20,13 @@ from roundledger.protocol.replies import Position
 from roundledger.protocol.versions import FormatVersionError
 from roundledger.storage.local_files import replace_file, write_file
 from roundledger.training.dataset import PartialDataset
+from roundledger.training.layout import get_update_bytes
 from roundledger.training.registry import load_program
 from roundledger.verify.certificates import VerifiedCertificate
 from roundledger.verify.downloads import fetch_verified_certificate
 from roundledger.verify.export_directory import (
     MANIFEST_NAME,
     ExportDirectory,
-    get_update_bytes,
     open_export,
     sum_update_file,
 )

@@ -23,6 +23,7 @@ from roundledger.training.aggregation import StripeSum, deserialize_weights
 from roundledger.training.codecs import create_codec
 from roundledger.training.codecs.base import Int32Array
 from roundledger.training.dataset import WholeDataset, verify_text
+from roundledger.training.layout import get_delta_bytes, get_update_bytes, get_weights_bytes
 from roundledger.verify.certificates import VerifiedCertificate, verify_certificate
 from roundledger.verify.proof_files import CERTIFICATE_NAME, CertificateEvidence, read_proof_file
 from roundledger.verify.reporting import label_errors
@@ -40,11 +41,6 @@ class _ManifestFile(Record, frozen=True):
 
 class _LedgerSegment(Record, frozen=True):
     entries: Annotated[Sequence[bytes], msgspec.Meta(min_length=1)]
-
-
-def get_update_bytes(recipe: Recipe, stripe_index: int) -> int:
-    parameter_count = len(recipe.get_stripe_range(stripe_index))
-    return create_codec(recipe.update_codec).get_encoded_bytes(parameter_count)
 
 
 def sum_update_file(
@@ -130,15 +126,13 @@ class ExportDirectory:
             return verify_text(spec, read_file(self.dataset_path, spec.byte_count))
 
     def read_delta(self, stripe_index: int, digest: Digest) -> bytes:
-        recipe = self.run.manifest.recipe
-        parameter_count = len(recipe.get_stripe_range(stripe_index))
-        byte_count = create_codec(recipe.delta_codec).get_encoded_bytes(parameter_count)
+        byte_count = get_delta_bytes(self.run.manifest.recipe, stripe_index)
         return _read_object(self.get_delta_path(digest), digest, byte_count)
 
     def read_initial_weights(self, stripe_index: int) -> Int32Array:
         manifest, path = self.run.manifest, self.get_initial_weights_path(stripe_index)
         digest = manifest.initial_checkpoint.stripe_weights[stripe_index]
-        byte_count = 4 * len(manifest.recipe.get_stripe_range(stripe_index))
+        byte_count = get_weights_bytes(manifest.recipe, stripe_index)
         return deserialize_weights(_read_object(path, digest, byte_count))
 
     def iterate_entries(self, as_of: ChainLink) -> Iterator[bytes]:

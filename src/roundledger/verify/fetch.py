@@ -14,6 +14,7 @@ from roundledger.protocol.checkpoints import Checkpoint, build_checkpoint
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.manifest import Run
+from roundledger.protocol.recipe import WEIGHT_BYTES
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport
 from roundledger.storage.local_files import write_file
 from roundledger.verify.certificates import VerifiedCertificate
@@ -80,7 +81,9 @@ async def fetch_checkpoint(
             raise ConfigurationError(f"{output_directory / name} exists; choose another directory")
     round_number, checkpoint, certificate = await _select_checkpoint(session, run, selection)
     recipe = run.manifest.recipe
-    transport = _MeteredTransport(session.transport, 4 * recipe.parameter_count, report_progress)
+    transport = _MeteredTransport(
+        session.transport, WEIGHT_BYTES * recipe.parameter_count, report_progress
+    )
     metered_session = Session(
         transport, session.replica_names, session.random, retry_timeout_ms=session.retry_timeout_ms
     )

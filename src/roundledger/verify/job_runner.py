@@ -15,6 +15,7 @@ import msgspec
 
 from roundledger.network.runtime import limit_blas_threads, tune_garbage_collector
 from roundledger.protocol.errors import RoundledgerError, VerificationError
+from roundledger.protocol.recipe import WEIGHT_BYTES
 from roundledger.verify.export_directory import ExportDirectory, open_export
 from roundledger.verify.jobs import AnyJob, JobContext
 
@@ -42,7 +43,7 @@ def choose_process_count(
 ) -> int:
     """Return 0 if the jobs should run in the calling threads."""
     recipe = directory.run.manifest.recipe
-    input_bytes = 4 * recipe.parameter_count + reexecute * recipe.dataset.byte_count
+    input_bytes = WEIGHT_BYTES * recipe.parameter_count + reexecute * recipe.dataset.byte_count
     min_count = MIN_REEXECUTED_PER_PROCESS if reexecute else MIN_SUMMED_PER_PROCESS
     process_count = min(core_count, contribution_count // min_count)
     return process_count if process_count > 1 and input_bytes <= MAX_WORKER_INPUT_BYTES else 0

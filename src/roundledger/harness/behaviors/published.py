@@ -12,7 +12,7 @@ from roundledger.protocol.digests import hash_object
 from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.merkle import MerkleTree
 from roundledger.protocol.replies import NotFoundError
-from roundledger.training.codecs import create_codec
+from roundledger.training.layout import get_update_bytes
 
 RETRY_INTERVAL_MS = 50
 
@@ -46,9 +46,7 @@ async def fetch_uploads(
     header = min(headers, key=lambda item: rank_host(item.body.slot.host_index))
     recipe, payloads = manifest.recipe, []
     for index, result in enumerate(commit.results):
-        size = create_codec(recipe.update_codec).get_encoded_bytes(
-            len(recipe.get_stripe_range(index))
-        )
+        size = get_update_bytes(recipe, index)
         request = UpdatesRead(
             index,
             round_number,

@@ -10,8 +10,9 @@ from roundledger.harness.checker.violations import Check, ViolationLog
 from roundledger.network.runtime import count_usable_cores
 from roundledger.protocol.contributions import Header
 from roundledger.training.execution import Execution
+from roundledger.training.layout import get_update_bytes
 from roundledger.training.sequential import SequentialRun
-from roundledger.verify.export_directory import ExportDirectory, get_update_bytes
+from roundledger.verify.export_directory import ExportDirectory
 
 
 def check_rederived_rounds(

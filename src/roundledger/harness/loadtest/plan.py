@@ -10,7 +10,7 @@ from msgspec import Struct
 from roundledger.harness.loadtest.history import iterate_records
 from roundledger.harness.loadtest.scenario import ParticipantGroup, Scenario
 from roundledger.protocol.manifest import Manifest
-from roundledger.protocol.recipe import CodecSpec
+from roundledger.protocol.recipe import WEIGHT_BYTES, CodecSpec
 from roundledger.training.codecs import create_codec
 
 PLAN_FILE = "plan.bin"
@@ -99,7 +99,7 @@ class ParticipantPlan:
         delta_seconds = self._count_encoded_bytes(recipe.delta_codec) / download_rate
         upload_seconds = self._count_encoded_bytes(recipe.update_codec) / upload_rate
         upload_seconds += ROUND_TRIPS_PER_SLOT * group.round_trip_seconds
-        start_seconds = 4 * recipe.parameter_count / download_rate
+        start_seconds = WEIGHT_BYTES * recipe.parameter_count / download_rate
         start_seconds += ROUND_TRIPS_PER_START * group.round_trip_seconds
 
         due_rounds = []

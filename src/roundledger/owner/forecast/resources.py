@@ -7,6 +7,7 @@ from msgspec import Struct
 from roundledger.owner.forecast.model import Workload
 from roundledger.owner.placement import plan_placement
 from roundledger.owner.settings import RunSettings
+from roundledger.protocol.recipe import WEIGHT_BYTES
 from roundledger.training.codecs import create_codec
 
 SECONDS_PER_DAY = 86_400
@@ -59,7 +60,7 @@ def forecast_resources(settings: RunSettings, workload: Workload) -> ResourceFor
         parameter_count=recipe.parameter_count,
         update_bytes=sum(update_sizes),
         delta_bytes=sum(delta_sizes),
-        weights_bytes=4 * recipe.parameter_count,
+        weights_bytes=WEIGHT_BYTES * recipe.parameter_count,
         rounds_per_day=rounds_per_day,
         host_upload_bytes_per_day=upload_bytes,
         host_download_bytes_per_day=download_bytes,

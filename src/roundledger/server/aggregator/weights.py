@@ -10,6 +10,7 @@ from typing import NamedTuple
 from roundledger.protocol.checkpoints import build_checkpoint
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.history import CommittedRound
+from roundledger.protocol.recipe import WEIGHT_BYTES
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.derivation import Deriver
 from roundledger.server.aggregator.history_store import StripeCommit
@@ -23,7 +24,6 @@ from roundledger.training.codecs.base import Int32Array
 MAX_CONCURRENT_AUDIT_REBUILDS = 2
 MAX_CONCURRENT_HISTORY_REBUILDS = 1
 MAX_QUEUED_HISTORY_REBUILDS = 32
-WEIGHT_BYTES = 4
 
 
 class _RoundWeights(NamedTuple):
