@@ -16,9 +16,8 @@ from roundledger.client.context import ParticipantSettings
 from roundledger.client.invitation import Invitation, parse_invitation
 from roundledger.client.participant import Departure
 from roundledger.client.weights_cache import DEFAULT_CACHE_BYTES
-from roundledger.network.settings import MEBIBYTE
 from roundledger.protocol.api.participation import MAX_AUDIT_CAPACITY
-from roundledger.protocol.encoding import MAX_INTEGER
+from roundledger.protocol.encoding import MAX_INTEGER, MEBIBYTE
 from roundledger.protocol.errors import ConfigurationError
 
 _BYTES_PER_MEGABIT = 125_000

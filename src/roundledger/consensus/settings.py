@@ -2,9 +2,8 @@
 
 from msgspec import Struct
 
-from roundledger.protocol.encoding import Positive
+from roundledger.protocol.encoding import MEBIBYTE, Positive
 
-MIB = 1024 * 1024
 MIN_HEARTBEATS_PER_ELECTION_TIMEOUT = 4
 
 
@@ -24,11 +23,11 @@ class LogSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # The delay between two batches that are read again to find damage.
     scrub_interval_ms: Positive = 2_000
     # A batch that is sent, read or delivered ends with the entry that reaches this size.
-    max_batch_bytes: Positive = 1 * MIB
+    max_batch_bytes: Positive = 1 * MEBIBYTE
     # The memory for recent durable entries. Older ones are read from disk.
-    max_tail_bytes: Positive = 8 * MIB
+    max_tail_bytes: Positive = 8 * MEBIBYTE
     # The memory for entries that are not durable yet. Beyond it, a replica takes no more.
-    max_unsaved_bytes: Positive = 64 * MIB
+    max_unsaved_bytes: Positive = 64 * MEBIBYTE
 
     def __post_init__(self) -> None:
         min_timeout_ms = MIN_HEARTBEATS_PER_ELECTION_TIMEOUT * self.heartbeat_interval_ms

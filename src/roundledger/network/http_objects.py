@@ -5,9 +5,8 @@ from collections.abc import Awaitable, Callable
 from http import HTTPStatus
 
 from roundledger.network.http_connections import ClientConnection
-from roundledger.network.settings import MEBIBYTE
 from roundledger.protocol.api.stripes import ByteRange
-from roundledger.protocol.encoding import MAX_INTEGER
+from roundledger.protocol.encoding import MAX_INTEGER, MEBIBYTE
 from roundledger.protocol.replies import UnavailableError
 
 # The most that one reader keeps in memory, however large the object is.

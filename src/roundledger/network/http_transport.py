@@ -9,10 +9,9 @@ from typing import Any, Self, cast
 from roundledger.network.bandwidth import BandwidthLimit
 from roundledger.network.http_client import ConnectionPool, Exchange
 from roundledger.network.http_mapping import MESSAGEPACK_TYPE, RANGE_FIELDS, format_target
-from roundledger.network.settings import MEBIBYTE
 from roundledger.network.tls import ServerTrust, normalize_url
 from roundledger.protocol.api.stripes import ByteRange, RangeRead
-from roundledger.protocol.encoding import decode, encode
+from roundledger.protocol.encoding import MEBIBYTE, decode, encode
 from roundledger.protocol.errors import DecodingError
 from roundledger.protocol.replies import (
     ErrorReply,

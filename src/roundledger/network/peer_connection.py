@@ -15,8 +15,8 @@ from enum import IntEnum
 from typing import cast
 
 from roundledger.network.peer_handshake import Handshake
-from roundledger.network.settings import MEBIBYTE, PeerSettings
-from roundledger.protocol.encoding import Buffer
+from roundledger.network.settings import PeerSettings
+from roundledger.protocol.encoding import MEBIBYTE, Buffer
 from roundledger.protocol.errors import VerificationError
 
 FRAME_HEADER = struct.Struct("<IQB")

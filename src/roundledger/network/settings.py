@@ -4,9 +4,7 @@ from typing import Annotated
 
 import msgspec
 
-from roundledger.protocol.encoding import Positive
-
-MEBIBYTE = 1024 * 1024
+from roundledger.protocol.encoding import MEBIBYTE, Positive
 
 
 class HttpSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -12,6 +12,7 @@ from roundledger.protocol.errors import DecodingError
 T = TypeVar("T")
 
 Buffer = bytes | bytearray | memoryview
+MEBIBYTE = 1024 * 1024
 
 # Integers stay exact in any language that parses them into a 64-bit float.
 MAX_INTEGER = 2**53 - 1

@@ -2,10 +2,10 @@
 
 from typing import Protocol
 
-from roundledger.server.aggregator.settings import MIB
+from roundledger.protocol.encoding import MEBIBYTE
 
 # A round's updates are archived as objects of this size. Part of the stored format.
-ARCHIVE_BLOCK_BYTES = 4 * MIB
+ARCHIVE_BLOCK_BYTES = 4 * MEBIBYTE
 
 
 class Archive(Protocol):

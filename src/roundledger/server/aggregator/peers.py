@@ -7,16 +7,16 @@ from typing import TypeVar
 
 from roundledger.protocol.api.stripes import ObjectRead
 from roundledger.protocol.digests import Digest, hash_object
+from roundledger.protocol.encoding import MEBIBYTE
 from roundledger.protocol.manifest import compute_majority
 from roundledger.protocol.replies import NotFoundError, RequestError, UnavailableError
 from roundledger.protocol.rpc import Endpoint, NodeRole, ReplyT, RequestT
 from roundledger.server.aggregator.endpoints import FETCH_OBJECT
-from roundledger.server.aggregator.settings import MIB
 from roundledger.server.node import NodeContext
 
 ValueT = TypeVar("ValueT")
 
-MAX_TRANSFER_BYTES = 8 * MIB
+MAX_TRANSFER_BYTES = 8 * MEBIBYTE
 # A member that failed to answer is asked last for this long.
 SUSPICION_MS = 30_000
 

@@ -7,17 +7,17 @@ from functools import partial
 from typing import NoReturn
 
 from roundledger.protocol.contributions import SignedHeader
+from roundledger.protocol.encoding import MEBIBYTE
 from roundledger.server.aggregator.endpoints import (
     RELAY_UPDATES,
     RelayReply,
     RelayRequest,
 )
-from roundledger.server.aggregator.settings import MIB
 from roundledger.server.aggregator.stripe import Stripe
 from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS
 
 # The limits of the queues to one member, over all stripes. Repair fetches what they drop.
-MAX_QUEUE_BYTES = 512 * MIB
+MAX_QUEUE_BYTES = 512 * MEBIBYTE
 MAX_QUEUE_COUNT = 16_384
 # One batch travels while the previous one is synced.
 MAX_CONCURRENT_BATCHES = 2

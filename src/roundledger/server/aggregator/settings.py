@@ -4,9 +4,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from roundledger.protocol.encoding import Positive, Unsigned
-
-MIB = 1024 * 1024
+from roundledger.protocol.encoding import MEBIBYTE, Positive, Unsigned
 
 
 class ArchiveSettings(Struct, frozen=True, forbid_unknown_fields=True):
@@ -29,11 +27,11 @@ class AggregatorSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # The delay before failed background work is attempted again.
     retry_interval_ms: Positive = 200
     # The memory for weights and deltas that are kept ready to serve, besides those of the head.
-    cache_bytes: Positive = 1024 * MIB
+    cache_bytes: Positive = 1024 * MEBIBYTE
     # With less free space than this plus one round, the aggregator reports a full disk.
-    min_free_bytes: Unsigned = 64 * MIB
+    min_free_bytes: Unsigned = 64 * MEBIBYTE
     # The rate at which stored files are read again to find damage.
-    scrub_bytes_per_second: Positive = 16 * MIB
+    scrub_bytes_per_second: Positive = 16 * MEBIBYTE
     # The delay between the end of one pass over the stored files and the next.
     scrub_interval_ms: Positive = 60_000
     # Without an archive, every accepted update stays on this disk.
