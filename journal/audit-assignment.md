@@ -47,6 +47,17 @@ every pending audit. Waiting a few seconds after each election would have idled 
 ledger now holds the live set, entries carry only its changes, and a new leader keeps its members for
 4 s.
 
+## The only live auditor
+
+The referee used to take an audit only if no *enrolled* auditor was eligible. A run with two hosts and
+four enrolled auditors, of which only one host still audited, stopped at the backlog bound with round 2
+final and round 10 committed: nobody could audit that host. A single dedicated auditor stalls the same
+way at its first repeat.
+
+The referee now takes an audit for which no *live* auditor is eligible, and the leader logs a change
+of the live set that has this effect even if it assigns nothing. The transition is unchanged. With no
+live auditor at all, audits still wait, because a large run's whole load would overwhelm a referee.
+
 ## What remains
 
 An overdue audit moves on to another auditor. If honest auditors are overloaded even by the sample,

@@ -110,6 +110,33 @@ def test_referee_audits_only_what_no_auditor_may():
     assert script.get_finality_code() is None
 
 
+@pytest.mark.parametrize("was_assigned", [False, True])
+def test_referee_audits_the_only_live_auditor(was_assigned):
+    script = LedgerScript(1, auditors=(0, 1000), window_ms=0)
+    script.run_rounds()
+    script.assign_audits((0, 1000) if was_assigned else ())
+    assert not list_referee_audits(script.state)
+    script.assign_audits((0,))
+    [task] = list_referee_audits(script.state)
+    log_index = script.state.log_index
+    script.assign_audits((0,))
+    assert script.state.log_index == log_index
+    script.reexecute_header(task.header)
+    assert script.get_finality_code() is None
+
+
+def test_referee_repeats_the_pass_of_the_only_live_auditor():
+    script = LedgerScript(audit={"repeat_ppm": MILLION}, window_ms=0)
+    script.run_rounds()
+    script.assign_audits(AUDITORS[:1])
+    script.pass_audit(*script.state.audits.values())
+    script.reveal_beacon()
+    assert script.get_finality_code() == "audits"
+    [task] = list_referee_audits(script.state)
+    script.reexecute_header(task.header)
+    assert script.get_finality_code() is None
+
+
 def test_latest_coverage_audits_the_newest_work_once_per_executor():
     script = LedgerScript(20, audit=LATEST_OF_THREE, window_ms=0)
     script.run_rounds()

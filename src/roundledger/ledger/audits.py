@@ -1,6 +1,6 @@
 """Which audits are pending, and what a pass changes."""
 
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 
 from roundledger.ledger.state import Audit, Contribution, LedgerState
 from roundledger.protocol.audits import AuditPass, AuditReason
@@ -44,6 +44,15 @@ def get_excluded_auditors(state: LedgerState, audit: Audit) -> set[int]:
     header = audit.signed_header.body
     earlier_auditors = state.get_audited_contribution(audit).auditor_indexes
     return {header.slot.host_index, header.executor_index, *earlier_auditors}
+
+
+def needs_referee(state: LedgerState, audit: Audit, live_auditors: Set[int]) -> bool:
+    """Return whether `audit` is required and none of `live_auditors` may run it.
+
+    With no live auditor, audits wait for the enrolled ones, whose work would overload a referee.
+    """
+    candidates = live_auditors or state.active_auditors
+    return audit.is_required and candidates <= get_excluded_auditors(state, audit)
 
 
 def find_answered_audit(state: LedgerState, audit_pass: AuditPass) -> Audit | None:

@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 
 from roundledger.ledger.admission import is_eligible
-from roundledger.ledger.audits import get_excluded_auditors
+from roundledger.ledger.audits import needs_referee
 from roundledger.ledger.selection import AUDIT_PRIORITIES
 from roundledger.ledger.state import Audit, LedgerState
 from roundledger.protocol.api.participation import AuditTask, DisputeTask
@@ -67,15 +67,9 @@ def group_audit_tasks(state: LedgerState) -> dict[int, tuple[AuditTask, ...]]:
 
 
 def list_referee_audits(state: LedgerState) -> tuple[AuditTask, ...]:
-    """Return the required audits that no active auditor may run."""
-    return _build_tasks(
-        state,
-        (
-            audit
-            for audit in state.audits.values()
-            if audit.is_required and state.active_auditors <= get_excluded_auditors(state, audit)
-        ),
-    )
+    live_auditors = state.audit_capacities.keys()
+    audits = (item for item in state.audits.values() if needs_referee(state, item, live_auditors))
+    return _build_tasks(state, audits)
 
 
 def list_dispute_tasks(state: LedgerState, participant_index: int) -> tuple[DisputeTask, ...]:

@@ -4,10 +4,11 @@ These are heuristics: the entries name their results, so replay does not depend 
 """
 
 from collections import Counter, deque
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Set
 from itertools import islice
 
 from roundledger.ledger.assignment import count_free_capacities, list_due_audits
+from roundledger.ledger.audits import needs_referee
 from roundledger.ledger.conditions import find_finality_blocker, is_coverage_due, iterate_uncovered
 from roundledger.ledger.rounds import can_substitute, is_substitute_due
 from roundledger.ledger.selection import list_undrawn_rounds
@@ -102,6 +103,16 @@ def _list_capacity_changes(
     return tuple(AuditCapacity(index, capacities.get(index, 0)) for index in sorted(indexes))
 
 
+def _adds_referee_audit(state: LedgerState, live_auditors: Set[int]) -> bool:
+    """Return whether logging `live_auditors` would move an audit to the referee."""
+    logged_auditors = state.audit_capacities.keys()
+    return live_auditors != logged_auditors and any(
+        needs_referee(state, audit, live_auditors)
+        and not needs_referee(state, audit, logged_auditors)
+        for audit in state.audits.values()
+    )
+
+
 def plan_audits(
     state: LedgerState, time_ms: int, capacities: Mapping[int, int]
 ) -> AssignAudits | None:
@@ -130,7 +141,9 @@ def plan_audits(
     idle_count = count_free_capacities(state.audits.values(), capacities).total()
     idle_count = 0 if is_rederiving else max(0, idle_count - len(moved_audits) - len(coverage))
     best_effort = tuple(islice(_iterate_best_effort_targets(state), idle_count))
-    if not (moved_audits or coverage or best_effort):
+    if not (
+        moved_audits or coverage or best_effort or _adds_referee_audit(state, capacities.keys())
+    ):
         return None
     return AssignAudits(_list_capacity_changes(state, capacities), coverage, best_effort)
 
