@@ -162,9 +162,10 @@ def test_orders_key_rotation_and_continuation(tmp_path):
         assert (records[-1]["node"], records[-1]["message"]) == (log_path.stem, "stopped")
     check_logs(path, invite)
 
-    child_path = tmp_path / "child"
+    child_path, text_path = tmp_path / "child", path / "nodes/aggregator-0/dataset.txt"
     run_json("init", child_path, "--from", tmp_path / "checkpoint", "--owner-key", owner_key,
-             "--replicas", 1, "--rounds", 1, "--round-seconds", 0.2)  # fmt: skip
+             "--replicas", 1, "--rounds", 1, "--round-seconds", 0.2,
+             "--text", text_path)  # fmt: skip
     manifest = RunDirectory(child_path).read_run().manifest
     assert manifest.parent.checkpoint_digest.hex() == status["final_checkpoint_digest"]
     assert manifest.initial_checkpoint.stripe_weights == checkpoint.weights.stripe_digests

@@ -70,10 +70,16 @@ def create_run(
     directory = RunDirectory(path)
     _check_unused(directory)
     settings = convert_settings(msgspec.to_builtins(settings), RunSettings, "run settings")
+    text_file = settings.training.text_file
+    is_default_text = text is None and text_file is None
     if text is None:
-        text_file = settings.training.text_file
         text = load_default_text() if text_file is None else read_text(path / text_file)
     recipe = settings.training.build_recipe(text)
+    if parent and is_default_text and recipe.dataset != parent.recipe.dataset:
+        raise ConfigurationError(
+            "the parent checkpoint was not trained on the default text; give --text or "
+            "training.text_file (an export of the parent run has its text as dataset.bin)"
+        )
     placement = plan_placement(settings.cluster, recipe.stripe_count)
     get_stripe = _select_initial_weights(recipe, parent)
     owner_seed = generate_seed()
