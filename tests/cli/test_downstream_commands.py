@@ -44,7 +44,10 @@ async def train_and_download(owner, download_files):
 def check_continued_run(tmp_path, key):
     path, export = tmp_path / "continued", tmp_path / "continued-export"
     options = ("--replicas", 1, "--rounds", 1, "--round-seconds", 0.2)
-    run_json("init", path, "--from", tmp_path / "model", *key, *options)
+    init = ("init", path, "--from", tmp_path / "model", *key, *options)
+    assert "not trained on the default text; give --text" in run_failing(*init)
+    assert not path.exists()
+    run_json(*init, "--text", tmp_path / "export/dataset.bin")
     owner_key = RunDirectory(path).read_run().manifest.owner_key.hex()
     with start_cluster(path) as cluster:
         run_json("join", run_command("invite", path).stdout, "--state-directory", tmp_path / "host")
@@ -61,8 +64,10 @@ def test_download_everything_and_check_it_offline(tmp_path):
     model, proof, export = tmp_path / "model", tmp_path / "fraud.proof", tmp_path / "export"
 
     def download_files(url):
+        assert "not the base URL of a replica" in run_failing("fetch", f"{url}/v1/status", *key)
         fetched = run_json("fetch", url, *key, "--fully-verified", "--output", model)
         assert "newer_advisories" in run_json("verify", model, *key, "--url", url)["checks_run"]
+        assert "needs --url" not in run_command("verify", model, *key, "--url", url).stdout
         run_json("proof", url, *key, "--participant", 0, "--output", proof)
         run_json("export", export, "--url", url, *key)
         return fetched["checkpoint_digest"]

@@ -77,6 +77,9 @@ def test_plaintext_is_refused_off_loopback_before_any_connection():
 
 
 def test_urls():
+    assert normalize_url("http://localhost:7400/#/rounds/4") == "http://localhost:7400"
+    with pytest.raises(ConfigurationError, match="http://HOST:PORT on loopback"):
+        normalize_url("127.0.0.1:7400")
     assert normalize_url(" HTTP://[::1]:7400/ ") == "http://[::1]:7400"
     assert normalize_url("https://node.invalid/prefix/") == "https://node.invalid/prefix"
     for url in (

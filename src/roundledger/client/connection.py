@@ -8,7 +8,9 @@ from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.network.http_transport import HttpTransport
 from roundledger.network.tls import ServerTrust
+from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import Run
+from roundledger.protocol.replies import NotFoundError
 from roundledger.protocol.signatures import PublicKey
 
 DEFAULT_RETRY_TIMEOUT_MS = 15_000
@@ -42,7 +44,12 @@ async def connect_run(
     async with HttpTransport(given_urls, ServerTrust(owner_key, system_roots)) as transport:
         session = Session(transport, list(given_urls), Random(), retry_timeout_ms=retry_timeout_ms)
         session.on_retry = on_retry
-        run, node_urls = await Reader(session).fetch_run(owner_key)
+        try:
+            run, node_urls = await Reader(session).fetch_run(owner_key)
+        except NotFoundError as error:
+            raise ConfigurationError(
+                f"{' or '.join(map(repr, urls))} is not the base URL of a replica: {error}"
+            ) from error
         transport.add_node_urls(node_urls)
         names = [*given_urls, *run.manifest.list_replica_names()]
         names_by_url = {transport.node_urls.get(name): name for name in names}

@@ -44,13 +44,15 @@ def check_listener(listener: socket.socket, *, is_encrypted: bool) -> None:
 def normalize_url(url: str) -> str:
     """Return the base URL of a node without a trailing slash. Raise if it is not safe to use."""
     try:
-        parts = urlsplit(url.strip())
+        parts = urlsplit(url.strip())._replace(fragment="")  # A dashboard address has one.
         is_valid = parts.scheme in ("http", "https") and parts.port != 0 and parts.netloc.isascii()
         (parts.hostname or "").encode("idna")  # Rejects what a resolver cannot encode.
     except ValueError as error:
         raise ConfigurationError(f"URL {url!r} is malformed: {error}") from error
-    if not is_valid or not parts.hostname or parts.query or parts.fragment or parts.username:
-        raise ConfigurationError(f"URL {url!r} must have the form https://HOST:PORT")
+    if not is_valid or not parts.hostname or parts.query or parts.username:
+        raise ConfigurationError(
+            f"URL {url!r} must have the form https://HOST:PORT, or http://HOST:PORT on loopback"
+        )
     if parts.scheme == "http" and not is_loopback(parts.hostname):
         raise ConfigurationError(f"URL {url!r} must use https, because its host is not loopback")
     return parts.geturl().rstrip("/")

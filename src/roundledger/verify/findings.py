@@ -29,7 +29,7 @@ CHECK_DESCRIPTIONS = {
     "operation": "executing the operation contradicts the signer's claims",
     "conflict": "the two headers are different results for one slot",
     "conviction": "the ledger convicted the signer (replay an export)",
-    "newer_advisories": "advisories logged after the file was written (needs --url)",
+    "newer_advisories": "advisories logged after the file was written (with --url)",
     "derivation": "the checkpoint follows from the signed updates (replay an export)",
     "contributions": "every contribution is correct (replay an export with --reexecute)",
 }
