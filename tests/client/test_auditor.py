@@ -33,8 +33,15 @@ def list_event_times(cluster, event_type, participant_index):
     ]
 
 
-def test_auditor_runs_required_audits_first_and_batches_passes():
-    cluster = create_cluster(last_round=1, start_host_count=8, audit=AuditPolicy(screen_count=2))
+# With one more queued audit per four passes, 8 passes take up to 1 + 1 + 1 + 1 + 2 + 2.
+@pytest.mark.parametrize(
+    ("host_count", "sample_count", "max_batch_count"), [(8, 1, 6), (24, 2, 12)]
+)
+def test_auditor_runs_required_audits_first_and_batches_passes(
+    host_count, sample_count, max_batch_count
+):
+    audit_policy = AuditPolicy(screen_count=2)
+    cluster = create_cluster(last_round=1, start_host_count=host_count, audit=audit_policy)
     batch_sizes = []
 
     def record_batch(source, target, endpoint, request, reply):
@@ -45,17 +52,18 @@ def test_auditor_runs_required_audits_first_and_batches_passes():
         cluster.network.observe_call = record_batch
         cluster.start_nodes()
         cluster.start_participant(100, is_host=False, is_auditor=True)
-        for index in range(8):
+        for index in range(host_count):
             cluster.start_participant(index)
         await wait_for_completion(cluster)
 
     cluster.loop.run(run_scenario())
     passes = cluster.list_events(AuditPassed)
-    assert sorted(event.slot.host_index for event in passes) == list(range(8))
+    assert sorted(event.slot.host_index for event in passes) == list(range(host_count))
     assert passes[0].reason is AuditReason.SAMPLE
-    assert sum(batch_sizes) == 8
-    # The queue starts at one audit and grows with the passes.
-    assert batch_sizes[0] == 1 < max(batch_sizes)
+    assert sum(batch_sizes) == host_count
+    assert len(batch_sizes) <= max_batch_count
+    # The queue starts with the sample and grows with the passes.
+    assert batch_sizes[0] == sample_count < max(batch_sizes)
 
 
 def test_capped_auditor_keeps_its_pace():
