@@ -5,7 +5,7 @@ import pytest
 from roundledger.protocol.encoding import encode
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.replies import UnavailableError
-from roundledger.server.aggregator.startup import check_format
+from roundledger.server.aggregator.data_format import check_format
 from roundledger.storage.snapshot import write_snapshot
 from roundledger.training.aggregation import StripeSum
 from tests.aggregator.cluster import Cluster, run_simulated

@@ -7,7 +7,8 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from roundledger.cli.options import JsonOption, parse_owner_key
+from roundledger.cli.downstream import query_run
+from roundledger.cli.options import JsonOption
 from roundledger.cli.output import print_report
 from roundledger.protocol.errors import ConfigurationError
 
@@ -25,6 +26,7 @@ def show_status(
     """Show the run's progress, the health of its nodes and what it is waiting for."""
     import asyncio
 
+    from roundledger.client.reader import Reader
     from roundledger.owner.directory import RunDirectory
     from roundledger.owner.requests import fetch_best_status
 
@@ -33,15 +35,8 @@ def show_status(
     elif owner_key is None:
         raise ConfigurationError("a URL needs --owner-key, which authenticates the run")
     else:
-        status = asyncio.run(_fetch_status(source, parse_owner_key(owner_key)))
+        status = query_run(source, owner_key, lambda session, _: Reader(session).fetch_status())
     print_report(status, *_format_status(status), as_json=as_json)
-
-
-async def _fetch_status(url: str, owner_key: bytes) -> Status:
-    from roundledger.client.connection import connect_run
-
-    async with connect_run(url, owner_key, system_roots=True) as connection:
-        return await connection.fetch_status()
 
 
 def _format_status(status: Status) -> list[str]:

@@ -57,9 +57,7 @@ class RunResources:
     ) -> None:
         recipe = run.manifest.recipe
         self.run = run
-        self.referee_names = sorted(
-            name for name in node_names if name.startswith(NodeRole.REFEREE)
-        )
+        self.referee_names = NodeRole.REFEREE.select_names(node_names)
         self.program = load_program(recipe)
         self.dataset = PartialDataset(recipe.dataset)
         self.weights_cache = weights_cache or WeightsCache(recipe)

@@ -7,6 +7,7 @@ counts as an ordinary Raft member only after the others have committed its `REJO
 from collections.abc import Iterable
 
 from roundledger.consensus.messages import Incarnation, MembershipChange, MembershipKind
+from roundledger.protocol.manifest import compute_majority
 
 NO_QUORUM = float("-inf")
 UNUSED_NONCE = 0
@@ -16,7 +17,7 @@ class Membership:
     """The latest membership entry of each replica in some log."""
 
     def __init__(self, replica_count: int, changes: Iterable[MembershipChange]) -> None:
-        self.majority = replica_count // 2 + 1
+        self.majority = compute_majority(replica_count)
         self.latest = [
             MembershipChange(MembershipKind.REJOIN, replica_index, UNUSED_NONCE)
             for replica_index in range(replica_count)

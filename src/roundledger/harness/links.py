@@ -61,10 +61,6 @@ class ClusterLinks:
         others = [name for name in (*self._proxies, CLIENTS) if name not in node_names]
         self.partition(node_names, others)
 
-    def block(self, sources: Sequence[str], targets: Sequence[str]) -> None:
-        """Block what `sources` send to `targets`, both requests and replies."""
-        self._change_links(itertools.product(sources, targets), is_blocked=True)
-
     def set_blocked_links(self, links: Collection[tuple[str, str]]) -> None:
         """Block exactly `links`, which are pairs of a source and a target."""
         for link, conditions in self._conditions.items():

@@ -37,7 +37,7 @@ def needs_beacon(state: LedgerState, time_ms: int) -> bool:
         return True
     if any(is_coverage_due(state, round_, time_ms) for round_ in list_undrawn_rounds(state)):
         return True
-    oldest = state.rounds.get(state.final_round + 1)
+    oldest = state.oldest_round
     if oldest is None or not state.undrawn_repeats:
         return False
     blocker = find_finality_blocker(state, oldest, time_ms)

@@ -241,6 +241,11 @@ class LedgerState(Struct):
         return self.final_round + len(self.rounds)
 
     @property
+    def oldest_round(self) -> Round | None:
+        """The next round to become final."""
+        return self.rounds.get(self.final_round + 1)
+
+    @property
     def head_commit(self) -> CommittedRound | None:
         head = self.rounds.get(self.head_round)
         return head.commit if head else self.final_commit

@@ -4,7 +4,7 @@ Nodes and clients call `Transport.call` and answer through a `Service`. Sockets 
 production and a seeded in-memory network implements both in the simulator.
 """
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from enum import StrEnum
@@ -37,6 +37,9 @@ class NodeRole(StrEnum):
     def format_name(self, node_index: int) -> str:
         """Return the name by which transports address a node, such as `replica-0`."""
         return f"{self.value}-{node_index}"
+
+    def select_names(self, node_names: Iterable[str]) -> list[str]:
+        return sorted(name for name in node_names if name.startswith(self.value))
 
 
 @dataclass(frozen=True)

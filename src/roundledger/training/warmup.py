@@ -5,6 +5,8 @@ Run it after installation as `python -m roundledger.training.warmup`.
 
 from collections.abc import Iterable
 
+from msgspec import structs
+
 from roundledger.protocol.recipe import CodecName, CodecSpec, Recipe
 from roundledger.training.aggregation import StripeState, StripeSum, advance_stripe
 from roundledger.training.codecs import create_codec
@@ -13,6 +15,7 @@ from roundledger.training.registry import build_recipe, run_self_test
 from roundledger.training.screens import StatisticsCollector
 
 ALL_CODECS = (CodecSpec(), CodecSpec(CodecName.TERNARY), CodecSpec(CodecName.TOP_K, 64, 2))
+_PARAMETER_COUNT = 64
 # Under the largest norm cap, the first count is summed in int32 and the second in int64.
 _UPDATE_COUNTS = (1, 2**31 // MAX_MAGNITUDE)
 
@@ -21,29 +24,26 @@ def compile_kernels(codecs: Iterable[CodecSpec] = ALL_CODECS) -> None:
     """Compile, or load from the cache, the kernels of the decoder and of runs with `codecs`."""
     run_self_test("decoder")
     for spec in codecs:
-        settings = {"parameter_count": 16}
-        _run_round(
-            build_recipe(
-                "synthetic",
-                settings,
-                b"",
-                update_codec=spec,
-                delta_codec=spec,
-                norm_cap=MAX_MAGNITUDE,
-            )
+        settings = {"parameter_count": _PARAMETER_COUNT}
+        recipe = build_recipe(
+            "synthetic", settings, b"", update_codec=spec, delta_codec=spec, norm_cap=MAX_MAGNITUDE
         )
+        create_codec(spec).generate(b"", _PARAMETER_COUNT, recipe.norm_cap)
+        for update_count in _UPDATE_COUNTS:
+            load_aggregation_kernels(recipe, update_count)
 
 
-def _run_round(recipe: Recipe) -> None:
+def load_aggregation_kernels(recipe: Recipe, update_count: int = 1) -> None:
+    """Run one tiny round, so that the first real one does not wait for Numba."""
+    recipe = structs.replace(recipe, stripe_bounds=(0, _PARAMETER_COUNT))
     codec = create_codec(recipe.update_codec)
-    payload = codec.generate(b"warmup", recipe.parameter_count, recipe.norm_cap)
-    codec.validate(payload, recipe.parameter_count, recipe.norm_cap)
-    state = StripeState.from_weights(recipe, codec.decode(payload, recipe.parameter_count))
-    for update_count in _UPDATE_COUNTS:
-        stripe_sum = StripeSum(recipe, 0)
-        stripe_sum.add_payloads([payload] * update_count)
-        advance_stripe(recipe, state, stripe_sum)
-        StatisticsCollector(recipe, 0, stripe_sum, b"warmup").add_payloads([0], [payload])
+    payload = bytes(codec.get_encoded_bytes(_PARAMETER_COUNT))
+    codec.validate(payload, _PARAMETER_COUNT, recipe.norm_cap)
+    stripe_sum = StripeSum(recipe, 0)
+    stripe_sum.add_payloads([payload] * update_count)
+    state = StripeState.from_weights(recipe, codec.decode(payload, _PARAMETER_COUNT))
+    advance_stripe(recipe, state, stripe_sum)
+    StatisticsCollector(recipe, 0, stripe_sum, sketch_seed=b"").add_payloads([0], [payload])
 
 
 if __name__ == "__main__":

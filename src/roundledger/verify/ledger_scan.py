@@ -40,7 +40,7 @@ def scan_ledger(run: Run, entries: Iterable[bytes]) -> Iterator[ScannedEntry]:
     state, lineage = create_state(run), Lineage()
     for entry in entries:
         # Finalization removes the round from the state.
-        oldest_round = state.rounds.get(state.final_round + 1)
+        oldest_round = state.oldest_round
         base_path = None
         with label_errors(f"ledger entry {state.log_index + 1}"):
             outcome = apply_entry(state, entry)

@@ -10,13 +10,12 @@ from typing import Any, BinaryIO, Literal, TypeVar
 
 from msgspec import Struct
 
-from roundledger.protocol.api import browsing, disputes, health, participation, reads, stripes
+from roundledger.network.openapi import list_public_endpoints
 from roundledger.protocol.contributions import Header
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.replies import ErrorReply
-from roundledger.protocol.rpc import Endpoint
 from roundledger.protocol.signatures import Signed
 from roundledger.protocol.versions import check_encoded_version
 
@@ -25,12 +24,7 @@ LEDGER_FILE = "ledger.bin"
 CALLS_DIRECTORY = "calls"
 _LENGTH_BYTES = 4
 
-ENDPOINTS: dict[str, Endpoint[Any, Any]] = {
-    value.name: value
-    for module in (browsing, disputes, health, participation, reads, stripes)
-    for value in vars(module).values()
-    if isinstance(value, Endpoint)
-}
+ENDPOINTS = {endpoint.name: endpoint for endpoint in list_public_endpoints()}
 
 T = TypeVar("T")
 

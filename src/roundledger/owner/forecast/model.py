@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from roundledger.client.context import ParticipantSettings
 from roundledger.ledger import conditions, planning
 from roundledger.ledger.duties import group_audit_tasks
-from roundledger.ledger.state import Round, create_state
+from roundledger.ledger.state import create_state
 from roundledger.ledger.throughput import AuditThroughput
 from roundledger.ledger.transition import apply_entry
 from roundledger.protocol import entries
@@ -241,11 +241,8 @@ class LedgerModel:
         for host_index, contribution in round_.contributions.items():
             traced_round.contributions[host_index].first_reason = contribution.audit_reason
 
-    def _get_oldest_round(self) -> Round | None:
-        return self._state.rounds.get(self._state.final_round + 1)
-
     def _finalize_rounds(self) -> None:
-        while (oldest := self._get_oldest_round()) and oldest.seal_index is not None:
+        while (oldest := self._state.oldest_round) and oldest.seal_index is not None:
             self._reveal_beacon()
             if conditions.find_finality_blocker(self._state, oldest, self._time_ms):
                 return
@@ -294,7 +291,7 @@ class LedgerModel:
         yield from (auditor.end_ms for auditor in self._auditors if auditor.task)
         if open_round := self._state.open_round:
             yield open_round.deadline_ms
-        if (oldest := self._get_oldest_round()) and oldest.window_start_ms is not None:
+        if (oldest := self._state.oldest_round) and oldest.window_start_ms is not None:
             yield oldest.window_start_ms + self._state.policy.window_ms
 
     def _advance_time(self) -> None:

@@ -14,6 +14,7 @@ from roundledger.protocol.replies import InvalidRequestError, NotFoundError, Una
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Service
 from roundledger.server.aggregator import endpoints
 from roundledger.server.aggregator.archive import Archive
+from roundledger.server.aggregator.data_format import check_format
 from roundledger.server.aggregator.downloads import select_range
 from roundledger.server.aggregator.endpoints import StatisticsReply, StatisticsRequest
 from roundledger.server.aggregator.header_spool import HeaderSpool
@@ -22,7 +23,6 @@ from roundledger.server.aggregator.member import GroupMember, SharedComponents
 from roundledger.server.aggregator.reporter import Reporter
 from roundledger.server.aggregator.screening import Screener
 from roundledger.server.aggregator.settings import AggregatorSettings
-from roundledger.server.aggregator.startup import check_format, load_kernels
 from roundledger.server.aggregator.stripe import Stripe
 from roundledger.server.aggregator.tasks import LOGGED_FAILURE_COUNT, ChangeSignal
 from roundledger.server.aggregator.witness import HeaderWitness
@@ -32,6 +32,7 @@ from roundledger.training.codecs.base import Int32Array
 from roundledger.training.dataset import count_chunks, verify_text
 from roundledger.training.program import create_initial_stripe
 from roundledger.training.registry import load_program
+from roundledger.training.warmup import load_aggregation_kernels
 
 logger = logging.getLogger(__name__)
 
@@ -76,7 +77,7 @@ class Aggregator:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.ledger.run())
             tasks.create_task(self._spool.log.run())
-            await asyncio.to_thread(load_kernels, self._context.run.manifest.recipe)
+            await asyncio.to_thread(load_aggregation_kernels, self._context.run.manifest.recipe)
             await self._recover()
             witness = self._shared.witness
             self.ledger.entry_listeners.append(witness.observe_entry)

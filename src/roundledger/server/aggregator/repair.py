@@ -30,9 +30,7 @@ class Repairer:
     def __init__(self, context: NodeContext, stripe: Stripe, deriver: Deriver) -> None:
         self._stripe = stripe
         self._deriver = deriver
-        self._referee_names = sorted(
-            name for name in context.node_urls if name.startswith(NodeRole.REFEREE)
-        )
+        self._referee_names = NodeRole.REFEREE.select_names(context.node_urls)
         self.fetched_count = 0
         self.reexecuted_count = 0
 

@@ -9,6 +9,7 @@ from roundledger.protocol.checkpoints import build_checkpoint
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.history import CommittedRound
+from roundledger.server.caching import LruCache
 from roundledger.server.node import NodeContext
 from roundledger.training.execution import Execution, execute_contribution
 
@@ -25,22 +26,18 @@ class Evaluator:
         self._downloader = Downloader(session, manifest)
         self._resources = RunResources(context.run, context.node_urls)
         self._execution_permits = asyncio.Semaphore(max_reexecutions)
-        # Oldest first.
-        self._executions: dict[Slot, Execution] = {}
+        self._executions: LruCache[Slot, Execution] = LruCache(MAX_CACHED_EXECUTIONS)
         self.program = self._resources.program
         self.reexecution_count = 0
 
     async def execute_slot(self, slot: Slot, stripe_weights: tuple[Digest, ...]) -> Execution:
         async with self._execution_permits:
-            if slot in self._executions:
-                return self._executions[slot]
+            if cached := self._executions.get(slot):
+                return cached
             inputs = await self._resources.load_inputs(self._downloader, slot, stripe_weights)
             execution = await asyncio.to_thread(execute_contribution, self.program, slot, *inputs)
         self.reexecution_count += 1
-        self._executions[slot] = execution
-        if len(self._executions) > MAX_CACHED_EXECUTIONS:
-            del self._executions[next(iter(self._executions))]
-        return execution
+        return self._executions.put(slot, execution)
 
     async def compute_loss(self, commit: CommittedRound) -> float | None:
         weights = await self._resources.weights_cache.load_weights(

@@ -180,7 +180,7 @@ class Planner:
     def _plan_finality(self) -> Iterator[Command]:
         state, time_ms = self._state, self.clock.time_ms
         self.finality_blocker = None
-        oldest = state.rounds.get(state.final_round + 1)
+        oldest = state.oldest_round
         if (
             oldest is not None
             and oldest.seal_index is not None

@@ -21,6 +21,7 @@ from roundledger.consensus.messages import (
 )
 from roundledger.consensus.settings import LogSettings
 from roundledger.consensus.status import LogStatus, explain_stall
+from roundledger.protocol.api.common import Empty
 from roundledger.protocol.encoding import Message, Unsigned
 from roundledger.protocol.replies import RequestError, UnavailableError
 from roundledger.protocol.rpc import Endpoint, NodeRole, Service, Transport
@@ -41,10 +42,6 @@ class MessageReply(Message, frozen=True):
     replies: list[VoteReply | AppendReply]
 
 
-class ReadIndexRequest(Message, frozen=True):
-    pass
-
-
 class ReadIndexReply(Message, frozen=True):
     commit_index: Unsigned
 
@@ -53,7 +50,7 @@ DELIVER_MESSAGE = Endpoint(
     "log.deliver_message", MessageRequest, MessageReply, "Deliver one consensus message."
 )
 GET_READ_INDEX = Endpoint(
-    "log.get_read_index", ReadIndexRequest, ReadIndexReply, "Confirm the leader's commit index."
+    "log.get_read_index", Empty, ReadIndexReply, "Confirm the leader's commit index."
 )
 
 
@@ -366,17 +363,17 @@ class ReplicatedLog:
 
     async def _fetch_read_index(self) -> int:
         if self.leader_index is None or self.is_leader:
-            reply = await self._handle_read_index(ReadIndexRequest())
+            reply = await self._handle_read_index(Empty())
         else:
             reply = await self._transport.call(
                 NodeRole.REPLICA.format_name(self.leader_index),
                 GET_READ_INDEX,
-                ReadIndexRequest(),
+                Empty(),
                 timeout_ms=self._core.timer.contact_timeout_ms,
             )
         return reply.commit_index
 
-    async def _handle_read_index(self, _: ReadIndexRequest) -> ReadIndexReply:
+    async def _handle_read_index(self, _: Empty) -> ReadIndexReply:
         term = self.term
         leadership = self._core.get_leadership(term)
         # Until the term's first entry commits, earlier commits may be unknown to this leader.

@@ -26,7 +26,7 @@ def _find_round_blocker(state: LedgerState, time_ms: int) -> Blocker | None:
 
 
 def _find_finality_blocker(state: LedgerState, time_ms: int) -> Blocker | None:
-    oldest = state.rounds.get(state.final_round + 1)
+    oldest = state.oldest_round
     return conditions.find_finality_blocker(state, oldest, time_ms) if oldest else None
 
 
