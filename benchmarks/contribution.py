@@ -50,16 +50,16 @@ def measure_contributions(
         return 1000 * statistics.median(map(measure_seconds, calls))
 
     numpy_program = run.program.remove_fused_paths()
-    host_indices = list(range(host_count)) * thread_count
+    host_indexes = list(range(host_count)) * thread_count
     fused_ms, numpy_ms, threaded_rates = [], [], []
     with ThreadPoolExecutor(thread_count) as pool:
         for _ in range(repeat_count):
             numpy_ms.append(measure_median_ms(numpy_program))
             fused_ms.append(measure_median_ms(run.program))
             seconds = measure_seconds(
-                lambda: list(pool.map(partial(compute_header, run.program), host_indices))
+                lambda: list(pool.map(partial(compute_header, run.program), host_indexes))
             )
-            threaded_rates.append(len(host_indices) / seconds)
+            threaded_rates.append(len(host_indexes) / seconds)
     return {
         "contribution_ms": statistics.median(fused_ms),
         "numpy_ms": statistics.median(numpy_ms),

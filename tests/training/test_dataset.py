@@ -13,10 +13,10 @@ DATASET = WholeDataset(bytes(range(100)), chunk_bytes=16)
 @given(st.lists(st.integers(0, 100), min_size=2, max_size=2, unique=True).map(sorted))
 def test_whole_and_partial_datasets_read_the_text(bounds):
     byte_range = range(*bounds)
-    indices = PartialDataset(DATASET.spec).list_missing_chunks([byte_range])
-    partial = PartialDataset(DATASET.spec, map(DATASET.get_chunk, indices))
+    indexes = PartialDataset(DATASET.spec).list_missing_chunks([byte_range])
+    partial = PartialDataset(DATASET.spec, map(DATASET.get_chunk, indexes))
 
-    assert indices == sorted({offset // 16 for offset in byte_range})
+    assert indexes == sorted({offset // 16 for offset in byte_range})
     assert partial.list_missing_chunks([byte_range]) == []
     assert partial.read_range(byte_range) == DATASET.read_range(byte_range) == bytes(byte_range)
 

@@ -137,10 +137,10 @@ def test_host_needs_only_the_chunks_of_its_data_ranges():
     task = create_task()
     partial = PartialDataset(task.dataset.spec)
     byte_ranges = task.program.get_data_ranges(task.slot.round_number, task.slot.host_index)
-    chunk_indices = partial.list_missing_chunks(byte_ranges)
-    assert 0 < len(chunk_indices) < count_chunks(partial.spec) / 2
+    chunk_indexes = partial.list_missing_chunks(byte_ranges)
+    assert 0 < len(chunk_indexes) < count_chunks(partial.spec) / 2
 
-    for chunk_index in chunk_indices:
+    for chunk_index in chunk_indexes:
         with pytest.raises(VerificationError, match="is missing"):
             execute_contribution(*task._replace(dataset=partial))
         partial.add_chunk(task.dataset.get_chunk(chunk_index))

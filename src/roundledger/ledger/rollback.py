@@ -34,7 +34,7 @@ def _abandon_rounds(state: LedgerState, first_round: int) -> None:
         round_.unselected_hosts = {}
 
 
-def _strike_convicted(state: LedgerState, round_: Round) -> None:
+def _remove_convicted(state: LedgerState, round_: Round) -> None:
     """Remove convicted keys from `round_`. A host keeps a slot that its substitute faked."""
     for host_index in _list_convicted_slots(state, round_):
         round_.abandon_contribution(host_index)
@@ -72,5 +72,5 @@ def apply_convictions(state: LedgerState, convictions: Sequence[Conviction]) -> 
     for round_ in state.rounds.values():
         if round_.phase is not Phase.ABANDONED and _list_convicted_slots(state, round_):
             _abandon_rounds(state, round_.round_number)
-        _strike_convicted(state, round_)
+        _remove_convicted(state, round_)
     _void_passes(state)

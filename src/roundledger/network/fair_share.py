@@ -18,16 +18,16 @@ class FairShare:
         self._held: Counter[str] = Counter()
         self._waiters: dict[str, OrderedDict[asyncio.Future[bool], int]] = {}
 
-    def has_room(self, address: str) -> bool:
+    def has_capacity(self, address: str) -> bool:
         return self._held[address] < self._capacity - self.used
 
     def charge_units(self, address: str, amount: int) -> None:
-        """Take an `amount` that is known only after the work that `has_room` admitted."""
+        """Take an `amount` that is known only after the work that `has_capacity` admitted."""
         self._held[address] += amount
         self.used += amount
 
     def try_acquire(self, address: str, amount: int = 1) -> bool:
-        if not self.has_room(address):
+        if not self.has_capacity(address):
             return False
         self.charge_units(address, amount)
         return True

@@ -214,7 +214,7 @@ def _encode_read_reply(connection: ClientConnection, reply: object) -> Page:
     if _accepts_messagepack(connection):
         return _encode_reply(connection, reply)
     limits, address = connection.limits, connection.address
-    if not limits.json_share.has_room(address):
+    if not limits.json_share.has_capacity(address):
         raise limits.build_limit_error(address, "max_json_ms_per_second")
     start_seconds = time.thread_time()
     page = _encode_reply(connection, reply)

@@ -30,8 +30,8 @@ def count_chunks(spec: DatasetSpec) -> int:
     return -(-spec.byte_count // spec.chunk_bytes)
 
 
-def list_chunk_indices(spec: DatasetSpec, byte_ranges: Iterable[range]) -> list[int]:
-    """Return the indices of the chunks that overlap `byte_ranges`, in increasing order."""
+def list_chunk_indexes(spec: DatasetSpec, byte_ranges: Iterable[range]) -> list[int]:
+    """Return the indexes of the chunks that overlap `byte_ranges`, in increasing order."""
     return sorted(
         {index for byte_range in byte_ranges for index in _get_chunk_range(spec, byte_range)}
     )
@@ -62,8 +62,8 @@ class Dataset(ABC):
         """Return a chunk with its proof. Raise `VerificationError` if it is absent."""
 
     def read_range(self, byte_range: range) -> bytes:
-        indices = _get_chunk_range(self.spec, byte_range)
-        data = b"".join(self._get_chunk_data(index) for index in indices)
+        indexes = _get_chunk_range(self.spec, byte_range)
+        data = b"".join(self._get_chunk_data(index) for index in indexes)
         offset = byte_range.start % self.spec.chunk_bytes
         return data[offset : offset + len(byte_range)]
 
@@ -120,9 +120,9 @@ class PartialDataset(Dataset):
         self._chunks[chunk.proof.leaf_index] = chunk
 
     def list_missing_chunks(self, byte_ranges: Iterable[range]) -> list[int]:
-        """Return the indices of the chunks that must be added before `byte_ranges` are read."""
-        indices = list_chunk_indices(self.spec, byte_ranges)
-        return [index for index in indices if index not in self._chunks]
+        """Return the indexes of the chunks that must be added before `byte_ranges` are read."""
+        indexes = list_chunk_indexes(self.spec, byte_ranges)
+        return [index for index in indexes if index not in self._chunks]
 
     def get_chunk(self, chunk_index: int) -> DatasetChunk:
         if chunk_index not in self._chunks:

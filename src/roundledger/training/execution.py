@@ -74,14 +74,14 @@ class _Interpreter:
         """Run the first `step_count` steps, and return the state digest after each."""
         graph, slot = self._graph, self._slot
         state_digests = []
-        for indices in _group_steps(graph, step_count):
-            if compute_fused := graph.steps[indices[0]].compute_fused:
-                byte_ranges = graph.select_data(indices, slot.round_number, slot.host_index)
+        for indexes in _group_steps(graph, step_count):
+            if compute_fused := graph.steps[indexes[0]].compute_fused:
+                byte_ranges = graph.select_data(indexes, slot.round_number, slot.host_index)
                 context = OperationContext(slot, self._dataset.read_ranges(byte_ranges))
-                self.values.update(compute_fused(indices, context, self.values))
+                self.values.update(compute_fused(indexes, context, self.values))
             else:
-                self.run_operations(indices[0])
-            positions = [(index, len(graph.steps[index].operations)) for index in indices]
+                self.run_operations(indexes[0])
+            positions = [(index, len(graph.steps[index].operations)) for index in indexes]
             state_digests += [self.compute_state_digest(*position) for position in positions]
             self.values = {name: self.values[name] for name in graph.get_live_names(*positions[-1])}
         return state_digests
@@ -95,11 +95,11 @@ class _Interpreter:
 
 
 def _group_steps(graph: Graph, step_count: int) -> Iterator[list[int]]:
-    """Yield the indices of steps that one fused call computes, or of one unfused step."""
+    """Yield the indexes of steps that one fused call computes, or of one unfused step."""
     groups = groupby(range(step_count), lambda index: graph.steps[index].compute_fused)
     for compute_fused, group in groups:
-        indices, size = list(group), MAX_FUSED_STEPS if compute_fused else 1
-        yield from (indices[start : start + size] for start in range(0, len(indices), size))
+        indexes, size = list(group), MAX_FUSED_STEPS if compute_fused else 1
+        yield from (indexes[start : start + size] for start in range(0, len(indexes), size))
 
 
 def execute_contribution(
@@ -146,11 +146,11 @@ class StepTrace:
         graph, interpreter = self._program.graph, self._interpreter
         operation = graph.get_operation(self.step_index, operation_index)
         names = graph.get_live_names(self.step_index, operation_index)
-        chunk_indices = list_operation_chunks(self._program, self._slot, operation)
+        chunk_indexes = list_operation_chunks(self._program, self._slot, operation)
         return OperationWitness(
             opening=tuple(StateEntry(name, interpreter.digests[name]) for name in names),
             inputs=tuple(
                 bytes(serialize_value(interpreter.values[name])) for name in operation.inputs
             ),
-            chunks=tuple(map(self._dataset.get_chunk, chunk_indices)),
+            chunks=tuple(map(self._dataset.get_chunk, chunk_indexes)),
         )

@@ -99,7 +99,7 @@ class Operation:
     select_data: Callable[[int, int], Sequence[range]] = _select_no_data
 
 
-# Takes step indices, a context with the data of all their operations, and the values that are live
+# Takes step indexes, a context with the data of all their operations, and the values that are live
 # before them. Returns each output that is live after any of those steps.
 FusedFunction = Callable[[Sequence[int], OperationContext, Mapping[str, Value]], dict[str, Value]]
 
@@ -121,9 +121,9 @@ class Graph:
             # An audit pass proves knowledge of the digests between steps, so one must exist.
             raise ValueError("a program needs at least 2 steps, each with at least 1 operation")
         self.steps = tuple(steps)
-        stripe_indices = range(recipe.stripe_count)
-        self.base_names = tuple(map(get_base_name, stripe_indices))
-        self.update_names = tuple(map(get_update_name, stripe_indices))
+        stripe_indexes = range(recipe.stripe_count)
+        self.base_names = tuple(map(get_base_name, stripe_indexes))
+        self.update_names = tuple(map(get_update_name, stripe_indexes))
         self.value_types = {
             name: ValueType((len(recipe.get_stripe_range(index)),))
             for index, name in enumerate(self.base_names)
@@ -142,7 +142,7 @@ class Graph:
         ]
 
     def get_operation(self, step_index: int, operation_index: int) -> Operation:
-        """Return an operation. Raise `VerificationError` if the indices name none."""
+        """Return an operation. Raise `VerificationError` if the indexes name none."""
         if not (
             0 <= step_index < len(self.steps)
             and 0 <= operation_index < len(self.steps[step_index].operations)
@@ -159,12 +159,12 @@ class Graph:
         return self._names_after[step_index - 1][-1] if step_index else self.base_names
 
     def select_data(
-        self, step_indices: Sequence[int], round_number: int, host_index: int
+        self, step_indexes: Sequence[int], round_number: int, host_index: int
     ) -> list[range]:
         """Return the byte ranges that the operations of some steps read, in order."""
         return [
             byte_range
-            for step_index in step_indices
+            for step_index in step_indexes
             for select_data in self._data_selectors[step_index]
             for byte_range in select_data(round_number, host_index)
         ]

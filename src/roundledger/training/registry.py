@@ -97,8 +97,8 @@ def build_recipe(
 
 def build_initial_weights(program: Program) -> Weights:
     """Return all stripes of the weights before round 1."""
-    stripe_indices = range(program.recipe.stripe_count)
-    return Weights.from_stripes(create_initial_stripe(program, index) for index in stripe_indices)
+    stripe_indexes = range(program.recipe.stripe_count)
+    return Weights.from_stripes(create_initial_stripe(program, index) for index in stripe_indexes)
 
 
 def compute_known_answer(program_name: str) -> str:

@@ -37,9 +37,9 @@ class SequentialRun:
         slot = Slot(self.round_count + 1, self.weights.digest, host_index)
         return execute_contribution(self.program, slot, self.weights, self._dataset)
 
-    def advance_round(self, host_indices: Iterable[int]) -> list[StripeResult]:
-        """Run the next round with the contributions of `host_indices`."""
-        return self.apply_executions(self._map_function(self.execute_slot, host_indices))
+    def advance_round(self, host_indexes: Iterable[int]) -> list[StripeResult]:
+        """Run the next round with the contributions of `host_indexes`."""
+        return self.apply_executions(self._map_function(self.execute_slot, host_indexes))
 
     def apply_executions(self, executions: Iterable[Execution]) -> list[StripeResult]:
         """Run the next round with contributions that `execute_slot` has returned."""
@@ -75,7 +75,7 @@ def compute_checkpoints(
     """Return the checkpoint after each round, indexed by round number; 0 is the initial one."""
     run = SequentialRun(recipe, dataset, map_function)
     checkpoints = [run.checkpoint]
-    for host_indices in hosts_per_round:
-        run.advance_round(host_indices)
+    for host_indexes in hosts_per_round:
+        run.advance_round(host_indexes)
         checkpoints.append(run.checkpoint)
     return checkpoints

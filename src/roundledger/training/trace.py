@@ -12,7 +12,7 @@ from roundledger.protocol.digests import Digest, hash_object, hash_values
 from roundledger.protocol.encoding import Label, Record
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.merkle import compute_merkle_root
-from roundledger.training.dataset import Dataset, DatasetChunk, PartialDataset, list_chunk_indices
+from roundledger.training.dataset import Dataset, DatasetChunk, PartialDataset, list_chunk_indexes
 from roundledger.training.graph import Graph, Operation, OperationContext, Value, hash_value
 from roundledger.training.program import Program
 
@@ -54,9 +54,9 @@ def compute_output(
 
 
 def list_operation_chunks(program: Program, slot: Slot, operation: Operation) -> list[int]:
-    """Return the indices of the dataset chunks that the witness of `operation` must hold."""
+    """Return the indexes of the dataset chunks that the witness of `operation` must hold."""
     byte_ranges = operation.select_data(slot.round_number, slot.host_index)
-    return list_chunk_indices(program.recipe.dataset, byte_ranges)
+    return list_chunk_indexes(program.recipe.dataset, byte_ranges)
 
 
 def execute_operation(
@@ -85,9 +85,9 @@ def execute_operation(
         raise VerificationError(f"the opening does not match state_digest={state_digest.hex()}")
 
     inputs = _parse_inputs(graph, operation, digests, witness.inputs)
-    chunk_indices = list_operation_chunks(program, slot, operation)
-    if [chunk.proof.leaf_index for chunk in witness.chunks] != chunk_indices:
-        raise VerificationError(f"{operation.name!r} needs exactly dataset chunks {chunk_indices}")
+    chunk_indexes = list_operation_chunks(program, slot, operation)
+    if [chunk.proof.leaf_index for chunk in witness.chunks] != chunk_indexes:
+        raise VerificationError(f"{operation.name!r} needs exactly dataset chunks {chunk_indexes}")
     dataset = PartialDataset(program.recipe.dataset, witness.chunks)
 
     digests[operation.name] = hash_value(compute_output(operation, slot, inputs, dataset))

@@ -78,7 +78,7 @@ class HeaderSpool:
         self._ledger.entry_listeners.append(notify_of_new_keys)
         self._ledger.reset_listeners.append(notify_of_new_keys)
         async with asyncio.TaskGroup() as tasks:
-            for reconcile in (self._hand_over_headers, self._store_keys):
+            for reconcile in (self._transfer_headers, self._store_keys):
                 tasks.create_task(changes.run_reconciler(reconcile, retry_interval_ms))
 
     def _list_kept_headers(self) -> list[KeptHeader]:
@@ -86,7 +86,7 @@ class HeaderSpool:
             KeptHeader(item, False) for kept in self._headers.values() for item in kept.values()
         ]
 
-    async def _hand_over_headers(self) -> None:
+    async def _transfer_headers(self) -> None:
         if headers := [kept.header for kept in self._list_kept_headers()]:
             self._witness.add_headers(headers)
             await self._witness.flush_headers()

@@ -36,7 +36,7 @@ from roundledger.training.warmup import load_aggregation_kernels
 
 logger = logging.getLogger(__name__)
 
-# Room for an upload's header, Merkle proof and field names.
+# Sufficient for an upload's header, Merkle proof and field names.
 UPLOAD_OVERHEAD_BYTES = 4096
 
 

@@ -73,7 +73,7 @@ class HeaderWitness:
             if self._compare_header(signed) or judge_header(state, header) is Admission.ACCEPTED:
                 continue
             kept = self._headers.setdefault(executor_index, {})
-            self._make_room(kept)
+            self._evict_settled_headers(kept)
             kept[header.slot] = signed
             if not is_settled:
                 self._unsettled[header] = signed
@@ -84,7 +84,11 @@ class HeaderWitness:
     def offer_header(self, signed: SignedHeader) -> None:
         """Keep a header from a client, unless its executor has too many that are unsettled."""
         kept = self._headers.get(signed.body.executor_index, {})
-        if self._compare_header(signed) or self._is_fillable(signed.body) or self._make_room(kept):
+        if (
+            self._compare_header(signed)
+            or self._is_fillable(signed.body)
+            or self._evict_settled_headers(kept)
+        ):
             self.add_headers([signed])
 
     async def keep_header(self, header: SignedHeader) -> None:
@@ -136,7 +140,7 @@ class HeaderWitness:
             state, round_, slot.host_index, header.executor_index
         )
 
-    def _make_room(self, kept: dict[Slot, SignedHeader]) -> bool:
+    def _evict_settled_headers(self, kept: dict[Slot, SignedHeader]) -> bool:
         """Evict an executor's oldest settled header if necessary. Return False if none is."""
         if len(kept) < MAX_HEADERS_PER_EXECUTOR:
             return True

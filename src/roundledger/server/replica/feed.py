@@ -52,11 +52,11 @@ class FeedService:
         state, log, first_index = self._state, self._log, request.first_index
         self._liveness.observe_node(request.node_name)
 
-        def has_news() -> bool:
+        def has_changes() -> bool:
             has_entries = first_index is None or state.log_index >= first_index
             return (has_entries or log.term > request.leadership_id) and log.is_available()
 
-        await self._applier.changes.wait_until(has_news, request.wait_ms)
+        await self._applier.changes.wait_until(has_changes, request.wait_ms)
         position, leader_name, term = state.position, self._cluster.leader_name, log.term
         if leader_name is None or not log.is_available():
             raise self._cluster.build_stall_error()

@@ -26,14 +26,14 @@ class LivenessReporter:
         self._recent_presences: dict[Presence, None] = {}
         self._new_presences: list[Presence] = []
         self._recent_nodes: dict[str, None] = {}
-        self._has_news = asyncio.Event()
+        self._is_report_due = asyncio.Event()
 
     def start_poll(self, presence: Presence) -> None:
         self._poll_counts[presence] += 1
         if presence not in self._recent_presences:
             self._recent_presences[presence] = None
             self._new_presences.append(presence)
-            self._has_news.set()
+            self._is_report_due.set()
 
     def finish_poll(self, presence: Presence) -> None:
         self._poll_counts[presence] -= 1
@@ -46,13 +46,13 @@ class LivenessReporter:
             tasks.create_task(self._send_reports())
             while True:
                 await self._cluster.role_changes.wait_for_change()
-                self._has_news.set()
+                self._is_report_due.set()
 
     async def _send_reports(self) -> None:
         reported_term, full_report_due_ms = None, 0
         while True:
-            await wait_for_event(self._has_news, VIEW_INTERVAL_MS)
-            self._has_news.clear()
+            await wait_for_event(self._is_report_due, VIEW_INTERVAL_MS)
+            self._is_report_due.clear()
             presences, self._new_presences = self._new_presences, []
             term, now_ms = self._cluster.log.term, get_monotonic_ms()
             if term != reported_term or now_ms >= full_report_due_ms:

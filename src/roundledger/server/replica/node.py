@@ -31,7 +31,7 @@ from roundledger.server.replica.snapshots import load_snapshot
 from roundledger.server.replica.status import StatusService
 from roundledger.server.replica.writes import WriteService
 
-# Room for `MAX_PASSES_PER_REQUEST` passes of 450 steps each.
+# Sufficient for `MAX_PASSES_PER_REQUEST` passes of 450 steps each.
 MAX_PASSES_REQUEST_BYTES = 4 * 1024 * 1024
 
 

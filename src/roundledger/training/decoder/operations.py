@@ -147,8 +147,8 @@ def apply_softmax(scores: Matrix, is_causal: int) -> Matrix:
     if is_causal:
         is_visible = np.arange(column_count) <= np.arange(row_count)[:, None] % column_count
         scores = np.where(is_visible, scores, -2 * VALUE_LIMIT)
-    indices = _shift_rounded(scores.max(axis=1, keepdims=True) - scores, EXPONENT_SHIFT)
-    exponentials = EXPONENT_TABLE[np.minimum(indices, LAST_EXPONENT_INDEX)]
+    indexes = _shift_rounded(scores.max(axis=1, keepdims=True) - scores, EXPONENT_SHIFT)
+    exponentials = EXPONENT_TABLE[np.minimum(indexes, LAST_EXPONENT_INDEX)]
     return _shift_rounded(exponentials * ((1 << 60) // _sum_rows(exponentials)), 44)
 
 

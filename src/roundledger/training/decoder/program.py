@@ -107,13 +107,13 @@ class DecoderProgram(Program):
         names = [load.name, *(f"step{index}/{PARAMETERS}" for index in range(step_count))]
 
         def compute_steps(
-            indices: Sequence[int], context: OperationContext, values: Mapping[str, Value]
+            indexes: Sequence[int], context: OperationContext, values: Mapping[str, Value]
         ) -> dict[str, Value]:
             # Slicing saturates too, so base stripes need only be joined, and one needs no copy.
-            parts = [values[name] for name in ([names[indices[0]]] if indices[0] else load.inputs)]
+            parts = [values[name] for name in ([names[indexes[0]]] if indexes[0] else load.inputs)]
             parameters = np.concatenate(parts) if len(parts) > 1 else parts[0]
             results = compiled.compute_results(parameters, context.data)
-            return {names[index + 1]: row for index, row in zip(indices, results, strict=True)}
+            return {names[index + 1]: row for index, row in zip(indexes, results, strict=True)}
 
         steps = []
         for index in range(step_count):
