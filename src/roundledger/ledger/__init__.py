@@ -1,1 +1,15 @@
-"""The state machine of a run: rounds, audits, lineage and finality. No I/O."""
+"""The state machine of a run: rounds, audits, lineage and finality. No I/O.
+
+Start at `transition`, which applies an entry to the `state` through these rules:
+
+    participants                     enrollment and the owner's orders
+    rounds, admission, conditions    a round's steps, and the preconditions of each
+    selection, assignment, audits    what is audited, by whom, and what a pass changes
+    disputes, rollback               convictions, and what they undo
+
+The other modules only read the state:
+
+    authentication, certification    the signatures in an entry, and what replicas cosign
+    duties                           what hosts, auditors and referees should do next
+    planning, throughput             the leader's heuristics, which replay never runs
+"""

@@ -1,1 +1,11 @@
-"""HTTP for clients, authenticated frames between nodes, and TLS for both."""
+"""HTTP for clients, authenticated frames between nodes, and TLS for both.
+
+The servers serve a `protocol.rpc.Service`, and the transports implement its `Transport`.
+
+    HTTP server  http_server, http_connections, http_objects, openapi
+    HTTP client  http_transport, http_client, bandwidth
+    Both         http_stream, http_mapping
+    Nodes        peer_server, peer_transport, peer_connection, peer_handshake
+    TLS          tls, tls_stream, certificates
+    Limits       settings, listener, fair_share, scheduler
+"""

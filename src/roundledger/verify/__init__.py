@@ -1,1 +1,11 @@
-"""Export, offline replay and verification of proofs and certificates."""
+"""Export, offline replay and verification of proofs and certificates.
+
+By command:
+
+    export    export, export_directory, ledger_scan
+    replay    replay, recomputation, jobs, job_runner, task_window
+    fetch     fetch, checkpoint_files, model_card
+    verify    findings, certificates, proof_files
+    proof     downloads
+    generate  generation
+"""

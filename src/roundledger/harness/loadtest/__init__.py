@@ -1,1 +1,9 @@
-"""Runs a seeded scenario of clients and faults against real processes, and records it."""
+"""Runs a seeded scenario of clients and faults against real processes, and records it.
+
+`runner` goes through these in order:
+
+    Input    scenario, plan
+    Clients  participant_process, traffic, reader_process
+    Faults   director, timeline, node_faults, faulty_machine
+    Output   recording, history, inspection, report
+"""
