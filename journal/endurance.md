@@ -1,0 +1,40 @@
+# What grew in a long run
+
+## The benchmark
+
+Faults restart servers, and a restart hides a leak. `benchmarks.endurance` therefore never restarts
+machine 0, times restarts on machine 1, and wipes machine 2 in every tenth of the run. Separate tests
+of the replica and the aggregator had shown flat memory. The whole system showed two kinds of growth
+within 2,500 rounds.
+
+## One heap per thread
+
+Replica 0 grew from 96 MB at round 1,000 to 108 MB at round 2,000 and 116 MB at round 2,400. Its main
+heap stayed at 19 MB. Each thread of its pool had its own glibc arena of 5 to 9 MB, and the pool adds
+a thread at each new peak of concurrency, up to 32.
+
+With `mallopt(M_ARENA_MAX, 1)`, two runs had 89 MB at round 1,000, and 92 and 96 MB at round 2,000.
+Other changes lay between those runs and the first. A smaller pool was not tried, because an fsync
+would then queue behind computations. The effect on speed was not measured by itself.
+
+## Headers that every restart loaded again
+
+An aggregator's start went from 2.1 CPU seconds at round 1,000 to 3.1 at round 2,000, and its memory
+after those restarts to 255 MB from 203 MB. The first guess was the machine's load, and that the
+witness's limit of 16 headers per key would bound the rest. Both were wrong: its file held 36,002
+records for 600 keys, and that of the aggregator that never restarted held 6,600.
+
+Uploads of rounds that become final during a restart go to the witness, which compares them with the
+ledger and drops them from memory. They stayed in the file, so each later start took them for
+unsettled, which exempts them from the limit. The file is in order of executor, so each batch of 1,024
+also fetched up to 60 final rounds through a cache of 8.
+
+Headers are now settled in order of round, and the file is rewritten once a quarter of it is stale.
+On the same disk, that left 10,772 records. The two changes were measured only together. Loading and
+rewriting 6,600 records takes 0.17 CPU seconds.
+
+## What still grows
+
+Replacing a disk takes time in proportion to the run. Under load, a wiped machine was ready after
+29 s at round 1,170 and after 53 s at round 2,170, because its replica applies the whole log. Its
+aggregator then copied about 3 old rounds per second, one at a time.
