@@ -1,37 +1,50 @@
-# Limits that tolerate many hosts behind one address
+# Bounding what one client can take
 
 ## Problem
 
-One noisy client must not take all connections, requests or memory. Yet a campus, or any load test,
-has thousands of honest hosts at one address. A request's signer is known only after its body has
-been read, when the memory is already spent.
+[The library review](library-review.md) left five ways for an anonymous client to starve a node under
+default settings. A fix must not slow 10,000 hosts behind one address that upload 100 kB each.
 
-## Options
+## Memory
 
-These were compared by reasoning; only the last was built.
+The event loop's TLS layer reads up to 512 KiB past a paused protocol, and its buffers never shrink.
 
-| Option | Flaw |
+| Option | Result |
 |---|---|
-| A fixed limit per address | Low enough to matter, it locks out the campus |
-| A limit per connection | A client opens more connections |
-| A global limit | The noisy client takes all of it |
-| Grant while the address holds less than remains free | Chosen |
+| Charge those buffers to the address | Not built: legitimate hosts hold them too, and would be throttled |
+| A non-blocking `SSLSocket` | Not built: two system calls per 16 KiB record |
+| Our own layer over `MemoryBIO`, fed one record at a time | Chosen. It also lets each handshake step take a turn, so a delayed hello is paced |
 
-A lone address gets half. Addresses that keep releasing and asking converge to equal shares with one
-share left free. One class serves all four resources. Its weakness: addresses that arrive one by one
-and never release each halve the remainder, so about 17 exhaust 65,536 connections. Honest hosts that
-share the noisy client's address suffer with it.
+With 400 loopback connections, in three alternating runs at a load average near 45:
 
-## Details that mattered
+| Server, per connection or upload | Before | After |
+|---|---|---|
+| Waiting TLS upload, KiB resident | 624, 623, 645 | 88, 85, 84 |
+| Unfinished hello of 130 kB, KiB | 436, 436, 435 | 197, 197, 197 |
+| After 100 kB TLS uploads, KiB | 260, 260, 262 | 92, 89, 97 |
+| CPU for such an upload, us | 444, 422, 459 | 412, 431, 450 |
+| The same in plaintext, us | 244, 253, 294 | 222, 266, 281 |
+| A 7 MB echo between nodes, both sides, best of 20, ms | 52, 38, 55 | 51, 53, 56 |
 
-- Closing a connection does not cancel its handler, so an abandoned long poll keeps its connection
-  slot. Otherwise a client could leave any number of them behind.
-- Objects are read in 4 MiB segments that count against the download limit. A slow reader of a large
-  checkpoint holds one segment.
-- A request over the rate limit waits before it is refused. An immediate refusal costs as much as an
-  answer, and the client sends the next one sooner.
-- Deadlines are checked once a second against the time of the previous check, so a server that was
-  paused first reads what arrived meanwhile.
+The CPU differences are within the noise. The worst case found is now the long hello, which OpenSSL
+buffers whole. A connection is therefore budgeted at 256 KiB, and connections get a quarter of the machine's
+memory: at most 16 GiB instead of about 70 GiB. A container's limit is not read.
 
-In `tests/network/test_memory_cap.py`, a server with 200 MB of spare address space faces 800 MB of
-unfinished uploads from one address and keeps serving another.
+Two more amounts were uncounted. Bodies of 2 to 64 KiB now have a share of their own, because in the
+bulk shares a poll would wait behind 20 MB updates. A download segment was charged 4 MiB, but was a view
+that kept its whole stripe alive, so it is now copied out of objects above 8 MiB.
+
+## Time
+
+A CPU budget per second, as JSON has, would throttle legitimate readers behind one address on an idle
+node. `FairScheduler` refuses nothing: it ends an address's turns for one iteration after 5 ms. A read that
+waited takes a second turn before its reply is encoded. The first draft put each deferred task at the front
+of its queue, which reversed their order and could starve those in the middle.
+
+Long polls for entries and questions now use the keyed, paced waiting that duties already had.
+
+## Rebuilds
+
+Weights of non-final rounds and open disputes have their own queue, which the ledger bounds. An auditor that
+chooses an old contribution still uses the public queue, so that queue and the two other limits on
+uncached reads are divided by address. Such an auditor can wait behind 16 rebuilds of a noisy address.

@@ -47,6 +47,8 @@ so it has no paging.
 
 ## Not fixed
 
+The first four were [fixed later](client-limits.md).
+
 - A waiting TLS upload holds 0.9 to 1.1 MiB of buffers, bounded only by `max_connections`. Charging buffers
   to a share would lower that bound about fivefold, by estimate, but would also throttle thousands of hosts
   behind one address. docs/security.md gives the sizing.
