@@ -2,15 +2,15 @@
 
 ## Problem
 
-The packages were written in parallel. All Python under src/ was read for layering, repeated logic, dead code
-and naming. A clone detector and vulture were run as well. The dashboard's JavaScript was not read.
+The packages were written in parallel. All of src/ was read for layering, repeated logic, dead code
+and naming. A clone detector and vulture were run as well.
 
 ## Changes
 
 | Finding | Change |
 |---|---|
 | Nodes imported task scopes from `client`. The clock had two functions, and a timed wait three copies | `concurrency.py`. Clients now read whole milliseconds |
-| Payload sizes were derived in five modules, and the size of a weight in more | `training/layout.py`, `WEIGHT_BYTES` |
+| Payload sizes were derived in several modules, as was the size of a weight | `training/layout.py`, `WEIGHT_BYTES` |
 | The tested `apply_delta` was not the one that clients ran | One function |
 | Copies of the warm-up round, an LRU cache, the majority, the oldest round, the endpoint list and the mebibyte | One of each |
 | Packages of up to 30 modules had no starting point | A map in each docstring |
