@@ -2,11 +2,15 @@
 
 import asyncio
 import json
-from contextlib import asynccontextmanager
+import socket
+import sys
+from contextlib import asynccontextmanager, closing
 
 import pytest
 import uvloop
 
+from roundledger.client.session import STALL_TIMEOUT_MS
+from roundledger.network.http_client import ConnectionPool
 from roundledger.network.http_transport import HttpTransport
 from roundledger.protocol.api.stripes import GET_DATASET_CHUNK, DatasetRead
 from roundledger.protocol.encoding import encode
@@ -246,5 +250,19 @@ def test_capped_transfer_outlasts_its_timeout_while_it_progresses(option):
             start_time = loop.time()
             assert await fixture.call(ECHO, request, timeout_ms=2000) == request
             assert loop.time() - start_time > 2.9
+
+    uvloop.run(scenario())
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="names a Linux socket option")
+def test_client_probes_a_silent_connection_long_before_its_call_times_out():
+    async def scenario():
+        async with start_http() as fixture:
+            with closing(ConnectionPool(f"http://127.0.0.1:{fixture.port}", TRUST)) as pool:
+                client = (await pool.open_connection()).transport.get_extra_info("socket")
+                assert client.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE)
+                for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
+                    interval_ms = 1000 * client.getsockopt(socket.IPPROTO_TCP, option)
+                    assert interval_ms <= STALL_TIMEOUT_MS / 4
 
     uvloop.run(scenario())

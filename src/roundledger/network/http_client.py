@@ -3,6 +3,7 @@
 import asyncio
 import socket
 import ssl
+import sys
 from http import HTTPStatus
 from urllib.parse import quote, urlsplit
 
@@ -21,6 +22,11 @@ BUFFER_BYTES = 64 * 1024
 MAX_IDLE_SECONDS = 840
 # RFC 8305: the head start of one address of a host name before the next is tried as well.
 _CONNECTION_ATTEMPT_DELAY_SECONDS = 0.25
+KEEPALIVE_INTERVAL_SECONDS = 3
+if sys.platform == "darwin":
+    _TCP_KEEPIDLE = socket.TCP_KEEPALIVE
+else:
+    _TCP_KEEPIDLE = socket.TCP_KEEPIDLE
 
 
 class ServerConnection(HttpStream[httptools.HttpResponseParser]):
@@ -46,6 +52,13 @@ class ServerConnection(HttpStream[httptools.HttpResponseParser]):
             self.expect_message()  # A proxy may send informational responses before the final one.
         else:
             super().on_message_complete()
+
+
+def _enable_keepalive(connected_socket: socket.socket) -> None:
+    """A server that lost power closes nothing. Once it is back, it answers a probe with a reset."""
+    connected_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for option in (_TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
+        connected_socket.setsockopt(socket.IPPROTO_TCP, option, KEEPALIVE_INTERVAL_SECONDS)
 
 
 class ConnectionPool:
@@ -80,6 +93,7 @@ class ConnectionPool:
         )
         # Otherwise the kernel takes megabytes at once, and a slow upload appears to stall.
         connected_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, BUFFER_BYTES)
+        _enable_keepalive(connected_socket)
         _, connection = await loop.create_connection(
             lambda: ServerConnection(self._open_connections),
             sock=connected_socket,
