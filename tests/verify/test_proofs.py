@@ -58,11 +58,13 @@ def test_proof_file_verifies_with_the_owner_key_alone(
         verify_file(tmp_path / "file.proof", derive_key("stranger").public_key)
 
 
-def remove_cosignatures(evidence):
+def normalize_evidence(evidence):
     """Any majority of valid cosignatures, in any order, is an equally valid certificate."""
     tree = msgpack.decode(encode(evidence))
     if tree[0] in ("certificate", "inclusion"):
         (tree[1] if tree[0] == "certificate" else tree[2][0]).pop()
+    if tree[0] == "equivocation":
+        tree[3].sort()  # The two signed headers prove the same in either order.
     return tree
 
 
@@ -77,7 +79,7 @@ def test_mutated_proof_is_rejected(finished_run, evidence_by_kind, kind, data):
         verify_evidence(evidence, finished_run.owner_key)
     except VerificationError:
         return
-    assert remove_cosignatures(evidence) == remove_cosignatures(original)
+    assert normalize_evidence(evidence) == normalize_evidence(original)
 
 
 @cache
