@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Annotated, TypeVar
 import typer
 
 from roundledger.cli.options import parse_owner_key
+from roundledger.cli.output import create_retry_printer
 
 if TYPE_CHECKING:
     from roundledger.client.session import Session
@@ -30,7 +31,9 @@ def query_run(url: str, owner_key: str, query: Callable[[Session, Run], Awaitabl
     from roundledger.client.connection import connect_run
 
     async def run_query() -> T:
-        async with connect_run(url, parse_owner_key(owner_key), system_roots=True) as connection:
+        async with connect_run(
+            url, parse_owner_key(owner_key), system_roots=True, on_retry=create_retry_printer()
+        ) as connection:
             return await query(connection.session, connection.run)
 
     return asyncio.run(run_query())

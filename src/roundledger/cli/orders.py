@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from roundledger.cli.options import JsonOption, RunDirectoryArgument, check_new_file
-from roundledger.cli.output import print_report
+from roundledger.cli.output import create_retry_printer, print_report
 from roundledger.protocol.errors import ConfigurationError
 
 if TYPE_CHECKING:
@@ -150,7 +150,7 @@ def _submit_and_report(
 
     from roundledger.owner.requests import submit_orders
 
-    position = asyncio.run(submit_orders(directory, orders))
+    position = asyncio.run(submit_orders(directory, orders, create_retry_printer()))
     bodies = [order.body for order in orders]
     lines = [
         f"Order {body.sequence_number} ({body.action.__struct_config__.tag}) is in the ledger."

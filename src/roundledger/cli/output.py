@@ -2,6 +2,7 @@
 
 import json
 import sys
+from collections.abc import Callable
 
 
 def escape_text(text: str) -> str:
@@ -26,6 +27,19 @@ def print_report(report: object, *lines: str, as_json: bool) -> None:
         print_json(report)
     else:
         print_lines(*lines)
+
+
+def create_retry_printer() -> Callable[[Exception], None]:
+    """Return a callback that reports the first failed attempt, so that a wait is not silent."""
+    has_printed = False
+
+    def print_retry(error: Exception) -> None:
+        nonlocal has_printed
+        if not has_printed:
+            print(f"retrying: {escape_text(str(error))}", file=sys.stderr, flush=True)
+        has_printed = True
+
+    return print_retry
 
 
 def print_error(error: Exception, *, as_json: bool) -> None:

@@ -1,7 +1,7 @@
 """The owner's requests to a running cluster. They need no secret of the run directory."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from random import Random
 
 from roundledger.client.connection import DEFAULT_RETRY_TIMEOUT_MS
@@ -22,11 +22,16 @@ def _create_transport(directory: RunDirectory) -> HttpTransport:
     return HttpTransport(directory.read_urls().urls, directory.read_trust())
 
 
-async def submit_orders(directory: RunDirectory, orders: Sequence[Signed[Order]]) -> Position:
+async def submit_orders(
+    directory: RunDirectory,
+    orders: Sequence[Signed[Order]],
+    on_retry: Callable[[Exception], None] | None = None,
+) -> Position:
     """Return once all of `orders` are in the ledger. Submitting one again changes nothing."""
     names = directory.read_run().manifest.list_replica_names()
     async with _create_transport(directory) as transport:
         session = Session(transport, names, Random(), retry_timeout_ms=DEFAULT_RETRY_TIMEOUT_MS)
+        session.on_retry = on_retry
         for order in orders:
             await session.call_replica(SUBMIT_ORDER, OrderRequest(order))
     return session.position
