@@ -49,7 +49,7 @@ A round costs a host three requests: one poll, one delta read and one upload tha
 
 ## Limits
 
-- The first request to an endpoint has no latency sample, so a slow link sends hedges until one completes.
-- Hedging looks at elapsed time, not at transferred bytes, because `Transport` reports no progress.
+- Two silent machines, and links slower than the hedge delay, defeated this first design. See
+  [the load test](load-test.md) for the changes.
 - A host whose replica falls silent mid-round learns of a rollback only at that round's deadline.
   Substitutes cover its slots meanwhile.
