@@ -83,6 +83,23 @@ def test_pausing_every_replica_does_not_advance_ledger_time(replica_count):
     cluster.run_scenario(run_scenario)
 
 
+def test_slow_commits_do_not_advance_ledger_time_while_the_aggregators_are_down():
+    cluster = ReplicaCluster(round_ms=20_000)
+
+    async def run_scenario():
+        for name in cluster.replica_names:
+            cluster.processes[name].thread_delay_ms = (600, 600)
+        await asyncio.sleep(1)
+        for name in cluster.run.manifest.list_group_names(0):
+            cluster.processes[name].pause()
+        await asyncio.sleep(5)
+        time_ms = cluster.state.time_ms
+        await asyncio.sleep(10)
+        assert cluster.state.time_ms == time_ms
+
+    cluster.run_scenario(run_scenario)
+
+
 def test_aggregators_that_cannot_reach_the_leader_work_through_another_replica():
     cluster = ReplicaCluster()
 

@@ -167,7 +167,7 @@ class Leader:
                 async with asyncio.timeout(CLOCK_INTERVAL_MS / 1000):
                     await self._applier.changes.wait_for_change()
             if self._log.is_available():
-                planner.clock.advance(get_monotonic_ms())
+                planner.advance_clock(get_monotonic_ms())
             else:
                 planner.record_outage()
 

@@ -102,13 +102,17 @@ class Planner:
         self.clock.stop()
         self._grace_end_ms = None
 
+    def advance_clock(self, now_ms: int) -> Blocker | None:
+        """Return why ledger time stands still from now on, if it does."""
+        self.clock.advance(now_ms)
+        if blocker := self._check_group_quorums(now_ms):
+            self.clock.stop()  # Nobody can upload, or download the weights for a challenge.
+        return blocker
+
     def plan_commands(self, now_ms: int) -> list[Command]:
         """Return the commands to log, in order, with `clock.time_ms` as their time."""
-        self.clock.advance(now_ms)
-        self.round_blocker = self._check_group_quorums(now_ms)
-        if self.round_blocker:
-            self.clock.stop()  # Nobody can upload, or download the weights for a challenge.
-        elif self._grace_end_ms is None:
+        self.round_blocker = self.advance_clock(now_ms)
+        if self.round_blocker is None and self._grace_end_ms is None:
             self._grace_end_ms = now_ms + self._settings.failover_grace_ms
         # Everything else waits, because a conviction may abandon the rounds that it would advance.
         if proofs := self._headers.take_equivocations():
