@@ -13,7 +13,7 @@ from roundledger.ledger.state import (
 )
 from roundledger.protocol.audits import Challenge, get_claimed_result
 from roundledger.protocol.contributions import Header
-from roundledger.protocol.entries import OpenDispute
+from roundledger.protocol.entries import OpenDispute, RecordVerdict
 from roundledger.protocol.evidence import EquivocationProof, Verdict
 from roundledger.protocol.history import Advisory, Conviction, Offence
 
@@ -101,25 +101,26 @@ def _is_header_false(verdict: Verdict) -> bool:
 
 
 def _iterate_offences(
-    state: LedgerState, verdict: Verdict
+    state: LedgerState, command: RecordVerdict
 ) -> Iterator[tuple[int, Offence, str | None]]:
     """Yield (participant index, offence, operation name) for everyone who signed a wrong result."""
-    header = verdict.header.body
+    verdict, header = command.verdict, command.verdict.header.body
     for proof in verdict.fraud_proofs:
         yield proof.party_index, Offence.FALSE_OPERATION, proof.operation_name
     if _is_header_false(verdict):
         yield header.executor_index, Offence.FALSE_HEADER, None
-        for auditor_index in _list_passing_auditors(state, header):
+        final_auditors = command.final_slot.auditor_indexes if command.final_slot else ()
+        for auditor_index in (*_list_passing_auditors(state, header), *final_auditors):
             yield auditor_index, Offence.FALSE_PASS, None
     for dispute in state.list_disputes(header):
         if verdict.reexecution not in (None, dispute.challenge.body.result):
             yield dispute.challenge.body.challenger_index, Offence.FALSE_CHALLENGE, None
 
 
-def _list_convictions(state: LedgerState, verdict: Verdict) -> list[Conviction]:
+def _list_convictions(state: LedgerState, command: RecordVerdict) -> list[Conviction]:
     convictions: dict[int, Conviction] = {}
-    slot = verdict.header.body.slot
-    for index, offence, operation_name in _iterate_offences(state, verdict):
+    slot = command.verdict.header.body.slot
+    for index, offence, operation_name in _iterate_offences(state, command):
         if index not in state.participants:
             raise RejectedCommandError(f"participant {index} is not enrolled")
         if index not in state.convictions and index not in convictions:
@@ -134,9 +135,21 @@ def needs_reexecution(state: LedgerState, header: Header) -> bool:
     return challengers_disagree or any(item.is_final or item.auditor_indexes for item in disputes)
 
 
-def check_verdict(state: LedgerState, verdict: Verdict) -> None:
-    header = verdict.header.body
+def _needs_advisory(state: LedgerState, command: RecordVerdict) -> bool:
+    header = command.verdict.header.body
+    is_disputed_as_final = any(dispute.is_final for dispute in state.list_disputes(header))
+    return (
+        (command.final_slot is not None or is_disputed_as_final)
+        and _is_header_false(command.verdict)
+        and all(advisory.slot != header.slot for advisory in state.advisories)
+    )
+
+
+def check_verdict(state: LedgerState, command: RecordVerdict) -> None:
+    verdict, header = command.verdict, command.verdict.header.body
     disputes = state.list_disputes(header)
+    if header.slot.round_number <= state.final_round and not (disputes or command.final_slot):
+        raise RejectedCommandError("a verdict on a final round needs a dispute or a final_slot")
     if verdict.reexecution is None:
         if all(proof.party_index != header.executor_index for proof in verdict.fraud_proofs):
             raise RejectedCommandError("only a re-execution can clear the executor")
@@ -148,16 +161,16 @@ def check_verdict(state: LedgerState, verdict: Verdict) -> None:
         contribution.contribution_id in state.audits
         for contribution in _list_contributions(state, header)
     )
-    if not (_list_convictions(state, verdict) or disputes or completes_audit):
+    has_finding = _list_convictions(state, command) or _needs_advisory(state, command)
+    if not (has_finding or disputes or completes_audit):
         raise RejectedCommandError("the header is already settled")
 
 
-def record_verdict(state: LedgerState, verdict: Verdict) -> None:
-    check_verdict(state, verdict)
-    header = verdict.header.body
-    convictions = _list_convictions(state, verdict)
-    is_final = any(dispute.is_final for dispute in state.list_disputes(header))
-    if is_final and _is_header_false(verdict):
+def record_verdict(state: LedgerState, command: RecordVerdict) -> None:
+    check_verdict(state, command)
+    verdict, header = command.verdict, command.verdict.header.body
+    convictions = _list_convictions(state, command)
+    if _needs_advisory(state, command):
         state.advisories.append(Advisory(state.log_index, header.slot, header.executor_index))
         state.certificate_link = state.link
     state.disputes = [dispute for dispute in state.disputes if dispute.header != header]

@@ -77,8 +77,8 @@ def _apply_command(state: LedgerState, command: Command) -> FinalRound | None:
 
         case entries.OpenDispute():
             disputes.open_dispute(state, command)
-        case entries.RecordVerdict(verdict):
-            disputes.record_verdict(state, verdict)
+        case entries.RecordVerdict():
+            disputes.record_verdict(state, command)
         case entries.RecordEquivocation(proof):
             disputes.record_equivocation(state, proof)
         case _:

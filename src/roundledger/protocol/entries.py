@@ -110,6 +110,8 @@ class OpenDispute(Record, frozen=True, tag="dispute"):
 
 class RecordVerdict(Record, frozen=True, tag="verdict"):
     verdict: Verdict
+    # Required if the round is final and no dispute is open. A replica has then found the header.
+    final_slot: FinalSlot | None = None
 
 
 class RecordEquivocation(Record, frozen=True, tag="equivocation"):

@@ -118,11 +118,16 @@ def replay_export(
 def _collect_final_disputes(encoded_entries: Iterable[bytes]) -> set[Header]:
     """Return the headers challenged after finality, so that replay need remember only those."""
     commands = (decode(entry, entries.Entry).command for entry in encoded_entries if entry)
-    return {
-        command.challenge.body.header.body
-        for command in commands
-        if isinstance(command, entries.OpenDispute) and command.final_slot
-    }
+    return {claim[0] for claim in map(_find_final_claim, commands) if claim}
+
+
+def _find_final_claim(command: entries.Command) -> tuple[Header, entries.FinalSlot] | None:
+    match command:
+        case entries.OpenDispute(challenge, final_slot) if final_slot:
+            return challenge.body.header.body, final_slot
+        case entries.RecordVerdict(verdict, final_slot) if final_slot:
+            return verdict.header.body, final_slot
+    return None
 
 
 def _run_entry_check(log_index: int, check: Callable[[], object]) -> None:
@@ -173,17 +178,16 @@ class _Replay:
         self._check_signatures(state, command)
         if entry.outcome.rejection is not None:
             return
+        if (claim := _find_final_claim(command)) and claim not in self._final_slots.items():
+            raise VerificationError(
+                f"ledger entry {state.log_index}: final_slot does not describe a "
+                "contribution of a final round"
+            )
         match command:
             case entries.RecordPasses(passes) if self._reexecute:
                 for body in (signed.body for signed in passes):
                     by_auditor = self._knowledge_digests.setdefault(body.contribution_id, {})
                     by_auditor.setdefault(body.auditor_index, []).append(body.knowledge_digest)
-            case entries.OpenDispute(challenge, final_slot) if final_slot:
-                if final_slot != self._final_slots.get(challenge.body.header.body):
-                    raise VerificationError(
-                        f"ledger entry {state.log_index}: final_slot does not describe a "
-                        "contribution of a final round"
-                    )
             case entries.RecordVerdict(verdict):
                 for proof in verdict.fraud_proofs:
                     key = get_public_key(state, proof.party_index)

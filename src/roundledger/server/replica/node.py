@@ -157,7 +157,7 @@ class Replica:
 
     def _bind_node_endpoints(self) -> None:
         bind, call_leader = self.service.bind, self._cluster.call_leader
-        bind(nodes.PROPOSE, partial(call_leader, peer_api.LEADER_PROPOSE))
+        bind(nodes.PROPOSE, self._writes.forward_proposal)
         bind(nodes.REPORT_STRIPES, partial(call_leader, peer_api.LEADER_REPORT_STRIPES))
         bind(nodes.FOLLOW_LEDGER, self._feed.follow_ledger)
         bind(nodes.GET_SNAPSHOT, self._feed.get_snapshot)

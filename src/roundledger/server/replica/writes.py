@@ -5,6 +5,7 @@ therefore never based on stale state, and a refused or repeated request logs not
 """
 
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 
 from roundledger.ledger import disputes, participants
 from roundledger.ledger.audits import find_answered_audit
@@ -14,7 +15,7 @@ from roundledger.ledger.state import Audit, ChallengeLimitError, RejectedCommand
 from roundledger.protocol import entries
 from roundledger.protocol.api import participation
 from roundledger.protocol.api.common import Reply
-from roundledger.protocol.api.nodes import ProposeRequest
+from roundledger.protocol.api.nodes import ProposeReply, ProposeRequest
 from roundledger.protocol.audits import AuditPass, Challenge, compute_knowledge_digest
 from roundledger.protocol.contributions import Header, compute_trace_commitment
 from roundledger.protocol.entries import Command
@@ -113,6 +114,19 @@ class WriteService:
         if passes:
             await self._passes.submit_item(passes)
         return Reply(state.position)
+
+    async def forward_proposal(self, request: ProposeRequest) -> ProposeReply:
+        """Log a node's command. A verdict that finality has overtaken still needs its advisory."""
+        reply = await self._cluster.call_leader(LEADER_PROPOSE, request)
+        if reply.rejection and isinstance(request.command, entries.RecordVerdict):
+            verdict = request.command.verdict
+            await self._applier.wait_for_index(reply.position.log_index, PEER_TIMEOUT_MS)
+            with suppress(RejectedCommandError):
+                final_slot = await self._load_final_slot(verdict.header.body)
+                command = entries.RecordVerdict(verdict, final_slot)
+                disputes.check_verdict(self._state, command)
+                return await self._cluster.call_leader(LEADER_PROPOSE, ProposeRequest(command))
+        return reply
 
     async def _verify_signatures(self, command: Command) -> None:
         await self._pacer.wait_for_turn()
