@@ -30,6 +30,7 @@ export function verifySignatures(run, commands) {
   const keyReplacements = [];
   let lastSequenceNumber = 0;
   let beaconValue = run.beaconCommitment;
+  const usedCommitments = new Set([toHex(beaconValue)]);
 
   function verifyStatement(domain, signed, signerIndex) {
     ensure(participantKeys.has(signerIndex), `participant ${signerIndex} is not enrolled`);
@@ -61,7 +62,11 @@ export function verifySignatures(run, commands) {
       }
       if (tag === "revoke") fields[0].forEach((index) => revoked.add(index));
       if (tag === "reinstate") fields[0].forEach((index) => revoked.delete(index));
-      if (tag === "replace_beacon") [beaconValue] = fields;
+      if (tag === "replace_beacon") {
+        if (usedCommitments.has(toHex(fields[0]))) return;
+        [beaconValue] = fields;
+        usedCommitments.add(toHex(beaconValue));
+      }
       lastSequenceNumber = sequenceNumber;
     },
     beacon(value) {

@@ -1,11 +1,13 @@
-"""Rounds sealed under different audit policies are non-final at the same time."""
+"""Amendments of the audit policy and of the beacon, while rounds are not final."""
 
 from msgspec.structs import replace
 
 from roundledger.ledger.planning import needs_beacon
+from roundledger.protocol.entries import ApplyOrder
 from roundledger.protocol.manifest import Coverage
-from roundledger.protocol.orders import AmendAuditPolicy
-from tests.ledger.script import LedgerScript
+from roundledger.protocol.orders import AmendAuditPolicy, Order, ReplaceBeacon
+from roundledger.protocol.signatures import Signed
+from tests.ledger.script import SIGNATURE, LedgerScript
 
 
 def test_one_reveal_suffices_after_an_amendment_shortens_the_blocks():
@@ -15,3 +17,11 @@ def test_one_reveal_suffices_after_an_amendment_shortens_the_blocks():
     script.run_rounds()
     assert script.state.beacon_position == 2
     assert not needs_beacon(script.state, script.time_ms)
+
+
+def test_order_that_is_signed_again_does_not_rewind_the_beacon():
+    script = LedgerScript()
+    script.apply_order(ReplaceBeacon(bytes(32)))
+    for commitment in (bytes(32), script.state.manifest.beacon_commitment):
+        order = Signed(Order(2, ReplaceBeacon(commitment)), SIGNATURE)
+        script.expect_rejection(ApplyOrder(order), "already used")

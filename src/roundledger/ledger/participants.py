@@ -66,6 +66,12 @@ def check_order(state: LedgerState, signed_order: Signed[Order]) -> None:
             raise RejectedCommandError(f"the run has no replica_index={action.replica_index}")
         if action.public_key in state.replica_keys:
             raise RejectedCommandError(f"key {action.public_key.hex()} is already a replica key")
+    if isinstance(action, ReplaceBeacon) and (
+        action.commitment == state.manifest.beacon_commitment
+        or any(earlier.body.action == action for earlier in state.orders)
+    ):
+        # Its revealed values would draw again, so anyone could predict the samples.
+        raise RejectedCommandError(f"the beacon chain {action.commitment.hex()} was already used")
 
 
 def apply_order(state: LedgerState, signed_order: Signed[Order]) -> None:
