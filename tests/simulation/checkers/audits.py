@@ -26,7 +26,7 @@ class AuditChecker:
         self._seal_policies = {}
         self._screened_hosts = {}
         # A kept contribution keeps the draw of its repeat from the terms of an earlier seal.
-        self._rounds_with_single_passes = set()
+        self._headers_with_single_passes = set()
         # By beacon value.
         self._reveal_indexes = {}
         self._reveal_count = 0
@@ -55,7 +55,8 @@ class AuditChecker:
             case entries.Seal():
                 self._seal_policies[state.log_index] = self._audit_policy
                 if self._audit_policy.repeat_ppm < MILLION:
-                    self._rounds_with_single_passes.add(lineage.head_round + 1)
+                    headers = lineage.rounds[lineage.head_round + 1].headers.values()
+                    self._headers_with_single_passes.update(headers)
             case entries.Commit():
                 self._start_window(lineage.rounds[lineage.head_round], state)
             case entries.RevealBeacon(value):
@@ -97,9 +98,9 @@ class AuditChecker:
         reasons |= dict.fromkeys(
             self._screened_hosts.get(round_.seal_index, ()), AuditReason.SCREEN
         )
-        auditor_count = 1 if round_.number in self._rounds_with_single_passes else 2
         for host, header in round_.headers.items():
             if reasons[host] not in (None, AuditReason.BEST_EFFORT):
+                auditor_count = 1 if header in self._headers_with_single_passes else 2
                 has_passed = self._has_passed(header, auditor_count)
                 require_condition(has_passed, "P6", "%s lacks a pass of host %d", subject, host)
             is_covered = self._is_covered(header, policy.coverage)

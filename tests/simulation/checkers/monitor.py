@@ -178,5 +178,7 @@ class _CheckedService:
             sent_error = build_error(error.build_reply(self.get_position()))
             monitor.guard_check(*check, sent_error, min_log_index)
             raise
+        if endpoint is REPORT_STRIPES and reply.leader_name == self._node_name:
+            min_log_index = self._start_index
         monitor.guard_check(*check, reply, min_log_index)
         return reply
