@@ -10,14 +10,18 @@ from roundledger.harness.faulty_program import corrupt_operation
 from roundledger.harness.loadtest import history as files
 from roundledger.harness.loadtest.runner import run_scenario
 from roundledger.harness.loadtest.scenario import read_scenario
-from roundledger.protocol import entries
-from roundledger.protocol.api.participation import AuditTask
+from roundledger.protocol import entries, orders
+from roundledger.protocol.api.participation import AuditTask, OrderRequest
 from roundledger.protocol.api.reads import IncidentsReply
 from roundledger.protocol.api.stripes import ContributionStatus
 from roundledger.protocol.audits import AuditReason
+from roundledger.protocol.contributions import Slot
 from roundledger.protocol.encoding import decode, encode
-from roundledger.protocol.history import Conviction, Offence
+from roundledger.protocol.history import Advisory, Conviction, Offence
+from roundledger.protocol.manifest import MILLION, AuditPolicy, Coverage
 from roundledger.protocol.replies import ErrorReply
+from roundledger.protocol.signatures import Signed, SigningKey
+from roundledger.server.config import read_key_file
 from roundledger.training.registry import load_program
 
 CHEATER_INDEX, AUDITOR_INDEX = 4, 5
@@ -52,6 +56,9 @@ class DoctoredHistory:
 
     def __init__(self, source, directory):
         self.directory = shutil.copytree(source, directory, ignore=shutil.ignore_patterns("calls"))
+        self.replica_key = SigningKey(
+            read_key_file(min(source.parent.glob("nodes/replica-0/keys/signing-*")))
+        )
         self.summary = files.read_summary(source)
         self.entries = list(files.iterate_entries(source))
         self.calls = sorted(files.iterate_calls(source), key=lambda call: call.end_seconds)
@@ -160,6 +167,44 @@ def declare_cheater_honest(history):
     history.summary = replace_path(history.summary, "participants.4.is_honest", True)
 
 
+def insert_order(history, action, *erased_types, offset=0):
+    """Replace an entry, by default the first, which consensus left empty."""
+    order = Signed(orders.Order(1, action), bytes(64))
+    history.entries[offset] = encode(entries.Entry(0, entries.ApplyOrder(order)))
+    history.erase_entries(*erased_types)
+
+
+def revoke_host_during_run(history):
+    (offset, _), *_ = history.list_entries(entries.AssignAudits)
+    insert_order(history, orders.Revoke((0,)), offset=offset)
+
+
+def acknowledge_lost_order(history):
+    request = encode(OrderRequest(Signed(orders.Order(1, orders.Pause()), bytes(64))))
+    call = history.find_call("enroll")
+    history.calls.append(replace(call, endpoint_name="submit_order", request=request))
+
+
+def pause_without_reason(history):
+    insert_order(history, orders.Pause())
+    history.add_reply("get_status", "waiting_for", None, lambda reply: not reply.host_count)
+
+
+def declare_aggregator_dead(history):
+    fault = files.FaultRecord("kill", ("aggregator-0",), 0, None)
+    history.summary = replace(history.summary, faults=(fault,))
+
+
+def cosign_false_claim(history, name, value):
+    certificate = history.find_call("get_certificate").decode_reply().certificate
+    run_id = history.find_call("get_status").decode_reply().run_id
+    signed = history.replica_key.sign(run_id, replace(certificate.finalization, **{name: value}))
+    certificate = replace_path(certificate, "cosignatures.0.signature", signed.signature)
+    history.add_reply(
+        "get_certificate", "certificate", replace(certificate, finalization=signed.body)
+    )
+
+
 def delete_exported_updates(history):
     min(history.directory.glob("export/updates/*")).unlink()
 
@@ -167,6 +212,16 @@ def delete_exported_updates(history):
 add_call, add_reply = DoctoredHistory.add_call, DoctoredHistory.add_reply
 add_request, add_error = DoctoredHistory.add_request, DoctoredHistory.add_error
 erase_entries = DoctoredHistory.erase_entries
+
+FALSE_CLAIMS = {
+    "reexecuted_count": 0,
+    "lineage_contribution_count": 999,
+    "lineage_reexecuted_count": 999,
+    "unaudited_convicted_count": 999,
+    "advisories": (Advisory(1, Slot(1, WRONG_DIGEST, 0), 0),),
+}
+REPEAT_EVERY_PASS = orders.AmendAuditPolicy(AuditPolicy(repeat_ppm=MILLION))
+COVER_BLOCKS = orders.AmendAuditPolicy(AuditPolicy(coverage=Coverage.BLOCK))
 
 # For each check: a phrase of the expected violation, the function that doctors, and its arguments.
 CASES = {
@@ -177,6 +232,9 @@ CASES = {
     Check.DURABLE_ACKNOWLEDGEMENT: [
         ("expected stored", erase_entries, entries.Accept),
         ("enrolled key", add_request, "enroll", "enrollment.public_key", WRONG_DIGEST),
+        ("challenge is not logged", erase_entries, entries.OpenDispute),
+        ("order is not in force", acknowledge_lost_order),
+        ("for host 0 in round", revoke_host_during_run),
     ],
     Check.CONTRIBUTION_SET: [
         (
@@ -201,6 +259,10 @@ CASES = {
         ("0 cosignatures", add_reply, "get_certificate", "certificate.cosignatures", ()),
         ("chain_digest", erase_entries, entries.AssignAudits),
         ("Merkle proof", add_reply, "get_inclusion_proof", "proof.header.body.executor_index", 9),
+        *(
+            (f": {name} is", cosign_false_claim, name, value)
+            for name, value in FALSE_CLAIMS.items()
+        ),
     ],
     Check.REPLAY: [
         ("00000001-0000.bin", delete_exported_updates),
@@ -210,7 +272,10 @@ CASES = {
         ("two versions", acknowledge_two_headers),
         ("convictions is []", report_convictions),
     ],
-    Check.HONEST_WORK_KEPT: [("it lacks", erase_recomputed_slots)],
+    Check.HONEST_WORK_KEPT: [
+        ("it lacks", erase_recomputed_slots),
+        ("count is 99", add_reply, "poll_duties", "credited_round_count", 99),
+    ],
     Check.EPOCH: [("epoch is 9", add_reply, "get_status", "position.epoch", 9)],
     Check.SINGLE_STATE: [
         ("digest is 00", add_reply, "get_status", "head_checkpoint_digest", WRONG_DIGEST),
@@ -222,6 +287,7 @@ CASES = {
             (),
             lambda reply: reply.assignment,
         ),
+        ("advisory_count is 1", add_reply, "get_status", "advisory_count", 1),
         ("lists 0", add_reply, "list_rounds", "rounds", (), lambda reply: reply.rounds),
     ],
     Check.PINNED_EPOCH: [
@@ -247,6 +313,30 @@ CASES = {
         ("no pass covers", erase_entries, entries.RecordPasses),
         ("the repeat audit", leave_repeat_pending),
     ],
+    Check.BEACON_DRAWS: [
+        ("selected slot", erase_entries, entries.RecordPasses),
+        ("is not drawn", erase_entries, entries.RevealBeacon),
+        ("no second auditor", insert_order, REPEAT_EVERY_PASS),
+        ("covers the block", insert_order, COVER_BLOCKS, entries.RecordPasses),
+        (
+            "did not draw",
+            add_reply,
+            "poll_duties",
+            "audits.0.reason",
+            AuditReason.SAMPLE,
+            lambda reply: reply.audits and reply.audits[0].reason == AuditReason.SCREEN,
+        ),
+    ],
+    Check.LEDGER_TIME: [("gained", declare_aggregator_dead)],
+    Check.ROUND_DEADLINE: [
+        ("its deadline is in", stop_ledger_time),
+        ("only 0 contributions", erase_entries, entries.Accept),
+    ],
+    Check.OWNER_ORDER: [
+        ("round 1 opened", insert_order, orders.Pause()),
+        ("round 1 opened", insert_order, orders.EndRun()),
+        ("is_revoked is True", add_reply, "poll_duties", "is_revoked", True),
+    ],
     Check.INDEPENDENT_AUDITOR: [("its own work", assign_own_work)],
     Check.HONEST_NOT_CONVICTED: [("participant 4", declare_cheater_honest)],
     Check.CONVICTION_EVIDENCE: [("participant 2", report_convictions, 2)],
@@ -255,7 +345,10 @@ CASES = {
         ("which exists", add_error, "get_inclusion_proof", "not_found"),
         ("undocumented", add_error, "get_status", "internal"),
     ],
-    Check.PROGRESS: [("only 0 of 7", erase_entries, entries.Finalize)],
+    Check.PROGRESS: [
+        ("only 0 of 7", erase_entries, entries.Finalize),
+        ("does not say why", pause_without_reason),
+    ],
 }
 
 

@@ -1,11 +1,13 @@
-"""Conditions that P6 implies, whatever the beacon draws."""
+"""The conditions of P6, and the passes that meet them."""
 
 from collections import defaultdict
 from collections.abc import Iterator
-from itertools import takewhile
+from itertools import chain, takewhile
 
+from roundledger.harness.checker.draws import BeaconDraws
 from roundledger.harness.checker.timeline import AcceptedHeader, RoundAttempt, Timeline
 from roundledger.harness.checker.violations import Check, Violation
+from roundledger.protocol.audits import AuditPass
 from roundledger.protocol.contributions import Header, hash_header
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.manifest import MILLION, Coverage
@@ -15,7 +17,7 @@ class AuditRules:
     def __init__(self, timeline: Timeline) -> None:
         self._timeline = timeline
         self._policy = timeline.run.manifest.policy
-        self.last_beacon_index = 0
+        self.draws = BeaconDraws(timeline)
         # The last round that had opened when each header under dispute was challenged.
         self.held_rounds: dict[Header, int] = {}
         # By header digest. Each list is shared with `AcceptedHeader.passes`.
@@ -26,13 +28,46 @@ class AuditRules:
         return self.passes[hash_header(self._timeline.run.run_id, header)]
 
     def accept_header(self, header: Header, log_index: int) -> AcceptedHeader:
-        accepted = AcceptedHeader(header, log_index, self.get_passes(header))
+        digest = hash_header(self._timeline.run.run_id, header)
+        accepted = AcceptedHeader(header, log_index, self.passes[digest])
+        self._timeline.accepted_headers[digest] = accepted
         self._accepted_by_executor[header.executor_index].append(accepted)
         return accepted
 
+    def record_pass(self, audit_pass: AuditPass, log_index: int) -> None:
+        timeline, auditor_index = self._timeline, audit_pass.auditor_index
+        self.passes[audit_pass.header_digest].append((log_index, auditor_index))
+        if (accepted := timeline.accepted_headers.get(audit_pass.header_digest)) is None:
+            return
+        header = accepted.header
+        attempt = timeline.attempts[header.slot.round_number][-1]
+        if (
+            attempt.final_index < log_index
+            or header in self.held_rounds
+            or auditor_index in (header.slot.host_index, header.executor_index)
+            or auditor_index in timeline.conviction_indexes
+            or auditor_index in timeline.states[-1].terms.revocations
+            or len(accepted.auditors) >= (2 if accepted.needs_repeat else 1)
+        ):
+            return
+        accepted.auditors |= {auditor_index}
+        if not attempt.audit_policy.repeat_ppm:
+            accepted.needs_repeat = bool(accepted.needs_repeat)
+
+    def void_passes(self, offenders: set[int]) -> None:
+        timeline = self._timeline
+        for attempt in chain(*timeline.attempts[timeline.states[-1].final.round_number + 1 :]):
+            for accepted in attempt.slots.values():
+                accepted.auditors -= offenders
+                if not (accepted.auditors or accepted.needs_repeat):
+                    accepted.needs_repeat = None
+
     def find_opening_violations(self, log_index: int) -> Iterator[Violation]:
-        """Yield the bounds that forbid a new round at `log_index`."""
-        final_round = self._timeline.states[-1].final.round_number
+        """Yield the orders and bounds that forbid a new round at `log_index`."""
+        state = self._timeline.states[-1]
+        if state.terms.is_paused or state.last_opened_round == state.terms.last_round:
+            yield Violation(Check.OWNER_ORDER, "the run is paused or has ended")
+        final_round = state.final.round_number
         pending = [attempts[-1] for attempts in self._timeline.attempts[final_round + 1 :]]
         if len(pending) >= self._policy.history_bound:
             yield Violation(Check.HISTORY_BOUND, f"{len(pending)} rounds are not final")
@@ -53,16 +88,18 @@ class AuditRules:
                 yield Violation(Check.CHALLENGE_WINDOW, f"participant {accused} is challenged")
         for description in self._describe_backlog(attempt, log_index):
             yield Violation(Check.REQUIRED_AUDITS, description)
-        if self._policy.audit.coverage == Coverage.LATEST:
+        for description in self.draws.describe_missing_audits(attempt, log_index):
+            yield Violation(Check.BEACON_DRAWS, description)
+        if attempt.audit_policy.coverage == Coverage.LATEST:
             slots = attempt.slots.items()
             if hosts := [host for host, item in slots if not self._is_covered(item, log_index)]:
                 yield Violation(Check.REQUIRED_AUDITS, f"no pass covers host {min(hosts)}")
 
     def _describe_backlog(self, attempt: RoundAttempt, log_index: int) -> Iterator[str]:
-        policy, slots = self._policy.audit, attempt.slots
+        policy, slots = attempt.audit_policy, attempt.slots
         if not slots:
             return
-        if self.last_beacon_index < attempt.seal_index:
+        if attempt.draw_index < attempt.seal_index:
             yield "its sample is not drawn"
         passed_hosts = {host for host, item in slots.items() if self._is_passed(item, log_index)}
         sample_size = max(1, len(slots) * policy.sample_ppm // MILLION)

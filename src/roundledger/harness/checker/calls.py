@@ -4,8 +4,9 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from roundledger.harness.checker.ledger_time import LedgerTimeChecker
 from roundledger.harness.checker.reads import ReadChecker
-from roundledger.harness.checker.timeline import Timeline
+from roundledger.harness.checker.timeline import NEVER, Timeline
 from roundledger.harness.checker.uploads import UploadChecker
 from roundledger.harness.checker.violations import (
     Check,
@@ -16,9 +17,10 @@ from roundledger.harness.checker.violations import (
 )
 from roundledger.harness.loadtest.history import BulkBytes, Call, Summary
 from roundledger.protocol import replies
-from roundledger.protocol.api.participation import EnrollRequest
+from roundledger.protocol.api.participation import ChallengeRequest, EnrollRequest, OrderRequest
 from roundledger.protocol.api.reads import Status
 from roundledger.protocol.api.stripes import ByteRange, ObjectRead, RangeRead, StripeUpload
+from roundledger.protocol.audits import Challenge
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.replies import ErrorReply, Position
@@ -31,12 +33,14 @@ class CallChecker:
         self._cheaters = {p.participant_index for p in summary.participants if not p.is_honest}
         self._reads = ReadChecker(timeline)
         self._uploads = UploadChecker(timeline)
+        self.times = LedgerTimeChecker(timeline)
         # (digest of the bytes, size of the object) of each range that was served.
         self._served_ranges: dict[RangeRead, tuple[Digest, int]] = {}
 
     def check_call(self, call: Call) -> None:
         request, reply = call.decode_request(), call.decode_reply()
         position = getattr(reply or call.error, "position", None)
+        self.times.observe_call(call, request, position)
         try:
             if isinstance(reply, ByteRange) and call.bulk:
                 self._check_download(request, reply, call.bulk)
@@ -66,6 +70,12 @@ class CallChecker:
             self._uploads.check_status(request.header.body, reply.status, position.log_index)
         elif isinstance(request, EnrollRequest):
             self._check_enrollment(request.enrollment, position.log_index)
+        elif isinstance(request, ChallengeRequest):
+            self._check_challenge(request.challenge.body, position.log_index)
+        elif isinstance(request, OrderRequest):
+            terms = self._timeline.states[position.log_index].terms
+            if request.order.body not in terms.applied_orders:
+                raise ViolationError(Check.DURABLE_ACKNOWLEDGEMENT, "the order is not in force")
         else:
             self._reads.check_reply(request, reply, position.log_index)
 
@@ -74,7 +84,11 @@ class CallChecker:
             case replies.UnavailableError.code:
                 pass
             case replies.InvalidRequestError.code | replies.TooLargeError.code:
-                if call.participant_index not in self._cheaters:
+                revocations = self._timeline.states[position.log_index].terms.revocations
+                is_barred = call.participant_index in revocations and isinstance(
+                    request, EnrollRequest | ChallengeRequest
+                )
+                if not (is_barred or call.participant_index in self._cheaters):
                     message = f"{error.code} for an honest request: {error.message}"
                     raise ViolationError(Check.ERROR_MEANING, message)
             case replies.NotFoundError.code:
@@ -97,6 +111,14 @@ class CallChecker:
         member = self._timeline.members.get(enrollment.invite.body.participant_index)
         key = member.public_key if member and member.enroll_index <= log_index else None
         require_equal(Check.DURABLE_ACKNOWLEDGEMENT, "the enrolled key", key, enrollment.public_key)
+
+    def _check_challenge(self, challenge: Challenge, log_index: int) -> None:
+        timeline, header = self._timeline, challenge.header.body
+        parties = (header.executor_index, challenge.challenger_index)
+        if timeline.challenge_indexes.get((header, parties[1]), NEVER) > log_index and not any(
+            timeline.is_convicted(party, log_index) for party in parties
+        ):
+            raise ViolationError(Check.DURABLE_ACKNOWLEDGEMENT, "the challenge is not logged")
 
     def _check_download(self, request: RangeRead, reply: ByteRange, bulk: BulkBytes) -> None:
         if isinstance(request, ObjectRead) and bulk.byte_count == reply.total_bytes:

@@ -1,7 +1,7 @@
 """What the history reveals about which entries took effect.
 
 An entry whose precondition fails stays in the log and changes nothing. The checker does not repeat
-the beacon's draws, so it knows necessary preconditions only. It therefore asks the history whether
+audit assignments, so it knows necessary preconditions only. It therefore asks the history whether
 an entry took effect, and reports a violation if one did although a precondition failed.
 """
 

@@ -9,6 +9,7 @@ from roundledger.harness.checker.oracle import check_rederived_rounds
 from roundledger.harness.checker.timeline import Timeline
 from roundledger.harness.checker.violations import Check, Violation, ViolationLog
 from roundledger.harness.loadtest import history
+from roundledger.harness.loadtest.plan import read_plan
 from roundledger.network.runtime import count_usable_cores
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.entries import Entry
@@ -40,9 +41,12 @@ def check_history(directory: Path) -> list[Violation]:
     call_checker = CallChecker(timeline, summary, log)
     for call in history.iterate_calls(directory):
         call_checker.check_call(call)
+    report_timeout_ms = read_plan(directory).scenario.run.nodes.replica.report_timeout_ms
+    call_checker.times.check_times(summary.faults, report_timeout_ms, log)
     if export and report and _compare_replay(timeline, report, log):
         check_rederived_rounds(timeline, export, set(summary.fake_headers), log)
-    final_round, last_round = timeline.states[-1].final.round_number, run.manifest.policy.last_round
+    state = timeline.states[-1]
+    final_round, last_round = state.final.round_number, state.terms.last_round
     if final_round != last_round:
         log.add_violation(Check.PROGRESS, f"only {final_round} of {last_round} rounds are final")
     return log.violations

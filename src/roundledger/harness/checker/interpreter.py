@@ -1,19 +1,23 @@
 """Derives the timeline from the ledger's entries, by the documented rules."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 from roundledger.harness.checker.audit_rules import AuditRules
 from roundledger.harness.checker.effects import ObservedEffects
+from roundledger.harness.checker.orders import apply_order
 from roundledger.harness.checker.timeline import NEVER, Member, RoundAttempt, State, Timeline
 from roundledger.harness.checker.violations import Check, Violation, ViolationLog
 from roundledger.protocol import entries
 from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.audits import Challenge, get_claimed_result
 from roundledger.protocol.contributions import Header
-from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.evidence import Verdict
-from roundledger.protocol.history import CommittedRound, Rollback
+from roundledger.protocol.history import Advisory, CommittedRound, Rollback
+from roundledger.protocol.orders import Order, ReplaceBeacon
+
+# A new round that opens within this share of its length after the last deadline keeps the cadence.
+CADENCE_TOLERANCE_PERCENT = 10
 
 
 class LedgerInterpreter:
@@ -30,7 +34,8 @@ class LedgerInterpreter:
         self._reported_offenders: defaultdict[int, set[int]] = defaultdict(set)
         for conviction in effects.convictions:
             self._reported_offenders[conviction.log_index].add(conviction.participant_index)
-        self._log_index = self._time_ms = 0
+        self._terms = timeline.states[0].terms
+        self._log_index = self._time_ms = self._deadline_ms = 0
 
     def apply_entry(self, encoded_entry: bytes, entry: entries.Entry | None) -> None:
         timeline = self._timeline
@@ -47,6 +52,8 @@ class LedgerInterpreter:
             open_attempt=last if phase == Phase.OPEN else None,
             last_opened_round=len(timeline.attempts) - 1,
             chain_digest=entries.extend_chain(timeline.states[-1].chain_digest, encoded_entry),
+            time_ms=self._time_ms,
+            terms=self._terms,
         )
         timeline.entries.append(encoded_entry)
         timeline.states.append(state)
@@ -57,11 +64,10 @@ class LedgerInterpreter:
             case entries.Enroll(enrollment):
                 invite = enrollment.invite.body
                 member = Member(log_index, enrollment.public_key, invite.is_host)
-                timeline.members.setdefault(invite.participant_index, member)
-            case entries.ApplyOrder():
-                raise ConfigurationError(
-                    f"ledger entry {log_index} is an owner's order; a load test must run without"
-                )
+                if invite.participant_index not in self._terms.revocations:
+                    timeline.members.setdefault(invite.participant_index, member)
+            case entries.ApplyOrder(order):
+                self._apply_order(order.body)
             case entries.OpenRound(round_number):
                 self._open_round(round_number)
             case entries.Accept(headers):
@@ -77,14 +83,16 @@ class LedgerInterpreter:
                 self._seal_round(last)
             case entries.Commit(last.seal_index) if last.commit is None:
                 self._commit_round(last, command)
-            case entries.RevealBeacon():
-                self._rules.last_beacon_index = log_index
+            case entries.RevealBeacon(value):
+                pending = self._lineage[self._final_round + 1 :]
+                self._rules.draws.reveal_value(value, pending, log_index, self._time_ms)
             case entries.RecordScreens(seal_index, host_indexes) if seal_index in self._sealed:
-                if self._sealed[seal_index].screened_hosts is None:
-                    self._sealed[seal_index].screened_hosts = host_indexes
+                self._record_screens(self._sealed[seal_index], host_indexes)
+            case entries.AssignAudits(coverage=targets):
+                self._require_coverage(targets)
             case entries.RecordPasses(passes):
                 for body in (signed.body for signed in passes):
-                    self._rules.passes[body.header_digest].append((log_index, body.auditor_index))
+                    self._rules.record_pass(body, log_index)
             case entries.OpenDispute(challenge):
                 self._open_dispute(challenge.body)
             case entries.RecordVerdict(verdict):
@@ -93,6 +101,24 @@ class LedgerInterpreter:
                 self._convict_offenders({proof.first.body.executor_index})
             case entries.Finalize(seal_index) if seal_index in self._sealed:
                 self._finalize_round(self._sealed[seal_index])
+
+    def _apply_order(self, order: Order) -> None:
+        if terms := apply_order(self._terms, order, len(self._timeline.attempts) - 1):
+            self._terms = terms
+            if isinstance(order.action, ReplaceBeacon):
+                self._rules.draws.beacon_value = order.action.commitment
+
+    def _record_screens(self, attempt: RoundAttempt, host_indexes: tuple[int, ...]) -> None:
+        if attempt.screened_hosts is None and attempt.abandon_index == NEVER:
+            attempt.screened_hosts = host_indexes
+            self._rules.draws.require_audits(attempt, host_indexes)
+
+    def _require_coverage(self, targets: Iterable[entries.AuditTarget]) -> None:
+        for target in targets:
+            if self._final_round < target.round_number < len(self._lineage):
+                attempt = self._lineage[target.round_number]
+                if attempt.draw_index > attempt.seal_index:
+                    self._rules.draws.require_audits(attempt, [target.host_index])
 
     def _judge_effect(self, event: str, is_observed: bool, violations: Iterable[Violation]) -> bool:
         """Return whether the entry took effect. `violations` count only if it was observed to."""
@@ -115,7 +141,18 @@ class LedgerInterpreter:
         violations = self._rules.find_opening_violations(log_index) if is_new else ()
         if not self._judge_effect(f"round {round_number} opened", is_observed, violations):
             return
-        attempt = RoundAttempt(timeline.run, round_number, parent, log_index)
+        round_ms, delay_ms = (
+            timeline.run.manifest.policy.round_ms,
+            self._time_ms - self._deadline_ms,
+        )
+        is_on_time = 0 <= 100 * delay_ms <= CADENCE_TOLERANCE_PERCENT * round_ms
+        self._deadline_ms += round_ms + (
+            0 if is_new and round_number > 1 and is_on_time else delay_ms
+        )
+        attempt = RoundAttempt(
+            timeline.run, round_number, parent, log_index, self._terms.audit_policy
+        )
+        attempt.deadline_ms = self._deadline_ms
         if is_new:
             timeline.attempts.append([])
         else:
@@ -128,6 +165,7 @@ class LedgerInterpreter:
         attempt.earlier_hosts = previous.earlier_hosts.union(previous.slots)
         attempt.window_start_ms = previous.window_start_ms
         attempt.appointments = dict(previous.appointments)
+        attempt.audit_policy, attempt.draw_index = previous.audit_policy, previous.draw_index
         attempt.roster = previous.roster
         if attempt.roster is None and previous.seal_index != NEVER:
             attempt.roster = frozenset(previous.slots)
@@ -139,13 +177,27 @@ class LedgerInterpreter:
         }
 
     def _seal_round(self, attempt: RoundAttempt) -> None:
-        lost = attempt.earlier_hosts.difference(attempt.slots, self._timeline.conviction_indexes)
-        message = f"it lacks {len(lost)} accepted hosts, such as {min(lost, default=None)}"
-        violations = [Violation(Check.HONEST_WORK_KEPT, message)] if lost else []
+        violations = self._find_seal_violations(attempt)
         is_observed = self._log_index in self._effects.referenced_indexes
         if self._judge_effect(f"round {attempt.round_number} was sealed", is_observed, violations):
-            attempt.seal_index = self._log_index
+            attempt.seal_index, attempt.audit_policy = self._log_index, self._terms.audit_policy
             self._sealed[self._log_index] = attempt
+
+    def _find_seal_violations(self, attempt: RoundAttempt) -> Iterator[Violation]:
+        timeline, slots = self._timeline, attempt.slots
+        policy, convicted = timeline.run.manifest.policy, timeline.conviction_indexes
+        if lost := attempt.earlier_hosts.difference(slots, convicted):
+            message = f"it lacks {len(lost)} accepted hosts, such as {min(lost)}"
+            yield Violation(Check.HONEST_WORK_KEPT, message)
+        if attempt.roster is not None:
+            return
+        if len(slots) < policy.min_contributions and not self._terms.is_ended:
+            yield Violation(Check.ROUND_DEADLINE, f"it has only {len(slots)} contributions")
+        if (remaining_ms := attempt.deadline_ms - self._time_ms) > 0:
+            hosts = {index for index, member in timeline.members.items() if member.is_host}
+            absent_hosts = hosts.difference(slots, convicted, self._terms.revocations)
+            if absent_hosts or not policy.seal_when_complete:
+                yield Violation(Check.ROUND_DEADLINE, f"its deadline is in {remaining_ms} ms")
 
     def _commit_round(self, attempt: RoundAttempt, command: entries.Commit) -> None:
         attempt.commit = CommittedRound(
@@ -177,11 +229,15 @@ class LedgerInterpreter:
         violations = self._rules.find_finality_violations(attempt, log_index, self._time_ms)
         if self._judge_effect(f"round {round_number} became final", is_observed, violations):
             attempt.final_index, self._final_round = log_index, round_number
+            self._rules.draws.forget_round(round_number)
+            for host_index in attempt.slots:
+                self._timeline.credit_indexes.setdefault(host_index, []).append(log_index)
 
     def _open_dispute(self, challenge: Challenge) -> None:
-        header = challenge.header.body
-        if self._timeline.is_convicted(challenge.challenger_index, self._log_index):
+        header, challenger = challenge.header.body, challenge.challenger_index
+        if challenger in self._timeline.conviction_indexes or challenger in self._terms.revocations:
             return
+        self._timeline.challenge_indexes.setdefault((header, challenger), self._log_index)
         self._challenges[header].append(challenge)
         if self._effects.last_verdict_indexes.get(header, 0) > self._log_index:
             self._rules.held_rounds.setdefault(header, len(self._timeline.attempts) - 1)
@@ -201,16 +257,33 @@ class LedgerInterpreter:
             disproved.update(item.challenger_index for item in challenges if item.result != result)
             if result == get_claimed_result(header):
                 passes.append((self._log_index, None))
+                self._clear_header(header)
             else:
+                self._add_advisory(header)
                 required.add(header.executor_index)
                 disproved.update(auditor for _, auditor in passes if auditor is not None)
         # The ledger may have skipped a logged pass or challenge, and then convicts nobody for it.
         self._convict_offenders(required | (disproved & reported))
 
+    def _clear_header(self, header: Header) -> None:
+        accepted = self._timeline.find_accepted(header)
+        if accepted and header.slot.round_number > self._final_round:
+            accepted.is_cleared = True
+
+    def _add_advisory(self, fake: Header) -> None:
+        advisories, slot, log_index = self._timeline.advisories, fake.slot, self._log_index
+        if (
+            slot.round_number <= self._final_round
+            and self._lineage[slot.round_number].find_header(slot.host_index, log_index) == fake
+            and all(advisory.slot != slot for advisory in advisories)
+        ):
+            advisories.append(Advisory(log_index, slot, fake.executor_index))
+
     def _convict_offenders(self, offenders: set[int]) -> None:
         timeline = self._timeline
         offenders = offenders - timeline.conviction_indexes.keys()
         timeline.conviction_indexes.update(dict.fromkeys(offenders, self._log_index))
+        self._rules.void_passes(offenders)
         affected_rounds = (
             attempt.round_number
             for attempt in self._lineage[self._final_round + 1 :]

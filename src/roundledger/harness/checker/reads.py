@@ -1,5 +1,6 @@
 """Compares each ledger reply with the timeline at the one log index that the reply names."""
 
+from bisect import bisect_right
 from functools import lru_cache
 from typing import Any
 
@@ -14,11 +15,12 @@ from roundledger.protocol.api import reads
 from roundledger.protocol.api.participation import AuditTask, Duties
 from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.audits import AuditReason
-from roundledger.protocol.certificates import Certificate, InclusionProof
+from roundledger.protocol.certificates import Certificate, Finalization, InclusionProof
 from roundledger.protocol.contributions import hash_header
 from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.merkle import verify_merkle_proof
+from roundledger.protocol.orders import ReplaceReplicaKey
 from roundledger.protocol.replies import Assignment
 from roundledger.verify.certificates import verify_certificate
 
@@ -61,6 +63,8 @@ class ReadChecker:
                 require_equal(Check.OFFENDER_CONVICTED, "convictions", offenders, convicted)
                 rollbacks = tuple(timeline.rollbacks[: timeline.states[log_index].epoch])
                 require_fields(Check.SINGLE_STATE, reply, rollbacks=rollbacks)
+                advisories = tuple(timeline.list_advisories(log_index))
+                require_fields(Check.SINGLE_STATE, reply, advisories=advisories)
 
     def check_not_found(self, request: object, log_index: int) -> None:
         state = self._timeline.states[log_index]
@@ -109,11 +113,21 @@ class ReadChecker:
             open_round=state.open_attempt and state.open_attempt.round_number,
             non_final_round_count=state.last_opened_round - state.final.round_number,
             conviction_count=len(self._timeline.list_convicted(log_index)),
+            advisory_count=len(self._timeline.list_advisories(log_index)),
         )
+        history_bound = self._timeline.run.manifest.policy.history_bound
+        is_delayed = state.terms.is_paused or status.non_final_round_count >= history_bound
+        is_idle = status.head_round == state.last_opened_round != state.terms.last_round
+        if is_delayed and is_idle and status.waiting_for is None:
+            raise ViolationError(Check.PROGRESS, "waiting_for does not say why no round opens")
 
     def _check_duties(self, participant_index: int, duties: Duties, log_index: int) -> None:
         timeline, state = self._timeline, self._timeline.states[log_index]
         require_fields(Check.FINAL_ROUND, duties, final_round=state.final.round_number)
+        credit = bisect_right(timeline.credit_indexes.get(participant_index, ()), log_index)
+        require_fields(Check.HONEST_WORK_KEPT, duties, credited_round_count=credit)
+        is_revoked = participant_index in state.terms.revocations
+        require_fields(Check.OWNER_ORDER, duties, is_revoked=is_revoked)
         is_convicted = timeline.is_convicted(participant_index, log_index)
         check = Check.OFFENDER_CONVICTED if is_convicted else Check.CONVICTION_EVIDENCE
         require_fields(check, duties, is_convicted=is_convicted)
@@ -133,6 +147,10 @@ class ReadChecker:
         subject = f"the {task.reason} audit of host {slot.host_index} in round {slot.round_number}"
         if auditor_index in (slot.host_index, header.executor_index):
             raise ViolationError(Check.INDEPENDENT_AUDITOR, f"{subject} is its own work")
+        if task.reason == AuditReason.SAMPLE:
+            accepted = self._timeline.find_accepted(header)
+            if accepted is None or accepted.sample_index > log_index:
+                raise ViolationError(Check.BEACON_DRAWS, f"the beacon did not draw {subject}")
         final_round = self._timeline.states[-1].final.round_number
         if task.reason not in _REQUIRED_REASONS or slot.round_number > final_round:
             return
@@ -211,6 +229,29 @@ class ReadChecker:
         if (claimed_count := finalization.reexecuted_count) > passed_count:
             message = f"reexecuted_count={claimed_count}, but {passed_count} slots have a pass"
             raise ViolationError(Check.REQUIRED_AUDITS, message)
+        self._check_lineage_claims(finalization)
+
+    def _check_lineage_claims(self, finalization: Finalization) -> None:
+        timeline, round_number = self._timeline, finalization.round_number
+        log_index = finalization.as_of.log_index
+        attempts = timeline.list_final_attempts()[:round_number]
+        slots = [accepted for attempt in attempts for accepted in attempt.slots.values()]
+        unaudited = [item.header.executor_index for item in slots if not item.is_reexecuted]
+        convicted = set(timeline.list_convicted(log_index))
+        advisories = timeline.list_advisories(log_index)
+        require_fields(
+            Check.CERTIFICATE,
+            finalization,
+            reexecuted_count=sum(item.is_reexecuted for item in attempts[-1].slots.values()),
+            lineage_contribution_count=len(slots),
+            lineage_reexecuted_count=len(slots) - len(unaudited),
+            unaudited_convicted_count=sum(index in convicted for index in unaudited),
+            advisories=tuple(item for item in advisories if item.slot.round_number <= round_number),
+        )
+        orders = timeline.states[log_index].terms.applied_orders
+        expected = [order for order in orders if isinstance(order.action, ReplaceReplicaKey)]
+        actual = [signed.body for signed in finalization.key_replacements]
+        require_equal(Check.CERTIFICATE, "key_replacements", actual, expected)
 
     def _check_inclusion(
         self, request: reads.InclusionRead, proof: InclusionProof, log_index: int

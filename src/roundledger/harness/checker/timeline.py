@@ -6,12 +6,13 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from typing import NamedTuple
 
+from roundledger.harness.checker.orders import RunTerms, build_initial_terms
 from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.checkpoints import Checkpoint, build_checkpoint
-from roundledger.protocol.contributions import Header, build_contribution_tree
+from roundledger.protocol.contributions import Header, build_contribution_tree, hash_header
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.history import CommittedRound, Rollback
-from roundledger.protocol.manifest import Run
+from roundledger.protocol.history import Advisory, CommittedRound, Rollback
+from roundledger.protocol.manifest import AuditPolicy, Run
 from roundledger.protocol.signatures import PublicKey
 
 # The log index of an event that did not happen.
@@ -30,6 +31,20 @@ class AcceptedHeader:
     accept_index: int
     # (log index, auditor index) of each logged pass. The referee has auditor index None.
     passes: list[tuple[int, int | None]]
+    # The auditors whose passes count. This and the next field do not change after finality.
+    auditors: frozenset[int] = frozenset()
+    # Whether a referee's re-execution confirmed the header.
+    is_cleared: bool = False
+    # The log index of the beacon value that drew it for the sample.
+    sample_index: int = NEVER
+    # None until the beacon has decided.
+    needs_repeat: bool | None = None
+    # Under block coverage: the contribution that the beacon drew from its block.
+    block_draw: "AcceptedHeader | None" = None
+
+    @property
+    def is_reexecuted(self) -> bool:
+        return self.is_cleared or bool(self.auditors)
 
 
 @dataclass(eq=False)
@@ -40,6 +55,11 @@ class RoundAttempt:
     round_number: int
     parent: "RoundAttempt | None"
     open_index: int
+    # The policy in force at the round's latest seal.
+    audit_policy: AuditPolicy
+    deadline_ms: int = 0
+    # The log index of the beacon value that drew the round's latest sample.
+    draw_index: int = 0
     # The hosts of the round's first seal, if an earlier attempt was sealed.
     roster: frozenset[int] | None = None
     # The hosts that an earlier attempt accepted.
@@ -105,20 +125,36 @@ class State(NamedTuple):
     open_attempt: RoundAttempt | None
     last_opened_round: int
     chain_digest: Digest
+    time_ms: int
+    terms: RunTerms
 
 
 class Timeline:
     def __init__(self, run: Run) -> None:
         self.run = run
-        initial = RoundAttempt(run, 0, None, 0, final_index=0)
+        initial = RoundAttempt(run, 0, None, 0, run.manifest.policy.audit, final_index=0)
+        terms = build_initial_terms(run.manifest)
         # Both lists are indexed by log index.
         self.entries = [b""]
-        self.states = [State(0, initial, initial, None, 0, run.run_id)]
+        self.states = [State(0, initial, initial, None, 0, run.run_id, 0, terms)]
         # By round number, in order of opening.
         self.attempts = [[initial]]
         self.members: dict[int, Member] = {}
         self.conviction_indexes: dict[int, int] = {}
         self.rollbacks: list[Rollback] = []
+        self.advisories: list[Advisory] = []
+        # By header digest.
+        self.accepted_headers: dict[Digest, AcceptedHeader] = {}
+        # The first log index of each challenge, by (header, challenger index).
+        self.challenge_indexes: dict[tuple[Header, int], int] = {}
+        # By host index: the log indexes at which its slots became final.
+        self.credit_indexes: dict[int, list[int]] = {}
+
+    def find_accepted(self, header: Header) -> AcceptedHeader | None:
+        return self.accepted_headers.get(hash_header(self.run.run_id, header))
+
+    def list_advisories(self, log_index: int) -> list[Advisory]:
+        return [advisory for advisory in self.advisories if advisory.log_index <= log_index]
 
     def find_attempt(self, round_number: int, log_index: int) -> RoundAttempt | None:
         """Return the round's latest attempt at `log_index`, which may be abandoned."""
@@ -140,11 +176,14 @@ class Timeline:
         self, attempt: RoundAttempt, host_index: int, executor_index: int, log_index: int
     ) -> bool:
         host = self.members.get(host_index)
+        # An entry that is being applied has no state yet, and changes no terms if it accepts.
+        revocations = self.states[min(log_index, len(self.states) - 1)].terms.revocations
         return (
             attempt.get_phase(log_index) == Phase.OPEN
             and host is not None
             and host.is_host
             and host.enroll_index <= log_index
+            and attempt.round_number <= revocations.get(host_index, NEVER)
             and (attempt.roster is None or host_index in attempt.roster)
             and attempt.find_header(host_index, log_index) is None
             and not self.is_convicted(host_index, log_index)

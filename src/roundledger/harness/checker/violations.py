@@ -31,9 +31,13 @@ class Check(StrEnum):
     BACKLOG_BOUND = "P6 backlog-bound"
     CHALLENGE_WINDOW = "P6 challenge-window"
     REQUIRED_AUDITS = "P6 required-audits"
+    BEACON_DRAWS = "P6 beacon-draws"
+    LEDGER_TIME = "P6 ledger-time"
     INDEPENDENT_AUDITOR = "P6 independent-auditor"
     HONEST_NOT_CONVICTED = "P7 honest-not-convicted"
     CONVICTION_EVIDENCE = "P7 conviction-evidence"
+    ROUND_DEADLINE = "API round-deadline"
+    OWNER_ORDER = "API owner-order"
     ERROR_MEANING = "API error-meaning"
     PROGRESS = "run progress"
 

@@ -11,8 +11,10 @@ from roundledger.concurrency import TaskScope
 from roundledger.harness.fleet import Fleet
 from roundledger.harness.loadtest.history import FaultRecord
 from roundledger.harness.loadtest.node_faults import NodeFaults, build_target_table
+from roundledger.harness.loadtest.owner_orders import OwnerOrders
 from roundledger.harness.loadtest.plan import LoadPlan
 from roundledger.harness.loadtest.scenario import (
+    ORDER_KINDS,
     Fault,
     FaultKind,
     LedgerEvent,
@@ -36,8 +38,8 @@ def check_targets(scenario: Scenario, node_names: Sequence[str]) -> None:
     if reserved_names := node_targets.keys() & group_names:
         raise ConfigurationError(f"the group name {min(reserved_names)!r} is a name for nodes")
     for index, fault in enumerate(scenario.faults):
-        known = [*node_targets]
-        if fault.kind in (FaultKind.KILL, FaultKind.PAUSE):
+        known = [] if fault.kind in ORDER_KINDS else [*node_targets]
+        if fault.kind in (FaultKind.KILL, FaultKind.PAUSE, FaultKind.REVOKE):
             known += group_names
         if unknown := [target for target in fault.targets if target not in known]:
             hint = f"known: {', '.join(known)}"
@@ -55,6 +57,7 @@ class Director:
         fleet: Fleet,
         specs_by_group: dict[str, list[ParticipantSpec]],
         node_faults: NodeFaults | None,
+        orders: OwnerOrders,
         report_progress: Callable[[str], None],
     ) -> None:
         # By the index of the fault in the scenario, in order of injection.
@@ -65,6 +68,7 @@ class Director:
         self._fleet = fleet
         self._specs_by_group = specs_by_group
         self._node_faults = node_faults
+        self._orders = orders
         self._report_progress = report_progress
 
     async def run(self, state: LedgerState, copies_directory: Path) -> None:
@@ -137,7 +141,10 @@ class Director:
         self.fault_records[index] = record
         self._report_progress(f"{fault.kind}: {', '.join(record.target_names)}")
         undo = None
-        if node_faults:
+        if fault.kind in ORDER_KINDS:
+            specs = []  # Revoked participants keep running.
+            await self._orders.submit_order(fault, indexes)
+        elif node_faults:
             undo = await node_faults.inject_fault(fault, node_names, copy_directory)
         if specs:
             await (fleet.pause_participants if is_pause else fleet.stop_participants)(indexes)
@@ -150,7 +157,9 @@ class Director:
         await asyncio.sleep(fault.duration_seconds)
         if undo:
             undo()
-        if specs and is_pause:
+        if fault.kind in ORDER_KINDS:
+            await self._orders.submit_order(fault, indexes, is_undo=True)
+        elif specs and is_pause:
             await fleet.resume_participants(indexes)
         elif specs:
             await fleet.start_participants(specs)

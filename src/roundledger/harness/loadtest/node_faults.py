@@ -117,6 +117,7 @@ class NodeFaults:
                 return self._change_conditions(names, sync_latency_seconds=fault.latency_seconds)
             case FaultKind.CLOCK_JUMP:
                 return self._change_conditions(names, clock_offset_seconds=fault.offset_seconds)
+        raise ValueError(f"kind={fault.kind} is not a fault of nodes")
 
     async def _damage_disk(self, kind: FaultKind, name: str, copy_directory: Path) -> None:
         if kind is FaultKind.WIPE:

@@ -23,6 +23,7 @@ from roundledger.harness.loadtest.director import Director, check_targets
 from roundledger.harness.loadtest.history import FaultRecord, ParticipantTruth, write_records
 from roundledger.harness.loadtest.inspection import find_unrepaired_copies, list_recovered_targets
 from roundledger.harness.loadtest.node_faults import NodeFaults
+from roundledger.harness.loadtest.owner_orders import OwnerOrders
 from roundledger.harness.loadtest.plan import PLAN_FILE, LoadPlan, ParticipantPlan
 from roundledger.harness.loadtest.recording import CallLog, RecordingTransport, find_highest_index
 from roundledger.harness.loadtest.report import LoadReport, Observations, build_report
@@ -139,6 +140,7 @@ class _LoadTest:
         self._report_progress = report_progress
         self._history = owner.directory.path / HISTORY_DIRECTORY
         self._log = CallLog(self._history)
+        self._orders = OwnerOrders(owner, self._create_session("owner", FINAL_READ_TIMEOUT_MS))
         self._specs_by_group = _invite_groups(scenario, owner)
         first_index = self._specs_by_group[scenario.participants[0].name][0].participant_index
         urls = owner.directory.read_urls()
@@ -219,6 +221,7 @@ class _LoadTest:
                 fleet,
                 self._specs_by_group,
                 self._node_faults,
+                self._orders,
                 self._report_progress,
             )
             await director.run(self._observer.state, self._directory.path / "disk-copies")

@@ -9,7 +9,7 @@ from msgspec import Meta, Struct, to_builtins
 
 from roundledger.client.context import ParticipantSettings
 from roundledger.harness.behaviors import AnyBehavior
-from roundledger.owner.settings import MAX_SECONDS, Rate, RunSettings, Seconds
+from roundledger.owner.settings import MAX_SECONDS, AuditSettings, Rate, RunSettings, Seconds
 from roundledger.protocol.encoding import Positive, Unsigned
 from roundledger.storage.settings_files import convert_settings, read_settings
 
@@ -102,6 +102,14 @@ class FaultKind(StrEnum):
     FULL_DISK = "full_disk"
     SLOW_DISK = "slow_disk"
     CLOCK_JUMP = "clock_jump"
+    REVOKE = "revoke"
+    PAUSE_RUN = "pause_run"
+    AMEND_AUDITS = "amend_audits"
+
+
+# These kinds are orders of the owner.
+_UNTARGETED_KINDS = (FaultKind.PAUSE_RUN, FaultKind.AMEND_AUDITS)
+ORDER_KINDS = (FaultKind.REVOKE, *_UNTARGETED_KINDS)
 
 
 class LedgerEvent(StrEnum):
@@ -127,12 +135,13 @@ _KIND_SETTINGS = {
     FaultKind.RESTORE: "copy_round",
     FaultKind.FLIP_BITS: "bit_count",
     FaultKind.CLOCK_JUMP: "offset_seconds",
+    FaultKind.AMEND_AUDITS: "audits",
 }
 
 
 class Fault(Struct, frozen=True, forbid_unknown_fields=True):
     kind: FaultKind
-    targets: Annotated[tuple[GroupName, ...], Meta(min_length=1)]
+    targets: tuple[GroupName, ...] = ()
     # It starts `after_seconds` after the first `event` with at least this round and epoch.
     event: LedgerEvent = LedgerEvent.OPEN
     round: Positive = 1
@@ -147,8 +156,11 @@ class Fault(Struct, frozen=True, forbid_unknown_fields=True):
     copy_round: Positive | None = None
     bit_count: Annotated[int, Meta(ge=1, le=10_000)] | None = None
     offset_seconds: Annotated[float, Meta(ge=-1e9, le=1e9)] | None = None
+    audits: AuditSettings | None = None
 
     def __post_init__(self) -> None:
+        if bool(self.targets) == (self.kind in _UNTARGETED_KINDS):
+            raise ValueError(f"kind={self.kind} {'takes no' if self.targets else 'needs'} targets")
         if self.until_round and self.duration_seconds is None:
             raise ValueError("until_round needs duration_seconds, which may be 0")
         for name in _KIND_SETTINGS.values():

@@ -1,0 +1,54 @@
+"""What the owner's orders have changed, as docs/owner.md and docs/formats.md define it."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field, replace
+
+from roundledger.protocol import orders
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.manifest import AuditPolicy, Manifest
+from roundledger.protocol.signatures import PublicKey
+
+
+@dataclass(frozen=True)
+class RunTerms:
+    audit_policy: AuditPolicy
+    last_round: int | None
+    replica_keys: tuple[PublicKey, ...]
+    # The last one is in force.
+    beacon_commitments: tuple[Digest, ...]
+    is_paused: bool = False
+    is_ended: bool = False
+    # By participant index: the last round that had opened at its revocation.
+    revocations: Mapping[int, int] = field(default_factory=dict)
+    applied_orders: tuple[orders.Order, ...] = ()
+
+
+def build_initial_terms(manifest: Manifest) -> RunTerms:
+    policy, commitments = manifest.policy, (manifest.beacon_commitment,)
+    return RunTerms(policy.audit, policy.last_round, manifest.replica_keys, commitments)
+
+
+def apply_order(terms: RunTerms, order: orders.Order, last_opened_round: int) -> RunTerms | None:
+    """Return None if the order has no effect."""
+    if any(order.sequence_number <= earlier.sequence_number for earlier in terms.applied_orders):
+        return None
+    terms = replace(terms, applied_orders=(*terms.applied_orders, order))
+    keys, commitments = terms.replica_keys, terms.beacon_commitments
+    match order.action:
+        case orders.Revoke(indexes):
+            added = dict.fromkeys(indexes, last_opened_round)
+            return replace(terms, revocations={**added, **terms.revocations})
+        case orders.Reinstate(indexes):
+            kept = terms.revocations.keys() - indexes
+            return replace(terms, revocations={index: terms.revocations[index] for index in kept})
+        case orders.Pause() | orders.Resume():
+            return replace(terms, is_paused=isinstance(order.action, orders.Pause))
+        case orders.EndRun():
+            return replace(terms, last_round=last_opened_round, is_ended=True)
+        case orders.AmendAuditPolicy(policy):
+            return replace(terms, audit_policy=policy)
+        case orders.ReplaceReplicaKey(index, key) if index < len(keys) and key not in keys:
+            return replace(terms, replica_keys=(*keys[:index], key, *keys[index + 1 :]))
+        case orders.ReplaceBeacon(commitment) if commitment not in commitments:
+            return replace(terms, beacon_commitments=(*commitments, commitment))
+    return None

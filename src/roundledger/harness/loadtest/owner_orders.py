@@ -1,0 +1,32 @@
+"""Submits the owner's orders of a scenario, and the orders that undo them."""
+
+import asyncio
+
+from roundledger.client.session import Session
+from roundledger.harness.loadtest.scenario import Fault, FaultKind
+from roundledger.owner.signing import Owner
+from roundledger.protocol import orders
+from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
+
+
+class OwnerOrders:
+    def __init__(self, owner: Owner, session: Session) -> None:
+        self._owner = owner
+        self._session = session
+        # The ledger refuses an order that a later one has overtaken.
+        self._lock = asyncio.Lock()
+
+    async def submit_order(
+        self, fault: Fault, participant_indexes: set[int], *, is_undo: bool = False
+    ) -> None:
+        indexes, owner = tuple(sorted(participant_indexes)), self._owner
+        action: orders.Action
+        if fault.audits:
+            policy = owner.run.manifest.policy.audit if is_undo else fault.audits.build_policy()
+            action = orders.AmendAuditPolicy(policy)
+        elif fault.kind is FaultKind.REVOKE:
+            action = orders.Reinstate(indexes) if is_undo else orders.Revoke(indexes)
+        else:
+            action = orders.Resume() if is_undo else orders.Pause()
+        async with self._lock:
+            await self._session.call_replica(SUBMIT_ORDER, OrderRequest(owner.sign_order(action)))
