@@ -11,7 +11,7 @@ from roundledger.harness.loadtest import history as files
 from roundledger.harness.loadtest.runner import run_scenario
 from roundledger.harness.loadtest.scenario import read_scenario
 from roundledger.protocol import entries, orders
-from roundledger.protocol.api.participation import AuditTask, OrderRequest
+from roundledger.protocol.api.participation import AuditTask, DisputeTask, OrderRequest
 from roundledger.protocol.api.reads import IncidentsReply
 from roundledger.protocol.api.stripes import ContributionStatus
 from roundledger.protocol.audits import AuditReason
@@ -155,6 +155,14 @@ def leave_repeat_pending(history):
     history.add_reply("poll_duties", "audits", (task,))
 
 
+def leave_dispute_open(history):
+    def is_in_second_round(reply):
+        return reply.assignment and reply.assignment.round_number == 2
+
+    task = DisputeTask(history.find_first_header(), ())
+    history.add_reply("poll_duties", "disputes", (task,), is_in_second_round)
+
+
 def report_convictions(history, *participant_indexes):
     call = history.find_call("get_status", lambda reply: reply.conviction_count)
     slot = history.summary.fake_headers[0].slot
@@ -193,6 +201,13 @@ def pause_without_reason(history):
 def declare_aggregator_dead(history):
     fault = files.FaultRecord("kill", ("aggregator-0",), 0, None)
     history.summary = replace(history.summary, faults=(fault,))
+
+
+def answer_from_old_disk(history):
+    seconds = history.calls[-1].end_seconds
+    fault = files.FaultRecord("restore", ("replica-0",), seconds, seconds)
+    history.summary = replace(history.summary, faults=(fault,))
+    history.add_call("enroll", "start_seconds", seconds + 1)
 
 
 def cosign_false_claim(history, name, value):
@@ -236,6 +251,7 @@ CASES = {
         ("order is not in force", acknowledge_lost_order),
         ("for host 0 in round", revoke_host_during_run),
     ],
+    Check.CATCH_UP: [("replica-0 answered", answer_from_old_disk)],
     Check.CONTRIBUTION_SET: [
         (
             "count is 9",
@@ -269,6 +285,7 @@ CASES = {
         ("replay gives", erase_entries, entries.Finalize),
     ],
     Check.OFFENDER_CONVICTED: [
+        ("convicted nobody", leave_dispute_open),
         ("two versions", acknowledge_two_headers),
         ("convictions is []", report_convictions),
     ],

@@ -23,7 +23,7 @@ def run_small_scenario(name, directory):
     return report
 
 
-@pytest.mark.parametrize("name", ["minority", "machine-loss", "disks-and-clocks"])
+@pytest.mark.parametrize("name", ["minority", "machine-loss", "disks-and-clocks", "owner-orders"])
 def test_promises_hold_under_faults(tmp_path, name):
     run_small_scenario(name, tmp_path)
 

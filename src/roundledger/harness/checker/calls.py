@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from roundledger.harness.checker.ledger_time import LedgerTimeChecker
 from roundledger.harness.checker.reads import ReadChecker
+from roundledger.harness.checker.restarts import RestartChecker
 from roundledger.harness.checker.timeline import NEVER, Timeline
 from roundledger.harness.checker.uploads import UploadChecker
 from roundledger.harness.checker.violations import (
@@ -33,14 +34,16 @@ class CallChecker:
         self._cheaters = {p.participant_index for p in summary.participants if not p.is_honest}
         self._reads = ReadChecker(timeline)
         self._uploads = UploadChecker(timeline)
-        self.times = LedgerTimeChecker(timeline)
+        self._faults = summary.faults
+        self._times = LedgerTimeChecker(timeline)
+        self._restarts = RestartChecker(summary.faults)
         # (digest of the bytes, size of the object) of each range that was served.
         self._served_ranges: dict[RangeRead, tuple[Digest, int]] = {}
 
     def check_call(self, call: Call) -> None:
         request, reply = call.decode_request(), call.decode_reply()
         position = getattr(reply or call.error, "position", None)
-        self.times.observe_call(call, request, position)
+        self._times.observe_call(call, request, position)
         try:
             if isinstance(reply, ByteRange) and call.bulk:
                 self._check_download(request, reply, call.bulk)
@@ -50,11 +53,16 @@ class CallChecker:
             if call.error:
                 self._check_error(call, request, call.error, position)
             else:
-                self._check_reply(request, reply, position)
+                self._check_reply(call, request, reply, position)
         except ViolationError as error:
             source = f"{call.endpoint_name} of {call.client_name} at {call.node_name}"
             location = f", log_index={position.log_index}" if position else ""
             self._log.add_violation(error.check, f"{source}{location}: {error}")
+
+    def check_timing(self, report_timeout_ms: int) -> None:
+        """Run the checks that compare the times of all calls."""
+        self._times.check_times(self._faults, report_timeout_ms, self._log)
+        self._restarts.check_answers(self._times.first_seen_seconds, self._log)
 
     def _check_position(self, position: Position) -> None:
         states = self._timeline.states
@@ -62,9 +70,10 @@ class CallChecker:
             raise ViolationError(Check.DURABLE_LEDGER, f"the ledger ends at {len(states) - 1}")
         require_fields(Check.EPOCH, position, epoch=states[position.log_index].epoch)
 
-    def _check_reply(self, request: Any, reply: Any, position: Position) -> None:
+    def _check_reply(self, call: Call, request: Any, reply: Any, position: Position) -> None:
         # A replica that cannot serve still reports its status, and marks it as stale.
         if not isinstance(reply, Status) or reply.is_serving:
+            self._restarts.observe_answer(call, position.log_index)
             _check_freshness(request, position)
         if isinstance(request, StripeUpload):
             self._uploads.check_status(request.header.body, reply.status, position.log_index)

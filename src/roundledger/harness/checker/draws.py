@@ -1,4 +1,4 @@
-"""Repeats the beacon's draws, as docs/audits.md defines them, and tracks the audits they need."""
+"""Repeats the beacon's draws, as docs/formats.md defines them, and tracks the audits they need."""
 
 import math
 from collections import defaultdict

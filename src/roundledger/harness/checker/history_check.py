@@ -42,7 +42,7 @@ def check_history(directory: Path) -> list[Violation]:
     for call in history.iterate_calls(directory):
         call_checker.check_call(call)
     report_timeout_ms = read_plan(directory).scenario.run.nodes.replica.report_timeout_ms
-    call_checker.times.check_times(summary.faults, report_timeout_ms, log)
+    call_checker.check_timing(report_timeout_ms)
     if export and report and _compare_replay(timeline, report, log):
         check_rederived_rounds(timeline, export, set(summary.fake_headers), log)
     state = timeline.states[-1]

@@ -6,20 +6,14 @@ from collections.abc import Iterable
 from roundledger.harness.checker.timeline import Timeline
 from roundledger.harness.checker.violations import Check, ViolationLog
 from roundledger.harness.loadtest.history import Call, FaultRecord
-from roundledger.harness.loadtest.scenario import FaultKind
+from roundledger.harness.loadtest.scenario import KILLING_KINDS, FaultKind
 from roundledger.protocol.api.stripes import StripeUpload
 from roundledger.protocol.manifest import compute_majority
 from roundledger.protocol.replies import Position
 
 # Covers the delay between a fault's record and its effect, and reports that were in flight.
 TOLERANCE_SECONDS = 1.0
-_STOPPING_KINDS = {
-    FaultKind.KILL,
-    FaultKind.PAUSE,
-    FaultKind.WIPE,
-    FaultKind.RESTORE,
-    FaultKind.POWER_LOSS,
-}
+_STOPPING_KINDS = (*KILLING_KINDS, FaultKind.PAUSE)
 
 
 class LedgerTimeChecker:
@@ -28,11 +22,11 @@ class LedgerTimeChecker:
         # By the log index of an `Accept`: a time before it was logged.
         self._lower_bounds: dict[int, float] = {}
         # By log index: a time after it was logged.
-        self._upper_bounds: dict[int, float] = {}
+        self.first_seen_seconds: dict[int, float] = {}
 
     def observe_call(self, call: Call, request: object, position: Position | None) -> None:
         if position:
-            _keep_minimum(self._upper_bounds, position.log_index, call.end_seconds)
+            _keep_minimum(self.first_seen_seconds, position.log_index, call.end_seconds)
         if isinstance(request, StripeUpload) and (
             accepted := self._timeline.find_accepted(request.header.body)
         ):
@@ -51,7 +45,7 @@ class LedgerTimeChecker:
         for log_index, state in enumerate(self._timeline.states):
             if seconds := self._lower_bounds.get(log_index):
                 max_offset = min(max_offset, compute_offset(state.time_ms, seconds))
-            if seconds := self._upper_bounds.get(log_index):
+            if seconds := self.first_seen_seconds.get(log_index):
                 gain = compute_offset(state.time_ms, seconds) - max_offset
                 if gain > TOLERANCE_SECONDS:
                     message = f"ledger time gained {gain:.1f} s by log_index={log_index}"

@@ -16,7 +16,7 @@ from roundledger.protocol.api.participation import AuditTask, Duties
 from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.certificates import Certificate, Finalization, InclusionProof
-from roundledger.protocol.contributions import hash_header
+from roundledger.protocol.contributions import Header, hash_header
 from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.merkle import verify_merkle_proof
@@ -141,6 +141,18 @@ class ReadChecker:
                 raise ViolationError(Check.CONTRIBUTION_SET, message)
         for task in duties.audits:
             self._check_audit_task(participant_index, task, log_index)
+        # The load test may end during a dispute that began in its last round.
+        if log_index < timeline.states[-1].final.open_index:
+            for dispute in duties.disputes:
+                self._check_dispute_outcome(dispute.header.body)
+
+    def _check_dispute_outcome(self, header: Header) -> None:
+        challengers = (index for item, index in self._timeline.challenge_indexes if item == header)
+        if self._timeline.conviction_indexes.keys().isdisjoint(
+            (header.executor_index, *challengers)
+        ):
+            message = f"the dispute of executor {header.executor_index} convicted nobody"
+            raise ViolationError(Check.OFFENDER_CONVICTED, message)
 
     def _check_audit_task(self, auditor_index: int, task: AuditTask, log_index: int) -> None:
         header, slot = task.header.body, task.header.body.slot

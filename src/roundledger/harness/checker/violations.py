@@ -14,6 +14,7 @@ MAX_VALUE_CHARACTERS = 200
 class Check(StrEnum):
     DURABLE_LEDGER = "P1 durable-ledger"
     DURABLE_ACKNOWLEDGEMENT = "P1 durable-acknowledgement"
+    CATCH_UP = "P1 catch-up"
     CONTRIBUTION_SET = "P2 contribution-set"
     IDEMPOTENT_RETRY = "P2 idempotent-retry"
     FINAL_ROUND = "P3 final-round"

@@ -137,7 +137,8 @@ class Director:
         specs = [spec for name in group_names for spec in self._specs_by_group[name]]
         indexes, is_pause = {spec.participant_index for spec in specs}, fault.kind == "pause"
 
-        record = FaultRecord(fault.kind.value, (*node_names, *group_names), time.monotonic(), None)
+        target_names = (*node_names, *group_names) or ("run",)
+        record = FaultRecord(fault.kind.value, target_names, time.monotonic(), None)
         self.fault_records[index] = record
         self._report_progress(f"{fault.kind}: {', '.join(record.target_names)}")
         undo = None

@@ -107,6 +107,7 @@ class FaultKind(StrEnum):
     AMEND_AUDITS = "amend_audits"
 
 
+KILLING_KINDS = (FaultKind.KILL, FaultKind.WIPE, FaultKind.RESTORE, FaultKind.POWER_LOSS)
 # These kinds are orders of the owner.
 _UNTARGETED_KINDS = (FaultKind.PAUSE_RUN, FaultKind.AMEND_AUDITS)
 ORDER_KINDS = (FaultKind.REVOKE, *_UNTARGETED_KINDS)
