@@ -88,8 +88,11 @@ class Host:
         except asyncio.CancelledError:
             emit_event(SlotEnded(job.slot, SlotOutcome.CANCELLED))
             raise
+        finally:
+            # A cancelled task refers to `job` through its traceback, and the cycle would keep
+            # a whole version of the weights in memory.
+            job.task = None
         emit_event(SlotEnded(job.slot, outcome))
-        job.task = None
         if self._duties and self._duties.position.epoch != job.epoch:
             self._reconcile_jobs(self._duties)
 
