@@ -59,7 +59,7 @@ def parse_options() -> argparse.Namespace:
     add("--archives", nargs="+", type=Path, default=[], help="TOML files of archive settings")
     add("--machine", help="this machine's entry of --servers")
     add("--share", nargs=2, type=int, default=(0, 1), metavar=("INDEX", "COUNT"))
-    add("--host-processes", type=int, help="per machine; default: one for every four cores")
+    add("--host-processes", type=int, help="per machine; choose a count coprime to COUNT")
     add("--records", nargs="+", type=Path, help="the file that hosts writes, or all for report")
     options = parser.parse_args()
     required = {"prepare": "servers", "servers": "machine", "hosts": "records", "report": "records"}

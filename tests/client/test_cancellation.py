@@ -7,8 +7,8 @@ import weakref
 import numpy as np
 import pytest
 
-from roundledger.concurrency import run_concurrently
 from roundledger.client.weights_cache import WeightsCache
+from roundledger.concurrency import run_concurrently
 from roundledger.harness.behaviors import Straggle
 from tests.client.scenarios import ROUND_MS, create_cluster
 
