@@ -38,3 +38,8 @@ rewriting 6,600 records takes 0.17 CPU seconds.
 Replacing a disk takes time in proportion to the run. Under load, a wiped machine was ready after
 29 s at round 1,170 and after 53 s at round 2,170, because its replica applies the whole log. Its
 aggregator then copied about 3 old rounds per second, one at a time.
+
+A run on a shared machine was stopped at round 4,400, after 40 minutes. By then a wiped machine took
+111 s to become ready, and its aggregator had copied only 66 of 712 MB some 130 s after the wipe.
+Replica 0 had 89, 96, 98 and 99 MB at rounds 1,000 to 4,000. The other two aggregators held 712 MB
+each, for about 680 MB of updates.
