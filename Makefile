@@ -3,6 +3,7 @@ BIN := .venv/bin
 INSTALLED := .venv/.installed
 COMPILED := .venv/.compiled
 TRAINING := src/roundledger/training
+PRINT_CORE_COUNT := from roundledger.network import runtime; print(runtime.count_usable_cores())
 
 .PHONY: install demo test test-full test-integration lint
 
@@ -22,8 +23,9 @@ $(COMPILED): $(INSTALLED) $(shell find $(TRAINING) -name '*.py')
 demo: install
 	$(BIN)/roundledger demo
 
+# xdist's own count ignores the affinity mask.
 test: install
-	$(BIN)/pytest --numprocesses auto --ignore tests/integration
+	$(BIN)/pytest --numprocesses $$($(BIN)/python -c '$(PRINT_CORE_COUNT)') --ignore tests/integration
 
 # The tests on real processes, with 600 hosts. They need about 10 GB in the temporary directory.
 test-full: install
