@@ -60,12 +60,15 @@ weights that no ledger entry names.
   every new round. `asyncio.TaskGroup` left the cancelled frames in two reference cycles, each round's
   stripes stayed in them, and the cycle collector counts objects, not bytes. Any host would have leaked a
   copy of the weights at each cancelled slot. The first fix, not raising the cancellation through the
-  group, was not enough: the group also refers to its parent task.
+  group, was not enough: the group also refers to its parent task. Nor was the second, although its unit
+  test passed: the next full run still took 22 GB, through a third cycle between a host's job and its
+  task. A test of a whole participant with the collector disabled fails without that last fix and passes
+  with it. The full size has not been run since.
 - **A replacement machine downloaded the whole archive** through its peers, only to delete it again:
   2.1 TB for each day of the run. This one was found by reading. It now copies each round's index.
 - **That fix let the replacement replay archived rounds** instead of copying the head state. It was
   not ready after 60 s while it received a steady 60 MB/s, which fits that cause. With an archive, a
-  member that is behind the final round now copies the state first.
+  member that is behind the final round now copies the state first, and was ready after 35 s.
 - **A dead machine was suspected for 20 to 40 s**, less than a round, so every round's first delta read
   would have gone to it and waited 1.8 s for its hedge. Suspicion now lasts four to eight rounds.
 - **The disk plan depends on coverage**, not only on the window. With the default `coverage_rounds = 6`,
@@ -74,6 +77,13 @@ weights that no ledger entry names.
 A restart had not finished within 150 s on a machine with twice as many busy threads as cores. After
 these changes, four servers that were killed together, with empty page caches and a snapshot of the
 head, were ready in 5.3 to 5.7 s.
+
+## The delta's tail
+
+The last host holds the delta 2.3 times the roofline after the seal, against a target of 1.5. A guess was
+that hosts wait too long for a slow server. Hedging delta reads after 0.8 s instead of 1.8 s gave 5.4,
+5.4, 4.1, 4.2 and 4.6 s on the same machines, against 5.5, 4.9, 4.1, 4.9 and 4.2 s, so it was dropped.
+Choosing each source by its measured rate has not been tried.
 
 ## Left as it is
 
