@@ -133,7 +133,8 @@ def measure_rounds(options: argparse.Namespace) -> dict[str, object]:
     check_head_checkpoint(state, list(range(options.hosts)))
     first, last = WARMUP_ROUNDS + 1, WARMUP_ROUNDS + 1 + options.rounds
     starts, cpu_seconds, seen = recorder.start_seconds, recorder.cpu_seconds, recorder.entry_seconds
-    durations = sorted(starts[number + 1] - starts[number] for number in range(first, last))
+    durations = [starts[number + 1] - starts[number] for number in range(first, last)]
+    print_progress(f"rounds: {' '.join(f'{seconds:.2f}' for seconds in durations)}")
     cpu_per_round = {
         role: (cpu_seconds[last][role] - cpu_seconds[first][role]) / options.rounds
         for role in cpu_seconds[last]
@@ -162,7 +163,7 @@ def measure_rounds(options: argparse.Namespace) -> dict[str, object]:
         "mean_round_seconds": round(statistics.mean(durations), 4),
         "median_round_seconds": round(statistics.median(durations), 4),
         # The nearest rank, which is the worst round below 100 rounds.
-        "p99_round_seconds": round(durations[math.ceil(0.99 * len(durations)) - 1], 4),
+        "p99_round_seconds": round(sorted(durations)[math.ceil(0.99 * len(durations)) - 1], 4),
     }
 
 
@@ -170,7 +171,7 @@ def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--hosts", type=int, default=600, help="number of hosts")
     parser.add_argument("--parameters", type=int, default=100_000, help="size of the model")
-    parser.add_argument("--rounds", type=int, default=10, help="number of measured rounds")
+    parser.add_argument("--rounds", type=int, default=20, help="number of measured rounds")
     parser.add_argument("--tls", action="store_true", help="use TLS on every connection")
     parser.add_argument(
         "--client-processes", type=int, default=max(1, count_cores() // 2), help="for the hosts"
