@@ -18,11 +18,14 @@ from roundledger.server.aggregator.endpoints import (
 )
 from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.stripe import Stripe
+from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS
 from roundledger.server.caching import LruCache, SingleFlight
 from roundledger.server.node import NodeContext
 from roundledger.training.screens import StatisticsCollector, StripeStatistics, select_outliers
 
-MAX_CACHED_ROUNDS = 4
+MAX_CONCURRENT_ROUNDS = 3
+# The oldest of those rounds is compared with its parent.
+MAX_CACHED_ROUNDS = MAX_CONCURRENT_ROUNDS + 1
 # A low estimate of how fast a member measures payloads, from which the timeouts follow.
 MEASURED_BYTES_PER_MS = 50_000
 # A member of stripe 0's group waits this long, times its rank, for an earlier one to screen.
@@ -100,8 +103,15 @@ class Screener:
                 for commit in commits
             }
             await asyncio.sleep(self._due_times[commits[0].seal_index] - loop.time())
-            if commits[0] in self._list_unscreened():
-                await self._screen_round(commits[0])
+            # Consecutive rounds are measured by different members, which can work at once.
+            later_commits = [
+                commit
+                for commit in commits[1:MAX_CONCURRENT_ROUNDS]
+                if self._due_times[commit.seal_index] <= loop.time()
+            ]
+            await run_concurrently(
+                [self._screen_round(commits[0]), *map(self._screen_later_round, later_commits)]
+            )
 
     def _list_unscreened(self) -> list[CommittedRound]:
         rounds = self._ledger.state.rounds.values()
@@ -110,7 +120,13 @@ class Screener:
     def _estimate_work_ms(self, commit: CommittedRound) -> int:
         return commit.contribution_count * self._bytes_per_update // MEASURED_BYTES_PER_MS
 
+    async def _screen_later_round(self, commit: CommittedRound) -> None:
+        with suppress(*RECOVERABLE_ERRORS):  # A failure must not cancel an earlier round.
+            await self._screen_round(commit)
+
     async def _screen_round(self, commit: CommittedRound) -> None:
+        if commit not in self._list_unscreened():
+            return
         ledger = self._ledger
         screen_count = ledger.state.rounds[commit.round_number].audit_policy.screen_count
         parent, previous = ledger.find_commit(commit.round_number - 1), None
