@@ -41,10 +41,12 @@ The target is met on one core and missed on four. Apart from the machine's load,
 sequential Python and holds the interpreter lock. It alone caps the speed-up near 6, and each
 thread needs that lock again after every signature and every 100 KB update.
 
-Threads were chosen because the kernels release the lock and a checkpoint is shared without a copy.
-Not tried: worker processes for the signatures, which are two thirds of the floor, and a shorter
-interpreter switch interval. The scaling of `--reexecute` has not been measured;
-`python -m benchmarks.replay EXPORT` reports it.
+Threads were the first choice, because the kernels release the lock and a checkpoint is shared
+without a copy. Signatures, sums and re-executions now run in worker processes, unless the export
+is too small to repay their start or the model too large to copy. On an idle machine, one run each,
+that took 1.8 times the floor on 4 cores and 10.5 times on 32. Threads were not timed on an idle
+machine, so the gain is not isolated. `--reexecute` reached 61% efficiency on 32 virtual cores, the
+same rate as independent processes.
 
 ## Checkpoint files
 

@@ -50,10 +50,33 @@ of requests and the batched sum.
 A wrong guess was that one cause would dominate. After the changes, the profile of an aggregator's
 event loop is flat: 46% interpreter, 29% kernel, 9% copies and allocation, 5% signatures, 2% hashing.
 
-Not built: carrying the next delta in the reply to an upload, which would save about a fifth of the
-event loop, and verifying uploads in threads, about a tenth. Neither reaches 0.15 s. That needs
-several receiving processes per aggregator. More stripes do not help, because each adds a request
-per host.
+## Ten rounds hid a bottleneck
+
+With 20 rounds, the pace fell to 0.44 s from the ninth on. Screens ran one round at a time, took
+longer than a round, and reached the backlog bound of 8. The benchmark now measures 20 rounds, and
+up to three rounds are screened at once. The tables above predate this.
+
+| Variant, 20 rounds | Round, s | One aggregator's event loop, s |
+|---|---|---|
+| One screen at a time | 0.41, 0.44, 0.45 | 0.23 |
+| Three at once (chosen) | 0.33, 0.32, 0.39 | 0.23 |
+| The same, reading a batch with one system call in file order | 0.32, 0.33, 0.35: within the noise, dropped | 0.23 |
+| Flower, alternating with these | 0.62, 0.50, 0.49 | |
+
+These variants still had one screen at a time, so the time from opening to commit is the fair figure:
+
+| Variant | Opening to commit, s | Event loop, s | Decision |
+|---|---|---|---|
+| Unchanged | 0.34, 0.29, 0.31 | 0.22 | |
+| Verify uploads in batches on a thread | 0.39, 0.37, 0.35 | 0.20 | Slower: dropped |
+| Huge pages for the heap | 0.33, 0.33, 0.32 | 0.23 | No gain |
+| Evict on the screening member too | 0.32, 0.29, 0.30 | 0.22 | Screens slow down, to 0.49 s a round |
+| Two stripes on six aggregators | 0.29, 0.29, 0.27 | 0.20 | 640 MB more, and a request more per host |
+| 24 host processes instead of 16 (one run) | 0.28 | 0.20 | The hosts are not the bottleneck |
+| No screens (one run) | 0.28 | 0.21 | The most that cheaper screens could gain |
+
+Not built: carrying the next delta in the reply to an upload, which would save at most a fifth of
+the event loop, and several receiving processes per aggregator, which the target needs.
 
 ## Relaying against uploading to each copy
 

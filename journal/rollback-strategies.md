@@ -1,0 +1,31 @@
+# Who recomputes, and when
+
+## Problem
+
+After a conviction, either the hosts or the auditors can recompute the abandoned rounds. When
+convictions arrive close together, each can start its own rollback, or they can wait for each other.
+
+## Measurements
+
+`python -m experiments.rollback_strategies` convicts two of 600 hosts with four rounds to re-derive.
+Each row is one run on an idle 32-core AMD EPYC virtual machine, checked against a single-process
+run. The hosts share 24 processes, and the six auditors 4. Batching is emulated by withholding the
+proofs, and recomputation by auditors by stopping and revoking the hosts.
+
+| Strategy | Gap between the proofs | Seconds from the first proof | Recomputed contributions |
+|---|---|---|---|
+| Hosts recompute (chosen) | 0 | 1.83 | 1,794 |
+| Auditors recompute | 0 | 8.48 | 1,794 |
+| One rollback per conviction (chosen) | 1 s | 2.90 | 2,632 |
+| A batch of 1 s | 1 s | 2.92 | 1,794 |
+
+## Decision
+
+Hosts recompute. The time follows the cores, and a real run has 600 machines against a few auditors,
+so its gap is larger than this one. Auditors remain substitutes for hosts that have left.
+
+Each conviction rolls back at once. Even with a batch that is exactly as long as the gap, batching
+saved no time, because the rollback after the last proof is the same. It saved 32% of the
+recomputation here, but in a live run the hosts would spend the wait on a lineage that is about to
+be abandoned, and every lone conviction would be late by the batch's length. Simultaneous proofs
+wasted nothing without batching.
