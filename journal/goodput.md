@@ -54,3 +54,10 @@ rollback takes off another 0.006. That is an estimate: the runs above were too s
 Not built: appointing substitutes at once for hosts that were slow before. It would evade the
 timeout that the owner chose, and the load test would flatter it, because a host takes the same time
 again when it recomputes.
+
+## The estimate was too high
+
+Two full runs gave 0.870 (commit 9d539ae, beside another 600-host cluster) and 0.934 (43f6b5e, on 30
+otherwise idle cores). The better run lost 2 of 54,423 slots, so the loss is all pace. Its rollbacks
+took 8.1 and 7.8 s, not 5 s. Two things differ from the short runs, and they were not separated: the
+full run has coverage audits, and its machine was slower (turnaround p99 of 0.50 s against 0.10 s).
