@@ -1,0 +1,88 @@
+# The independent check
+
+## Problem
+
+Most tests came from the author of the code under test. This check started again from the design's
+promises, the README and `docs/`, and was made by a model that had written none of the code. For each
+promise it asked what compares it with a record of the clients' requests and replies. It then read
+the ledger and the servers for ways to break one, and aimed new scenarios at them.
+
+## Promises and their checks
+
+Names in code font are checks of the [history checker](../docs/loadtest.md#the-history-checker). A plus
+marks what had no such check before. Each new check fires on a doctored history in
+`tests/harness/test_checker.py`.
+
+| Promise | Check |
+|---|---|
+| P1: what is committed or acknowledged survives | `durable-ledger`, `durable-acknowledgement` (+ challenges and orders) |
+| A node with an old or empty disk catches up before it answers | + `catch-up` |
+| Lost and damaged copies are repaired, and never served | `immutable-object`; each node that a fault hit must serve its whole copy at the end |
+| P2: one contribution per slot, idempotent retries, no effect of order | `contribution-set`, `idempotent-retry`; `replay` sums in host order |
+| P3: a final round stays, and replays byte for byte | `final-round`, `replay` |
+| Final updates are signed, within the norm cap and stored | `replay` |
+| A certificate has a majority's signatures; "latest" means final | `certificate` |
+| It states the re-executed share, unaudited work of convicted keys, advisories and key replacements | + `certificate`, exactly; there was only an upper bound on one count |
+| P4: evidence convicts, and the offender leaves every non-final round | `offender-convicted`, `contribution-set` |
+| The new lineage equals a run without the offender | `clean-lineage` |
+| Accepted work is kept, and its host has the credit | `honest-work-kept` (+ credit) |
+| Every dispute ends in a conviction | + `offender-convicted` |
+| P5: one lineage per reply; `epoch` and `min_log_index` are honoured | `epoch`, `single-state`, `pinned-epoch`, `min-log-index` |
+| P6: both bounds, the window, and holds by challenges | `history-bound`, `backlog-bound`, `challenge-window` |
+| Screens and `"latest"` coverage pass before finality; nobody audits its own work | `required-audits`, `independent-auditor` |
+| Samples, repeats and blocks are the beacon's draws, made after the seal or pass | + `beacon-draws` |
+| Drawn audits survive a rollback; a convicted auditor's passes are void | + `beacon-draws` |
+| An outage neither closes a window nor uses up a deadline | + `ledger-time` |
+| A round gets its length and `min_contributions` | + `round-deadline` |
+| Revocation, reinstatement, pause, end and amendments do what the owner's page says | + `owner-order`; the checker used to refuse such ledgers |
+| P7: no honest key is convicted, and no key without evidence | `honest-not-convicted`, `conviction-evidence` |
+| Each error code means what the API page says | `error-meaning` |
+| Each wait ends by itself, and status names it | `progress` (+ the reason, for a pause and the history bound) |
+
+The draws were not documented, so their checker was written from the ledger's code. It catches a
+difference between the two, not a rule that is wrong in both. With a planted change of the draws of
+repeats and blocks, it failed 4 of 12 simulator seeds that the simulator's own checkers passed.
+
+## Violations found
+
+All three were found by reading. Each has a test that failed before its fix.
+
+| | Violation | Cause | Fix |
+|---|---|---|---|
+| 1 | With no aggregator up and 0.6 s syncs, ledger time kept running. In `majority-outages.toml` it gained about 8 s, so windows and a deadline elapsed while nobody could download or upload. | The leader counted time while it waited for a commit, without asking for the aggregators. Each slow tick made the next one due. | Both paths advance the clock through one function. |
+| 2 | A fake proved in a final round got no advisory, and its auditor was not convicted. | A referee can prove a fake without a challenge, as when it recomputes lost bytes. Nothing holds the round then, and only a dispute told the ledger that a round was final. | The ledger rejects such a verdict, and the replica logs it again with the round's `final_slot`, which replay checks. |
+| 3 | `submit --sign-again` of an applied beacon order rewound the chain, so published values drew the next samples. | `replace_beacon` took any commitment. | The ledger refuses a commitment that the run has had. |
+
+For 2, inferring from the rollbacks whether the header is final would have kept the entry's format,
+but can be wrong in both directions. Rejecting the late verdict alone would have discarded a proof.
+
+## Tests that others had changed
+
+| Change | Finding |
+|---|---|
+| Simulator: kept contributions keep their repeat draw | Right, but it exempted the whole round. It now exempts only the kept headers. |
+| Simulator: forwarded replies carry the leader's position | Right, but it also exempted a leader's own replies to reports. Those are checked again. |
+| Simulator: passes in final rounds stand; a suspended replica may still report ready | Sound. |
+| The suspension test with delayed replies | It keeps the old case and both assertions. |
+| An equivocation proof with its headers swapped is valid | Sound; any other change is still rejected. |
+| The referee audits what no live auditor may | Sound. It changes who re-executes, not what finality needs. |
+
+## Results
+
+The run on separate machines, at commit beb612e, has no result yet.
+
+## Not checked against a history
+
+| Promise | Covered only by |
+|---|---|
+| Bytes are on a majority of disks at the moment of the reply | The simulator's disk checker. A history shows only that they survive the faults. |
+| The beacon chooses the auditor; screens choose the strongest outliers; detection rates | `tests/ledger`, `tests/training` and the benchmarks |
+| Clients never accept an older state; the volunteer's self-test, lock and limits | `tests/client`, `tests/cluster` |
+| Access control, request limits, key files, secrets in logs | `tests/network`, `tests/adversary`, `tests/fuzzing` |
+| `fetch`, `verify`, formats and versions, codecs and arithmetic | `tests/verify`, `tests/compatibility`, `tests/training` |
+| The archive, caches, the dashboard | `tests/integration`; the simulator has an archive in memory |
+| `end`, and replacing keys or the beacon | The checker knows these orders, but no load test sends them. Every simulator seed sends `end`. |
+
+One hazard was seen and not tested. Coverage audits wait for `coverage_rounds` rounds, and a full disk
+opens none. With an archive and a disk too small for that many rounds, the run would wait for more space
+instead of finalizing and archiving what it has.
