@@ -75,6 +75,11 @@ These variants still had one screen at a time, so the time from opening to commi
 | 24 host processes instead of 16 (one run) | 0.28 | 0.20 | The hosts are not the bottleneck |
 | No screens (one run) | 0.28 | 0.21 | The most that cheaper screens could gain |
 
+Single large runs vary widely between machines and versions. With one screen at a time, 6,000 hosts
+took 2.87 s in 1,976 MB and 10,000 hosts 4.37 s. With three at once they took 3.17 s in 2,371 MB and
+5.13 s, and with the dropped batched reads 6,000 hosts took 2.71 s in 2,166 MB. These runs did not
+alternate, so whether concurrent screens cost time at that size is open.
+
 Not built: carrying the next delta in the reply to an upload, which would save at most a fifth of
 the event loop, and several receiving processes per aggregator, which the target needs.
 
