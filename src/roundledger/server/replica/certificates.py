@@ -49,7 +49,8 @@ class CertificateService:
         loaded = await self._final_rounds.get_round(round_number)
         leaf_index = loaded.find_leaf_index(request.host_index)
         if leaf_index is None:
-            raise NotFoundError(f"round {round_number} has no slot of host {request.host_index}")
+            message = f"round {round_number} has no slot of host {request.host_index}"
+            raise NotFoundError(message, position=position)
         merkle_proof = loaded.tree.build_proof(leaf_index)
         proof = InclusionProof(certificate, loaded.headers[leaf_index], merkle_proof)
         return reads.InclusionReply(position, proof)
