@@ -45,13 +45,15 @@ repeats and blocks, it failed 4 of 12 simulator seeds that the simulator's own c
 
 ## Violations found
 
-All three were found by reading. Each has a test that failed before its fix.
+The first three were found by reading, and the fourth by giving the history checker the replies of
+simulator seeds. Each has a test that failed before its fix.
 
 | | Violation | Cause | Fix |
 |---|---|---|---|
 | 1 | With no aggregator up and 0.6 s syncs, ledger time kept running. In `majority-outages.toml` it gained about 8 s, so windows and a deadline elapsed while nobody could download or upload. | The leader counted time while it waited for a commit, without asking for the aggregators. Each slow tick made the next one due. | Both paths advance the clock through one function. |
 | 2 | A fake proved in a final round got no advisory, and its auditor was not convicted. | A referee can prove a fake without a challenge, as when it recomputes lost bytes. Nothing holds the round then, and only a dispute told the ledger that a round was final. | The ledger rejects such a verdict, and the replica logs it again with the round's `final_slot`, which replay checks. |
 | 3 | `submit --sign-again` of an applied beacon order rewound the chain, so published values drew the next samples. | `replace_beacon` took any commitment. | The ledger refuses a commitment that the run has had. |
+| 4 | A read pinned to epoch 0 got a true `not_found` with a position in epoch 1, in 1 of 14,400 seeds. | The inclusion handler raised after a wait, and the error took the position of that moment. | It carries the position of the read. |
 
 For 2, inferring from the rollbacks whether the header is final would have kept the entry's format,
 but can be wrong in both directions. Rejecting the late verdict alone would have discarded a proof.
@@ -69,7 +71,41 @@ but can be wrong in both directions. Rejecting the late verdict alone would have
 
 ## Results
 
-The run on separate machines, at commit beb612e, has no result yet.
+Commit beb612e has fixes 1 to 3. Commit 25ab108 adds fix 4 and no other change of the source. All seeds
+were new.
+
+| Commit | Runs | Result |
+|---|---|---|
+| beb612e | All 15 scenario files at full size, with five and with three replicas, each on an 8-core machine | No violation, and no fake finalized |
+| beb612e | Six generated scenarios of about 600 hosts, with random policies, cheaters, orders and faults | No violation. One fake became final, which sampling allows |
+| beb612e | Simulator seeds 1,000,000 to 1,100,799 | None failed the simulator's checkers |
+| beb612e | 14,400 of them under the history checker too, through a throwaway adapter | Violation 4, and three false reports |
+| beb612e | Separate machines, 70 rounds, five and three replicas | Both histories clean, four convictions each. Both runs failed the final inspection: the replacement of a destroyed machine was never started |
+| 25ab108 | Separate machines, 18 rounds, five and three replicas | No violation, two convictions each, and every copy repaired |
+| 25ab108 | The seed of violation 4, and 100 more | None failed |
+
+The scenario files and the 100,800 seeds were not repeated after fix 4.
+
+The runs on separate machines had 600 hosts, 400 readers, TLS, 4-core servers, a revocation and an
+amendment. Power loss dropped unsynced writes.
+
+| Run | Faults |
+|---|---|
+| 70 rounds | Partitions among the servers, in one direction, from everyone, and into three parts. Power loss of each minority in turn during uploads, at least twice with the leader. One machine destroyed, and power loss of all others 47 s later |
+| 18 rounds | A partition. Power loss of the leader's minority during uploads. One machine off, power loss of all others 36 s later, and its return on an empty disk once they had committed again |
+
+### False reports that remain
+
+The history checker does not know audit assignments, so it guesses which entries took effect. In each
+case the ledger was right. The checker is unchanged.
+
+| Seed | The checker's mistake |
+|---|---|
+| 1088271 | It counted a late pass that the ledger had skipped, and then ignored the real second pass |
+| 1022502 | It ignored a second pass after an amendment had raised `repeat_rate` from 0 for kept work |
+| 1089670 | It opened a round that the ledger had refused at the backlog bound |
+
+Clients under TLS also log `Future exception was never retrieved` for reset connections.
 
 ## Not checked against a history
 
