@@ -65,6 +65,7 @@ class ScriptedReplica(LedgerScript):
         self.service.bind(nodes.REPORT_STRIPES, self._record_report)
         self.service.bind(nodes.GET_SKETCH_SEED, self._get_sketch_seed)
         self.service.bind(reads.GET_ROUND, self._get_round)
+        self.service.bind(reads.LIST_ROUNDS, self._list_rounds)
 
     def append(self, command):
         self.changes.notify()
@@ -118,6 +119,10 @@ class ScriptedReplica(LedgerScript):
 
     async def _get_round(self, request):
         return reads.RoundReply(self.state.position, *self.round_replies[request.round_number])
+
+    async def _list_rounds(self, request):
+        summary, *_ = self.round_replies[request.first_round]
+        return reads.RoundsReply(self.state.position, (summary,))
 
     async def _record_report(self, report):
         self.reports[report.aggregator_index] = report

@@ -7,7 +7,9 @@ damaged are all members of `Stripe.incomplete_rounds`, and are completed in the 
 import asyncio
 import logging
 from contextlib import suppress
+from heapq import nlargest
 
+from roundledger.concurrency import run_concurrently
 from roundledger.protocol.api.stripes import GET_UPDATES, UpdatesRead
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Buffer
@@ -35,12 +37,17 @@ logger = logging.getLogger(__name__)
 MAX_OVERHEAD_PERCENT = 10
 # A read verifies whole records, so this bounds the extra bytes that a range costs.
 COMPACTED_RECORD_BYTES = 256 * 1024
+# Copying a small round is a chain of round trips and syncs, which these rounds overlap.
+MAX_CONCURRENT_ROUNDS = 8
 
 
 class HistoryKeeper:
     def __init__(self, stripe: Stripe) -> None:
         self._stripe = stripe
-        self._temporary_name = f"{stripe.directory}/compaction.tmp"
+        self._temporary_names = [
+            f"{stripe.directory}/compaction-{index}.tmp" for index in range(MAX_CONCURRENT_ROUNDS)
+        ]
+        self._batch_size = 1
         # Every later final round has yet to be added to `incomplete_rounds`.
         self._listed_round = 0
         # With an archive: the complete rounds whose updates are on this disk.
@@ -48,26 +55,43 @@ class HistoryKeeper:
 
     async def reconcile(self) -> None:
         stripe = self._stripe
-        if not self._listed_round:
+        if stripe.ledger.state.final_round and not self._listed_round:
+            for name in self._temporary_names:
+                await asyncio.to_thread(stripe.disk.delete_file, name)
             await self._list_stored_rounds(stripe.ledger.state.final_round)
         failures: dict[int, str] = {}
-        while round_number := max(self._list_incomplete_rounds() - failures.keys(), default=0):
-            try:
-                async with stripe.history.write_lock:
-                    await self._complete_round(round_number)
-            except RECOVERABLE_ERRORS as error:
-                failures[round_number] = str(error)
+        while remaining := self._list_incomplete_rounds() - failures.keys():
+            batch, failure_count = nlargest(self._batch_size, remaining), len(failures)
+            async with stripe.history.write_lock:
+                await run_concurrently(
+                    self._try_round(number, name, failures)
+                    for number, name in zip(batch, self._temporary_names, strict=False)
+                )
+            if len(failures) == failure_count:
+                self._batch_size = min(2 * len(batch), MAX_CONCURRENT_ROUNDS)
+            else:
+                # A nearly full disk may have space for only one temporary file.
+                self._batch_size = 1
                 await asyncio.sleep(stripe.settings.retry_interval_ms / 1000)
-                continue
-            stripe.incomplete_rounds.discard(round_number)
-            if stripe.history.archive:
-                self.unarchived_rounds.add(round_number)
-            stripe.changes.notify()
         if failures:
             raise UnavailableError(
                 f"{len(failures)} final rounds of stripe {stripe.index} are incomplete, "
                 f"such as round {max(failures)}: {failures[max(failures)]}"
             )
+
+    async def _try_round(
+        self, round_number: int, temporary_name: str, failures: dict[int, str]
+    ) -> None:
+        stripe = self._stripe
+        try:
+            await self._complete_round(round_number, temporary_name)
+        except RECOVERABLE_ERRORS as error:
+            failures[round_number] = str(error)
+            return
+        stripe.incomplete_rounds.discard(round_number)
+        if stripe.history.archive:
+            self.unarchived_rounds.add(round_number)
+        stripe.changes.notify()
 
     async def _list_stored_rounds(self, final_round: int) -> None:
         history = self._stripe.history
@@ -92,13 +116,12 @@ class HistoryKeeper:
         self._listed_round = final_round
         return stripe.incomplete_rounds
 
-    async def _complete_round(self, round_number: int) -> None:
+    async def _complete_round(self, round_number: int, temporary_name: str) -> None:
         """Write the result file, then move the updates into position, then delete their sources."""
         stripe, history = self._stripe, self._stripe.history
-        content = await stripe.ledger.fetch_round(round_number)
-        commit = stripe.extract_commit(content.commit)
+        commit = stripe.extract_commit(await stripe.ledger.fetch_commit(round_number))
         deltas = await self._collect_deltas(commit)
-        if extents := self._find_reusable_extents(round_number, content.list_update_digests()):
+        if extents := await self._find_reusable_extents(round_number):
             index = FinalIndex(commit, Location.UPLOADS, extents)
             await history.write_result(index, deltas)
             await stripe.rounds.retire(
@@ -109,22 +132,23 @@ class HistoryKeeper:
             await history.write_result(index, deltas)
         else:
             try:
-                extents = await self._write_compacted(commit, uses_local_copy=True)
+                extents = await self._write_compacted(commit, temporary_name, uses_local_copy=True)
             except VerificationError:
-                extents = await self._write_compacted(commit, uses_local_copy=False)
+                extents = await self._write_compacted(commit, temporary_name, uses_local_copy=False)
             index = FinalIndex(commit, Location.COMPACTED, extents)
             name = history.format_name(round_number, index.location)
             # Every compacted file of a round has the same layout, so an old index stays valid.
-            await asyncio.to_thread(stripe.disk.rename_file, self._temporary_name, name)
+            await asyncio.to_thread(stripe.disk.rename_file, temporary_name, name)
             await history.write_result(index, deltas)
             await stripe.rounds.retire(round_number)
         await history.delete_other_copies(index)
 
-    def _find_reusable_extents(
-        self, round_number: int, digests: list[Digest]
-    ) -> tuple[Extent, ...]:
+    async def _find_reusable_extents(self, round_number: int) -> tuple[Extent, ...]:
         """Return the updates' extents, if the upload segment is complete and has little else."""
         rounds = self._stripe.rounds
+        if round_number not in rounds.list_rounds():
+            return ()
+        digests = (await self._stripe.ledger.fetch_round(round_number)).list_update_digests()
         with suppress(MissingFileError):
             extents = rounds.get_extents(round_number, digests)
             max_bytes = len(extents) * self._stripe.payload_bytes * (1 + MAX_OVERHEAD_PERCENT / 100)
@@ -169,7 +193,7 @@ class HistoryKeeper:
         return await stripe.peers.fetch_object(round_number, digest)
 
     async def _write_compacted(
-        self, commit: StripeCommit, *, uses_local_copy: bool
+        self, commit: StripeCommit, temporary_name: str, *, uses_local_copy: bool
     ) -> tuple[Extent, ...]:
         """Write the payloads to the temporary file, and verify their sum against the commit."""
         stripe = self._stripe
@@ -181,10 +205,10 @@ class HistoryKeeper:
             return list(map(Extent, segment.append(records), map(len, records)))
 
         extents = []
-        await asyncio.to_thread(stripe.disk.delete_file, self._temporary_name)
+        await asyncio.to_thread(stripe.disk.delete_file, temporary_name)
         try:
             with await asyncio.to_thread(
-                SegmentFile, stripe.disk, self._temporary_name, create=True
+                SegmentFile, stripe.disk, temporary_name, create=True
             ) as segment:
                 for start, stop in stripe.list_batch_ranges(commit):
                     data = await self._obtain_updates(commit, start, stop, uses_local_copy)
@@ -192,7 +216,7 @@ class HistoryKeeper:
                 await asyncio.to_thread(segment.sync)
         except (RequestError, StorageError):
             # A partial file would keep a full disk full.
-            await asyncio.to_thread(stripe.disk.delete_file, self._temporary_name)
+            await asyncio.to_thread(stripe.disk.delete_file, temporary_name)
             raise
         if await asyncio.to_thread(stripe_sum.compute_digest) != commit.result.aggregate:
             raise VerificationError(

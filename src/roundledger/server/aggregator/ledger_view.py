@@ -9,7 +9,13 @@ from roundledger.ledger.admission import Admission
 from roundledger.ledger.duties import build_assignment
 from roundledger.ledger.state import Round
 from roundledger.ledger.transition import Outcome
-from roundledger.protocol.api.reads import GET_ROUND, RoundRead
+from roundledger.protocol.api.reads import (
+    GET_ROUND,
+    LIST_ROUNDS,
+    RoundRead,
+    RoundsRead,
+    RoundSummary,
+)
 from roundledger.protocol.contributions import Header, SignedHeader
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.entries import Commit, Seal
@@ -58,6 +64,12 @@ class RoundContent(NamedTuple):
         return Admission.ACCEPTED if accepted.body == header else Admission.EQUIVOCATION
 
 
+def _require_commit(summary: RoundSummary) -> CommittedRound:
+    if summary.commit is None:
+        raise UnavailableError(f"a replica has no commit for final round {summary.round_number}")
+    return summary.commit
+
+
 class LedgerView(LedgerFollower):
     def __init__(self, context: NodeContext) -> None:
         super().__init__(context, NodeRole.AGGREGATOR)
@@ -102,6 +114,15 @@ class LedgerView(LedgerFollower):
         round_ = self.state.rounds.get(round_number)
         return round_.commit if round_ else None
 
+    async def fetch_commit(self, round_number: int) -> CommittedRound:
+        """Like `fetch_round`, without the headers, which cost a replica a scan of its log."""
+        if commit := self.find_commit(round_number):
+            return commit
+        if round_number > self.state.final_round or self._final_rounds.get(round_number):
+            return (await self.fetch_round(round_number)).commit
+        request = RoundsRead(round_number, max_count=1, min_log_index=self.state.log_index)
+        return _require_commit((await self.call_replica(LIST_ROUNDS, request)).rounds[0])
+
     async def fetch_round(self, round_number: int) -> RoundContent:
         """Return a committed round of the current lineage, or raise `NotFoundError`."""
         if round_number <= self.state.final_round:
@@ -136,8 +157,6 @@ class LedgerView(LedgerFollower):
     async def _read_final_round(self, round_number: int) -> RoundContent:
         request = RoundRead(round_number, min_log_index=self.state.log_index)
         reply = await self.call_replica(GET_ROUND, request)
-        if reply.summary.commit is None:
-            raise UnavailableError(f"a replica has no commit for final round {round_number}")
         return self._final_rounds.put(
-            round_number, RoundContent(reply.summary.commit, reply.headers)
+            round_number, RoundContent(_require_commit(reply.summary), reply.headers)
         )

@@ -158,7 +158,7 @@ class Stripe:
         if is_final and round_number not in self.rounds.list_rounds():
             with suppress(StorageError):
                 return (await self.history.read_index(round_number)).commit
-        return self.extract_commit((await self.ledger.fetch_round(round_number)).commit)
+        return self.extract_commit(await self.ledger.fetch_commit(round_number))
 
     async def read_delta(self, round_number: int, digest: Digest) -> Buffer:
         """Read a delta of any lineage from the disk, or raise `DamagedRecordError`."""
