@@ -39,16 +39,14 @@ def test_conviction_at_the_history_bound_rolls_back_every_round(tmp_path):
     assert rollback.round_count == 16
 
 
-def test_restarted_and_cloned_volunteers_send_identical_bytes(tmp_path):
+def test_honest_volunteers_send_one_content_for_each_slot(tmp_path):
+    """Which slots are sent twice depends on the schedule; cluster/test_restart.py forces one."""
     run_small_scenario("volunteers", tmp_path)
     history = tmp_path / HISTORY_DIRECTORY
     truths = {truth.participant_index: truth for truth in read_summary(history).participants}
-    contents, senders = defaultdict(set), defaultdict(set)
+    contents = defaultdict(set)
     for call in iterate_calls(history):
         if call.endpoint_name == "upload_stripe" and truths[call.participant_index].is_honest:
             header = call.decode_request().header
             contents[call.participant_index, header.body.slot].add((header, call.bulk))
-            senders[call.participant_index, header.body.slot].add(call.client_name)
     assert {len(values) for values in contents.values()} == {1}
-    repeating_groups = {truths[key[0]].group_name for key in senders if len(senders[key]) > 1}
-    assert repeating_groups == {"killed", "retriers"}
