@@ -51,8 +51,8 @@ class TaskScope:
 async def run_concurrently(coroutines: Iterable[Coroutine[Any, Any, T]]) -> list[T]:
     """Return the results in order. The first exception cancels the other coroutines."""
     pending = list(coroutines)
-    if len(pending) == 1:
-        return [await pending[0]]
+    if len(pending) <= 1:
+        return [await pending[0]] if pending else []
     async with TaskScope() as scope:
         tasks = [scope.create_task(coroutine) for coroutine in pending]
         return [await task for task in tasks]

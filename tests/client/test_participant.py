@@ -46,7 +46,7 @@ def test_honest_hosts_finalize_every_round_with_few_requests():
     assert set(cluster.list_events(ParticipantEnded)) == {ParticipantEnded(Departure.RUN_COMPLETE)}
     assert request_counts["upload_stripe"] == 10
     assert request_counts["get_weights"] == 1
-    assert request_counts["get_delta"] == 9
+    assert request_counts["get_delta"] == 0
     assert request_counts["poll_duties"] < 30
 
 

@@ -314,6 +314,7 @@ CASES = {
     Check.MIN_LOG_INDEX: [("1000000", add_request, "get_status", "min_log_index", 10**6)],
     Check.IMMUTABLE_OBJECT: [
         ("digest is 00", add_call, "get_delta", "bulk.digest", WRONG_DIGEST),
+        ("attached deltas", add_reply, "poll_duties", "deltas", (WRONG_DIGEST,)),
         ("the range's", add_call, "get_updates", "bulk.digest", WRONG_DIGEST),
     ],
     Check.HISTORY_BOUND: [("round 6 opened", erase_entries, entries.Finalize)],

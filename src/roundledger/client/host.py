@@ -3,6 +3,8 @@
 import asyncio
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from roundledger.client.context import ParticipantContext
 from roundledger.client.events import (
     HeaderSigned,
@@ -39,6 +41,7 @@ class _Job:
     slot: Slot
     assignment: Assignment
     epoch: int
+    attached_deltas: tuple[memoryview, ...]
     task: asyncio.Task[None] | None = None
     is_uploading: bool = False
 
@@ -51,15 +54,18 @@ class Host:
         self._deadline_ms: float | None = None
         # A finished job stays for as long as the latest duties list its slot.
         self._jobs: dict[Slot, _Job] = {}
-        self._computing_count = 0
+        self._loading_count = self._computing_count = 0
         # Set while no slot awaits its inputs or its execution.
         self.idle_event = asyncio.Event()
         self.idle_event.set()
+        # The base of the latest job. None while this host is behind the rounds, when a delta
+        # attached to its duties would only delay them and the download in progress.
+        self.held_weights_digest: Digest | None = None
 
     def update_duties(self, duties: Duties) -> None:
         remaining_ms = duties.assignment.remaining_ms if duties.assignment else None
         self._deadline_ms = None if remaining_ms is None else get_monotonic_ms() + remaining_ms
-        self._duties = duties
+        self._duties = replace(duties, deltas=())
         self._reconcile_jobs(duties)
 
     def _reconcile_jobs(self, duties: Duties) -> None:
@@ -71,7 +77,8 @@ class Host:
                 job = obsolete_jobs.pop(slot, None)
                 # A round can reopen on the same base, after it refused or lost the contribution.
                 if not job or (not job.task and job.assignment.open_index != assignment.open_index):
-                    job = _Job(slot, assignment, epoch)
+                    job = _Job(slot, assignment, epoch, duties.deltas)
+                    self.held_weights_digest = None if self._loading_count else slot.base_digest
                     job.task = self._scope.create_task(self._run_job(job))
                 self._jobs[slot] = job
         for job in obsolete_jobs.values():
@@ -134,15 +141,24 @@ class Host:
         context, backoff_ms = self._context, MIN_BACKOFF_MS
         while True:
             try:
-                weights = await context.resources.weights_cache.load_assignment(
-                    context.downloader, job.assignment
-                )
+                weights = await self._load_weights(job)
                 context.emit_event(WeightsLoaded(job.slot))
                 return weights, await context.load_dataset(job.slot)
             except (RequestError, VerificationError) as error:
                 context.emit_event(RequestFailed(str(error)))
             await asyncio.sleep(backoff_ms * context.session.random.uniform(0.5, 1.5) / 1000)
             backoff_ms = min(2 * backoff_ms, MAX_BACKOFF_MS)
+
+    async def _load_weights(self, job: _Job) -> Weights:
+        context = self._context
+        self._loading_count += 1
+        try:
+            return await context.resources.weights_cache.load_assignment(
+                context.downloader, job.assignment, job.attached_deltas
+            )
+        finally:
+            self._loading_count -= 1
+            job.attached_deltas = ()
 
     def _get_remaining_ms(self) -> float:
         if self._deadline_ms is None:

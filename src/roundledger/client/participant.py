@@ -34,6 +34,7 @@ from roundledger.protocol.api.participation import (
     Presence,
 )
 from roundledger.protocol.contributions import Header
+from roundledger.protocol.digests import Digest
 from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.rpc import Transport
 from roundledger.protocol.signatures import SigningKey
@@ -127,7 +128,7 @@ class Participant:
                 self._update_disputes(duties, scope)
                 if not duties.disputes:
                     return
-                request = self._build_next_poll(request, duties)
+                request = self._build_next_poll(request, duties, None)
 
     async def _poll_duties(self, scope: TaskScope) -> Departure:
         context, settings = self._context, self._context.settings
@@ -151,11 +152,19 @@ class Participant:
             if auditor:
                 auditor.update_duties(duties)
             self._update_disputes(duties, scope)
-            request = self._build_next_poll(request, duties)
+            request = self._build_next_poll(request, duties, host.held_weights_digest)
 
-    def _build_next_poll(self, request: PollRequest, duties: Duties) -> PollRequest:
+    def _build_next_poll(
+        self, request: PollRequest, duties: Duties, held_weights_digest: Digest | None
+    ) -> PollRequest:
         wait_ms = self._choose_wait_ms(duties)
-        return PollRequest(request.presence, duties.position.log_index, duties.version, wait_ms)
+        return PollRequest(
+            request.presence,
+            duties.position.log_index,
+            duties.version,
+            wait_ms,
+            held_weights_digest,
+        )
 
     def _choose_wait_ms(self, duties: Duties) -> int:
         """End a poll when news is due, because only an overdue reply reveals a silent replica."""

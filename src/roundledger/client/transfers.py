@@ -1,9 +1,10 @@
 """Parallel, resumable, verified downloads of immutable objects from the aggregators."""
 
 import asyncio
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
+from typing import TypeVar
 
 from msgspec import structs
 
@@ -27,7 +28,9 @@ MIN_SNAPSHOT_RANGE_COUNT = 32
 MAX_PARALLEL_RANGES_PER_OBJECT = 3
 MAX_PARALLEL_REQUESTS = 8
 # Hashing fewer bytes takes less time than a switch to a thread.
-MAX_INLINE_HASH_BYTES = 512 * 1024
+MAX_INLINE_BYTES = 512 * 1024
+
+T = TypeVar("T")
 
 
 @dataclass
@@ -140,9 +143,12 @@ class Downloader:
 
         worker_count = min(MAX_PARALLEL_RANGES_PER_OBJECT, len(missing_offsets))
         await run_concurrently(map(fetch_ranges, range(worker_count)))
-        if download.total_bytes <= MAX_INLINE_HASH_BYTES:
-            return download.assemble_ranges()
-        return await asyncio.to_thread(download.assemble_ranges)
+        return await compute_by_size(download.total_bytes, download.assemble_ranges)
+
+
+async def compute_by_size(byte_count: int, compute: Callable[[], T]) -> T:
+    """Run `compute`, which processes `byte_count` bytes, on a thread unless it is brief."""
+    return compute() if byte_count <= MAX_INLINE_BYTES else await asyncio.to_thread(compute)
 
 
 def _verify_length(expected_bytes: int, reply: ByteRange) -> None:

@@ -9,14 +9,15 @@ import asyncio
 from collections import OrderedDict
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
+from functools import partial
 from operator import itemgetter
 from weakref import WeakKeyDictionary
 
 from roundledger.client.lineage import DeltaStep, Lineage, Version
 from roundledger.client.reader import Reader
-from roundledger.client.transfers import Download, Downloader
+from roundledger.client.transfers import Download, Downloader, compute_by_size
 from roundledger.concurrency import run_concurrently
-from roundledger.protocol.digests import Digest
+from roundledger.protocol.digests import Digest, hash_object
 from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.merkle import compute_merkle_root
@@ -84,18 +85,23 @@ class WeightsCache:
     def get_newest_stripe(self, stripe_index: int) -> tuple[Version, Int32Array] | None:
         return max(self._stripes[stripe_index].versions.items(), key=itemgetter(0), default=None)
 
-    async def load_assignment(self, downloader: Downloader, assignment: Assignment) -> Weights:
-        """Return the base of the open round."""
+    async def load_assignment(
+        self, downloader: Downloader, assignment: Assignment, attached_deltas: Sequence[Buffer] = ()
+    ) -> Weights:
+        """Return the base of the open round. Correct `attached_deltas` replace downloads."""
         self._lineage.add_assignment(assignment)
         round_number = assignment.round_number - 1
-        deltas: dict[Digest, Buffer] = {}
+        deltas = {hash_object(delta): delta for delta in attached_deltas}
         target = Version(round_number, assignment.base_digest)
         if self._transfers_every_delta and self._transferred_versions.get(downloader) != target:
+            missing = [
+                item for item in enumerate(assignment.stripe_deltas) if item[1] not in deltas
+            ]
             payloads = await run_concurrently(
                 downloader.fetch_delta(stripe_index, round_number, digest)
-                for stripe_index, digest in enumerate(assignment.stripe_deltas)
+                for stripe_index, digest in missing
             )
-            deltas.update(zip(assignment.stripe_deltas, payloads, strict=True))
+            deltas.update(zip((digest for _, digest in missing), payloads, strict=True))
             self._transferred_versions[downloader] = target
         return await self._load_version(downloader, target, assignment.stripe_weights, deltas)
 
@@ -187,7 +193,9 @@ class WeightsCache:
             delta = deltas.get(delta_digest) or await downloader.fetch_delta(
                 stripe.index, step.round_number, delta_digest
             )
-            values, digest = await asyncio.to_thread(self._apply_delta, values, delta, step.sign)
+            values, digest = await compute_by_size(
+                values.nbytes, partial(self._apply_delta, values, delta, step.sign)
+            )
             if step is steps[-1]:
                 expected_digest = target_digest
             elif link := self._lineage.links.get(step.result):

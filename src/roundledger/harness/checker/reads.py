@@ -132,6 +132,10 @@ class ReadChecker:
         check = Check.OFFENDER_CONVICTED if is_convicted else Check.CONVICTION_EVIDENCE
         require_fields(check, duties, is_convicted=is_convicted)
         self.check_assignment(duties.assignment, log_index)
+        if duties.deltas:  # The history holds the digest of each.
+            digests, assignment = tuple(map(bytes, duties.deltas)), duties.assignment
+            expected = assignment.stripe_deltas if assignment else ()
+            require_equal(Check.IMMUTABLE_OBJECT, "the attached deltas' digests", digests, expected)
         attempt = state.open_attempt
         for host in duties.open_slots:
             if not (

@@ -51,6 +51,7 @@ class Call(Struct, frozen=True, array_like=True):
     start_seconds: float
     end_seconds: float
     # Encoded, with `StripeUpload.payload` and `ByteRange.data` emptied and described by `bulk`.
+    # Each of `Duties.deltas` is replaced with its `hash_object`.
     request: bytes
     reply: bytes | None
     # Its position is None if no node sent it, as after a refused connection or a timeout.

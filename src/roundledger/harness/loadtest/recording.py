@@ -14,6 +14,7 @@ from roundledger.harness.loadtest.history import (
     append_record,
     iterate_calls,
 )
+from roundledger.protocol.api.participation import Duties
 from roundledger.protocol.api.stripes import ByteRange, StripeUpload
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.encoding import decode, encode
@@ -107,6 +108,9 @@ def _encode_without_bulk(message: object) -> tuple[bytes, BulkBytes | None]:
             message = structs.replace(message, payload=memoryview(b""))
         case ByteRange(data=data):
             message = structs.replace(message, data=memoryview(b""))
+        case Duties(deltas=deltas):
+            digests = tuple(memoryview(hash_object(delta)) for delta in deltas)
+            return encode(structs.replace(message, deltas=digests)), None
         case _:
             return encode(message), None
     return encode(message), BulkBytes(len(data), hash_object(data))

@@ -40,6 +40,8 @@ class PollRequest(Message, frozen=True):
     # The node waits up to `wait_ms` for duties whose version differs from this one.
     known_version: Unsigned | None = None
     wait_ms: Unsigned = 0
+    # The weights that the participant holds or is loading, if it accepts `Duties.deltas`.
+    held_weights_digest: Digest | None = None
 
 
 class AuditTask(Message, frozen=True):
@@ -73,6 +75,9 @@ class Duties(Reply, frozen=True):
     is_run_complete: bool
     # Why no round is open, or None.
     waiting_for: str | None
+    # The unverified objects that `assignment.stripe_deltas` names, or none. They are attached only
+    # if they are small and apply to the request's `held_weights_digest`.
+    deltas: tuple[memoryview, ...] = ()
 
 
 class PresentedPass(Message, frozen=True):

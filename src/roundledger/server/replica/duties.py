@@ -1,15 +1,21 @@
 """The long poll through which participants learn what to do."""
 
+import asyncio
+
+from roundledger.concurrency import run_concurrently
 from roundledger.ledger import duties
 from roundledger.ledger.authentication import get_public_key
 from roundledger.ledger.conditions import find_open_blocker
 from roundledger.ledger.transition import Outcome
 from roundledger.protocol.api.common import MAX_WAIT_MS
 from roundledger.protocol.api.participation import AuditTask, Duties, PollRequest, Presence
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.entries import OpenRound
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.signatures import Signed, verify_signature
 from roundledger.server.polls import ParkedPolls
 from roundledger.server.replica.applier import Applier
+from roundledger.server.replica.attached_deltas import AttachedDeltas
 from roundledger.server.replica.cluster import BRIEF_WAIT_MS, Cluster
 from roundledger.server.replica.duty_versions import DutyVersions
 from roundledger.server.replica.liveness import LivenessReporter
@@ -19,11 +25,15 @@ MAX_POLLS_PER_PARTICIPANT = 32
 
 
 class DutyService:
-    def __init__(self, cluster: Cluster, applier: Applier, liveness: LivenessReporter) -> None:
+    def __init__(
+        self, cluster: Cluster, applier: Applier, liveness: LivenessReporter, deltas: AttachedDeltas
+    ) -> None:
         self._cluster = cluster
         self._applier = applier
         self._state = applier.state
         self._liveness = liveness
+        self._deltas = deltas
+        self._has_opened_round = asyncio.Event()
         self._versions = DutyVersions(applier.state)
         # Both by participant index.
         self._verified_presences: dict[int, Signed[Presence]] = {}
@@ -36,6 +46,17 @@ class DutyService:
         return len(self._polls)
 
     async def run(self) -> None:
+        await run_concurrently([self._announce_rounds(), self._end_polls_in_outages()])
+
+    async def _announce_rounds(self) -> None:
+        while True:
+            await self._has_opened_round.wait()
+            self._has_opened_round.clear()
+            if commit := self._state.head_commit:
+                await self._deltas.fetch_deltas(commit)
+            self._polls.wake_polls(None)
+
+    async def _end_polls_in_outages(self) -> None:
         """End the parked polls whenever this replica stops serving for longer than an election."""
         log, role_changes = self._cluster.log, self._cluster.role_changes
         while True:
@@ -57,7 +78,7 @@ class DutyService:
                 await self._applier.wait_for_index(request.min_log_index, timeout_ms=0)
         finally:
             self._liveness.finish_poll(presence)
-        return self._build_duties(index)
+        return self._build_duties(index, request.held_weights_digest)
 
     async def _verify_presence(self, presence: Signed[Presence]) -> None:
         state, index = self._state, presence.body.participant_index
@@ -76,7 +97,11 @@ class DutyService:
         await self._polls.park_poll(participant_index, wait_ms)
 
     def _observe_entry(self, outcome: Outcome) -> None:
-        self._polls.wake_polls(self._versions.observe_entry(outcome))
+        participant_indexes = self._versions.observe_entry(outcome)
+        if self._deltas.is_enabled and isinstance(outcome.command, OpenRound):
+            self._has_opened_round.set()
+        else:
+            self._polls.wake_polls(participant_indexes)
 
     def _observe_leader_view(self) -> None:
         blocker = self._liveness.view.round_blocker
@@ -97,14 +122,15 @@ class DutyService:
         blocker = blocker or self._liveness.view.round_blocker
         return blocker.message if blocker else None
 
-    def _build_duties(self, index: int) -> Duties:
+    def _build_duties(self, index: int, held_digest: Digest | None) -> Duties:
         state = self._state
         assignment = duties.build_assignment(state, self._applier.estimate_time_ms())
+        open_slots = duties.list_open_slots(state, index)
         return Duties(
             position=state.position,
             version=self._versions.get_version(index),
             assignment=assignment,
-            open_slots=duties.list_open_slots(state, index),
+            open_slots=open_slots,
             audits=self._list_audit_tasks(index),
             disputes=duties.list_dispute_tasks(state, index) if state.disputes else (),
             credited_round_count=state.participants[index].credited_round_count,
@@ -113,4 +139,7 @@ class DutyService:
             is_convicted=index in state.convictions,
             is_run_complete=state.is_run_complete,
             waiting_for=None if assignment else self._describe_delay(),
+            deltas=self._deltas.get_deltas(assignment, held_digest)
+            if assignment and open_slots
+            else (),
         )

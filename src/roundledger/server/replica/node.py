@@ -14,6 +14,7 @@ from roundledger.protocol.signatures import SigningKey
 from roundledger.server.node import NodeContext
 from roundledger.server.replica import peer_api
 from roundledger.server.replica.applier import Applier
+from roundledger.server.replica.attached_deltas import AttachedDeltas
 from roundledger.server.replica.browsing import BrowsingService
 from roundledger.server.replica.certificates import CertificateService
 from roundledger.server.replica.cluster import Cluster
@@ -65,7 +66,7 @@ class Replica:
         final_rounds = FinalRounds(run.run_id, self.log, history)
         self._liveness = LivenessReporter(cluster)
         self._leader = Leader(cluster, applier, settings, beacons, context.node_urls)
-        self._duties = DutyService(cluster, applier, self._liveness)
+        self._duties = DutyService(cluster, applier, self._liveness, AttachedDeltas(context))
         self._writes = WriteService(run, cluster, applier, history, final_rounds)
         self._reads = ReadService(context, applier, history, final_rounds)
         self._status = StatusService(cluster, applier, self._liveness)

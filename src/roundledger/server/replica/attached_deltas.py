@@ -1,0 +1,65 @@
+"""The head round's deltas of a small model, which hosts receive together with their duties.
+
+A download of this size costs a host and an aggregator more for its request than for its bytes.
+See journal/round-control-path.md.
+"""
+
+import asyncio
+from contextlib import suppress
+
+from roundledger.concurrency import TaskScope, run_concurrently
+from roundledger.protocol.api.stripes import GET_DELTA, ObjectRead
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.history import CommittedRound
+from roundledger.protocol.replies import Assignment, RequestError
+from roundledger.server.node import NodeContext
+
+# No codec takes much more than one byte per parameter.
+MAX_PARAMETER_COUNT = 128 * 1024
+# The longest that a round's announcement waits. Hosts then download the deltas themselves.
+FETCH_TIMEOUT_MS = 100
+
+
+class AttachedDeltas:
+    """Hosts verify the bytes, so this class does not."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._manifest = context.run.manifest
+        self._transport = context.transport
+        self.is_enabled = self._manifest.recipe.parameter_count <= MAX_PARAMETER_COUNT
+        # Both by stripe index.
+        self._digests: tuple[Digest, ...] = ()
+        self._deltas: tuple[memoryview, ...] = ()
+
+    def get_deltas(
+        self, assignment: Assignment, held_digest: Digest | None
+    ) -> tuple[memoryview, ...]:
+        """Return the deltas from the weights `held_digest` to the base of `assignment`, or none."""
+        is_next_base = held_digest == assignment.parent_digest != assignment.base_digest
+        return self._deltas if is_next_base and assignment.stripe_deltas == self._digests else ()
+
+    async def fetch_deltas(self, commit: CommittedRound) -> None:
+        digests = tuple(result.delta for result in commit.results)
+        with suppress(TimeoutError):
+            async with asyncio.timeout(FETCH_TIMEOUT_MS / 1000):
+                deltas = await run_concurrently(
+                    self._fetch_delta(ObjectRead(stripe_index, commit.round_number, digest))
+                    for stripe_index, digest in enumerate(digests)
+                )
+                self._digests, self._deltas = digests, tuple(deltas)
+
+    async def _fetch_delta(self, read: ObjectRead) -> memoryview:
+        """Ask the whole group, because any minority may be down or still computing the delta."""
+        deltas: asyncio.Queue[memoryview] = asyncio.Queue()
+
+        async def fetch_from_member(name: str) -> None:
+            with suppress(RequestError):
+                reply = await self._transport.call(
+                    name, GET_DELTA, read, timeout_ms=FETCH_TIMEOUT_MS
+                )
+                deltas.put_nowait(reply.data)
+
+        async with TaskScope() as scope:
+            for name in self._manifest.list_group_names(read.stripe_index):
+                scope.create_task(fetch_from_member(name))
+            return await deltas.get()
