@@ -124,7 +124,10 @@ class Session:
 
 
 class _Call(Generic[RequestT, ReplyT]):
-    """The attempts of one call. Each node has at most one in flight."""
+    """The attempts of one call. Each node has at most one in flight.
+
+    Attempts and one timer drive it, so the caller's task resumes only for the outcome.
+    """
 
     def __init__(
         self,
@@ -140,6 +143,9 @@ class _Call(Generic[RequestT, ReplyT]):
         self._endpoint = endpoint
         self._request = request
         self._verify_reply = verify_reply
+        self._loop = asyncio.get_running_loop()
+        self._outcome: asyncio.Future[ReplyT] = self._loop.create_future()
+        self._timer: asyncio.TimerHandle | None = None
         now_ms = get_monotonic_ms()
         self._wait_end_ms: float = now_ms + getattr(request, "wait_ms", 0)
         # Before this time, silence is no sign of a failure.
@@ -151,56 +157,83 @@ class _Call(Generic[RequestT, ReplyT]):
         self._next_attempt_ms: float = now_ms
         # The earliest time of the next attempt at each node that has none in flight.
         self._idle_nodes: dict[str, float] = dict.fromkeys(node_names, now_ms)
-        # The node name and start time of each attempt in flight, oldest first.
-        self._attempts: dict[asyncio.Task[ReplyT | Exception], tuple[str, float]] = {}
+        # By node name, oldest first.
+        self._attempts: dict[str, asyncio.Task[None]] = {}
         self._nodes_without_failure = set(node_names)
         self._first_failure_ms: float | None = None
         self._not_found_error: NotFoundError | None = None
 
     async def run(self) -> ReplyT:
         try:
-            while True:
-                task = await self._wait_for_attempt()
-                outcome = task.result()
-                if not isinstance(outcome, Exception):
-                    self._record_winner(task)
-                    return outcome
-                node_name, _ = self._attempts.pop(task)
-                self._handle_failure(node_name, outcome)
+            self._schedule_attempt()
+            return await self._outcome
         finally:
-            for task in self._attempts:
+            self._cancel_timer()
+            for task in self._attempts.values():
                 task.cancel()
             self._attempts.clear()  # A cancelled task refers to this call through its traceback.
 
-    async def _wait_for_attempt(self) -> asyncio.Task[ReplyT | Exception]:
-        """Start attempts as they become due, until one has ended."""
-        while True:
-            planned_ms = self._next_attempt_ms
-            node_name = min(self._idle_nodes, key=self._idle_nodes.__getitem__, default=None)
-            delay_seconds = None
-            if node_name is not None:
-                start_ms = max(self._next_attempt_ms, self._idle_nodes[node_name])
-                delay_seconds = max(0, start_ms - get_monotonic_ms()) / 1000
-            if self._attempts:
-                await asyncio.wait(
-                    self._attempts, timeout=delay_seconds, return_when=asyncio.FIRST_COMPLETED
-                )
-            elif delay_seconds:
-                await asyncio.sleep(delay_seconds)
-            for task in self._attempts:
-                if task.done():
-                    return task
-            if node_name is not None and self._next_attempt_ms == planned_ms:
-                self._start_attempt(node_name)
+    def _cancel_timer(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+            self._timer = None
+
+    def _schedule_attempt(self) -> None:
+        """Start the next attempt, or set the timer to its start."""
+        self._cancel_timer()
+        if not self._idle_nodes:
+            return
+        node_name = min(self._idle_nodes, key=self._idle_nodes.__getitem__)
+        delay_ms = max(self._next_attempt_ms, self._idle_nodes[node_name]) - get_monotonic_ms()
+        if delay_ms > 0:
+            self._timer = self._loop.call_later(
+                delay_ms / 1000, self._handle_timer, node_name, self._next_attempt_ms
+            )
+        else:
+            self._start_attempt(node_name)
+
+    def _handle_timer(self, node_name: str, planned_ms: float) -> None:
+        if self._outcome.done():
+            return
+        if self._next_attempt_ms == planned_ms:
+            self._start_attempt(node_name)
+        else:
+            self._schedule_attempt()
 
     def _start_attempt(self, node_name: str) -> None:
         now_ms = get_monotonic_ms()
         del self._idle_nodes[node_name]
         # Not only once the hedge wins: the call may be cancelled, and others start meanwhile.
-        for overdue_name, _ in self._attempts.values():
+        for overdue_name in self._attempts:
             self._session.suspect_node(overdue_name)
         self._next_attempt_ms = max(now_ms, self._reply_due_ms) + self._compute_hedge_ms(now_ms)
-        self._attempts[asyncio.create_task(self._send_request(node_name))] = (node_name, now_ms)
+        self._attempts[node_name] = self._loop.create_task(self._run_attempt(node_name, now_ms))
+        self._schedule_attempt()
+
+    async def _run_attempt(self, node_name: str, start_ms: float) -> None:
+        try:
+            reply = await self._send_request(node_name)
+        except Exception as error:
+            if not self._outcome.done():
+                self._finish_failed_attempt(node_name, error)
+            return
+        if not self._outcome.done():
+            del self._attempts[node_name]
+            # A long poll that ends early says nothing about latency.
+            latency_ms = get_monotonic_ms() - max(start_ms, self._reply_due_ms)
+            self._session.record_success(
+                node_name, self._endpoint.name, latency_ms if latency_ms >= 0 else None
+            )
+            self._outcome.set_result(reply)
+
+    def _finish_failed_attempt(self, node_name: str, error: Exception) -> None:
+        del self._attempts[node_name]
+        try:
+            self._handle_failure(node_name, error)
+        except Exception as final_error:
+            self._outcome.set_exception(final_error)
+        else:
+            self._schedule_attempt()
 
     def _compute_hedge_ms(self, now_ms: float) -> float:
         """Get past a silent minority in time. Beyond one, silence means overload, so back off."""
@@ -219,8 +252,7 @@ class _Call(Generic[RequestT, ReplyT]):
             hedge_time_ms = get_monotonic_ms() + cap_delay_ms + self._hedge_ms
             self._next_attempt_ms = max(self._next_attempt_ms, hedge_time_ms)
 
-    async def _send_request(self, node_name: str) -> ReplyT | Exception:
-        """Return errors, because nobody retrieves the exception of an attempt that lost."""
+    async def _send_request(self, node_name: str) -> ReplyT:
         session, request = self._session, self._request
         progress_listener.set(self._postpone_hedge)
         wait_ms = max(0, math.ceil(self._wait_end_ms - get_monotonic_ms()))
@@ -232,24 +264,13 @@ class _Call(Generic[RequestT, ReplyT]):
         if changes:
             request = cast(RequestT, structs.replace(cast(Struct, request), **changes))
         stall_timeout_ms = min(STALL_TIMEOUT_MS, session.retry_timeout_ms or STALL_TIMEOUT_MS)
-        try:
-            reply = await session.transport.call(
-                node_name, self._endpoint, request, timeout_ms=wait_ms + stall_timeout_ms
-            )
-            if self._verify_reply:
-                self._verify_reply(reply)
-        except (RequestError, VerificationError) as error:
-            return error
+        reply = await session.transport.call(
+            node_name, self._endpoint, request, timeout_ms=wait_ms + stall_timeout_ms
+        )
+        if self._verify_reply:
+            self._verify_reply(reply)
         session.observe_position(getattr(reply, "position", None))
         return reply
-
-    def _record_winner(self, winner: asyncio.Task[ReplyT | Exception]) -> None:
-        node_name, start_ms = self._attempts.pop(winner)
-        # A long poll that ends early says nothing about latency.
-        latency_ms = get_monotonic_ms() - max(start_ms, self._reply_due_ms)
-        self._session.record_success(
-            node_name, self._endpoint.name, latency_ms if latency_ms >= 0 else None
-        )
 
     def _handle_failure(self, node_name: str, error: Exception) -> None:
         """Schedule the next attempt, or raise if no attempt can succeed."""
@@ -259,11 +280,12 @@ class _Call(Generic[RequestT, ReplyT]):
             # Another member of the group may hold the object.
             self._not_found_error = error
             self._next_attempt_ms = get_monotonic_ms()
-        elif isinstance(error, RequestError) and not isinstance(error, UnavailableError):
-            self._session.observe_position(error.position)
-            raise error
-        else:
+        elif isinstance(error, UnavailableError | VerificationError):
             self._schedule_retry(node_name, error)
+        else:
+            if isinstance(error, RequestError):
+                self._session.observe_position(error.position)
+            raise error
         if self._not_found_error and not self._nodes_without_failure:
             raise self._not_found_error
 
