@@ -1,21 +1,37 @@
 import asyncio
+import gc
 import socket
 import ssl
+import struct
+from contextlib import suppress
 
+import aiohappyeyeballs
 import pytest
+import uvloop
 
 from roundledger.network.certificates import RunAuthority
+from roundledger.network.http_transport import HttpTransport
 from roundledger.network.peer_transport import PeerTransport
 from roundledger.network.settings import PeerSettings
 from roundledger.network.tls import (
     ServerTrust,
     check_listener,
     create_server_context,
+    get_client_context,
     normalize_url,
 )
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.replies import UnavailableError
-from tests.network.support import ECHO, OWNER_SEED, RUN_ID, TRUST, Echo, build_identity, start_http
+from tests.network.support import (
+    ECHO,
+    OWNER_SEED,
+    RUN_ID,
+    TIMEOUT_MS,
+    TRUST,
+    Echo,
+    build_identity,
+    start_http,
+)
 from tests.support.runs import derive_key
 
 
@@ -92,3 +108,57 @@ def test_urls():
     ):
         with pytest.raises(ConfigurationError, match="URL"):
             normalize_url(url)
+
+
+@pytest.mark.parametrize("iteration_count", range(6))
+def test_cancelling_a_reset_connection_logs_no_error(monkeypatch, iteration_count):
+    start_connection, logged_errors = aiohappyeyeballs.start_connection, []
+
+    def cancel_later(task, remaining_count):
+        if remaining_count:
+            task.get_loop().call_soon(cancel_later, task, remaining_count - 1)
+        else:
+            task.cancel()
+
+    async def connect_and_reset(*arguments, **options):
+        connected_socket = await start_connection(*arguments, **options)
+        with listener.accept()[0] as accepted_socket:
+            accepted_socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        cancel_later(asyncio.current_task(), iteration_count)
+        return connected_socket
+
+    async def scenario():
+        asyncio.get_running_loop().set_exception_handler(lambda _, item: logged_errors.append(item))
+        urls = {"replica-0": f"https://127.0.0.1:{listener.getsockname()[1]}"}
+        async with HttpTransport(urls, TRUST) as transport:
+            call = transport.call("replica-0", ECHO, Echo(), timeout_ms=TIMEOUT_MS)
+            with pytest.raises((asyncio.CancelledError, UnavailableError)):
+                await asyncio.create_task(call)
+
+    monkeypatch.setattr(aiohappyeyeballs, "start_connection", connect_and_reset)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        uvloop.run(scenario())
+    gc.collect()
+    assert logged_errors == []
+
+
+def test_damaged_and_incomplete_records_affect_no_other_connection(tmp_path):
+    record = b"\x17\x03\x03\x00\x40" + bytes(64)
+
+    def send_ciphertext(port, ciphertext):
+        raw_socket = socket.create_connection(("127.0.0.1", port), TIMEOUT_MS / 1000)
+        with get_client_context(TRUST).wrap_socket(raw_socket, server_hostname="127.0.0.1") as peer:
+            socket.socket.sendall(peer, ciphertext)
+            peer.shutdown(socket.SHUT_WR)
+            with suppress(ConnectionResetError):
+                while peer.recv(1024):
+                    pass
+
+    async def scenario():
+        request = Echo(bytes(range(256)) * 2000)
+        async with start_http(build_context(tmp_path, RunAuthority(RUN_ID, OWNER_SEED))) as fixture:
+            for ciphertext in (record[:3], record[:20], 3 * record):
+                await asyncio.to_thread(send_ciphertext, fixture.port, ciphertext)
+                assert await fixture.call(ECHO, request) == request
+
+    asyncio.run(scenario())

@@ -4,6 +4,7 @@ import asyncio
 import socket
 import ssl
 import sys
+from functools import partial
 from http import HTTPStatus
 from urllib.parse import quote, urlsplit
 
@@ -13,10 +14,11 @@ import httptools
 from roundledger.network.bandwidth import PACED_CHUNK_BYTES, BandwidthLimit
 from roundledger.network.http_stream import WRITE_CHUNK_BYTES, HttpStream, format_head
 from roundledger.network.tls import ServerTrust, get_client_context
+from roundledger.network.tls_stream import TlsStream
 from roundledger.protocol.errors import DecodingError
 from roundledger.protocol.rpc import progress_listener
 
-# The default of a plaintext transport. With TLS it is 512 KiB, which hides an upload's progress.
+# A larger write buffer would hide an upload's progress.
 BUFFER_BYTES = 64 * 1024
 # Shorter than the servers' default `idle_timeout_ms`, so that a request never meets their close.
 MAX_IDLE_SECONDS = 840
@@ -94,12 +96,17 @@ class ConnectionPool:
         # Otherwise the kernel takes megabytes at once, and a slow upload appears to stall.
         connected_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, BUFFER_BYTES)
         _enable_keepalive(connected_socket)
-        _, connection = await loop.create_connection(
-            lambda: ServerConnection(self._open_connections),
-            sock=connected_socket,
-            ssl=self._tls_context,
-            server_hostname=self._host if self._tls_context else None,
-        )
+        if self._tls_context is None:
+            create_connection = partial(ServerConnection, self._open_connections)
+            return (await loop.create_connection(create_connection, sock=connected_socket))[1]
+        stream = TlsStream(self._tls_context, self._host)
+        await loop.create_connection(lambda: stream, sock=connected_socket)
+        try:
+            await stream.complete_client_handshake()
+        except BaseException:
+            stream.abort()
+            raise
+        stream.attach_protocol(connection := ServerConnection(self._open_connections))
         return connection
 
     def close(self) -> None:

@@ -1,12 +1,14 @@
-"""The server side of TLS, between a socket's transport and a protocol.
+"""TLS between a socket's transport and a protocol.
 
 The event loop's own TLS layer cannot serve anonymous clients: it reads 512 KiB ahead of a paused
 protocol, keeps each buffer at its peak size, and computes a handshake as soon as its bytes arrive.
-This one buffers one record in each direction. See journal/client-limits.md.
+For a client, it logs an error if connecting is cancelled. A connection of this layer buffers at
+most one record. See journal/client-limits.md.
 """
 
 import asyncio
 import ssl
+import threading
 from collections.abc import Iterable
 from contextlib import suppress
 from typing import Any, cast
@@ -22,38 +24,54 @@ _MIN_READ_BYTES = RECORD_BYTES + 1024
 StreamProtocol = asyncio.Protocol | HttpStream[Any]
 
 
+class _SharedBuffers(threading.local):
+    """A `MemoryBIO` never shrinks, so an event loop's connections share one in each direction.
+
+    Each connection leaves both empty. OpenSSL itself keeps the start of an incomplete record.
+    """
+
+    def __init__(self) -> None:
+        self.incoming, self.outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self.plaintext = memoryview(bytearray(len(receive_buffer.view) + 2 * RECORD_BYTES))
+
+
+_shared_buffers = _SharedBuffers()
+
+
 class TlsStream(asyncio.BufferedProtocol, asyncio.Transport):
     """The protocol of the socket's transport, and after the handshake `protocol`'s transport."""
 
-    def __init__(self, context: ssl.SSLContext) -> None:
-        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
-        self._session = context.wrap_bio(self._incoming, self._outgoing, server_side=True)
+    def __init__(self, context: ssl.SSLContext, server_hostname: str | None = None) -> None:
+        self._incoming, self._outgoing = _shared_buffers.incoming, _shared_buffers.outgoing
+        is_server = context.protocol == ssl.PROTOCOL_TLS_SERVER
+        self._session = context.wrap_bio(self._incoming, self._outgoing, is_server, server_hostname)
+        self._handshake_input = b""
         self._protocol: StreamProtocol | None = None
         self._has_handshake_input = asyncio.Event()
 
     async def complete_handshake(self, scheduler: FairScheduler, address: str) -> None:
-        """Every step takes a turn, because the client decides which one is expensive."""
+        """As a server. Every step takes a turn, because the client decides which is expensive."""
         is_continuation = False
         while True:
             await self._has_handshake_input.wait()
             if not self.is_closing():
                 await scheduler.wait_for_turn(address, is_continuation=is_continuation)
-            if self.is_closing():
-                raise ConnectionResetError("the peer closed the connection")
-            self._has_handshake_input.clear()
-            try:
-                return self._session.do_handshake()
-            except ssl.SSLWantReadError:
-                is_continuation = True
-            finally:
-                self._transport.resume_reading()
-                self._transport.write(self._outgoing.read())
+            with suppress(ssl.SSLWantReadError):
+                return self._advance_handshake()
+            is_continuation = True
+
+    async def complete_client_handshake(self) -> None:
+        while True:
+            with suppress(ssl.SSLWantReadError):
+                return self._advance_handshake()
+            await self._has_handshake_input.wait()
 
     def attach_protocol(self, protocol: StreamProtocol) -> None:
-        """Call directly after `complete_handshake`, whose last input may hold a request."""
+        """Call directly after the handshake, whose last input may hold a request."""
         self._protocol = protocol
         protocol.connection_made(self)
-        self._decrypt_input(protocol, memoryview(b""))
+        ciphertext, self._handshake_input = self._handshake_input, b""
+        self._decrypt_input(protocol, ciphertext)
 
     # Called by the socket's transport.
 
@@ -76,7 +94,7 @@ class TlsStream(asyncio.BufferedProtocol, asyncio.Transport):
         if self._protocol:
             self._decrypt_input(self._protocol, receive_buffer.view[:nbytes])
         else:
-            self._incoming.write(receive_buffer.view[:nbytes])
+            self._handshake_input += receive_buffer.view[:nbytes]
             self._transport.pause_reading()
             self._has_handshake_input.set()
 
@@ -91,19 +109,17 @@ class TlsStream(asyncio.BufferedProtocol, asyncio.Transport):
     # Called by the protocol.
 
     def writelines(self, list_of_data: Iterable[Buffer]) -> None:
-        records = []
-        for data in list_of_data:
-            view = memoryview(data)
-            for offset in range(0, len(view), RECORD_BYTES):
-                self._session.write(view[offset : offset + RECORD_BYTES])
-                records.append(self._outgoing.read())
-        self._transport.writelines(records)
+        try:
+            for data in list_of_data:
+                self._session.write(data)
+        finally:
+            self._send_output()
 
     def close(self) -> None:
         if not self.is_closing():
             with suppress(ssl.SSLError):  # It asks for the peer's close_notify, which is optional.
                 self._session.unwrap()
-            self._transport.write(self._outgoing.read())
+            self._send_output()
             self._transport.close()
 
     def abort(self) -> None:
@@ -124,20 +140,44 @@ class TlsStream(asyncio.BufferedProtocol, asyncio.Transport):
     def get_extra_info(self, name: str, default: Any = None) -> Any:
         return self._transport.get_extra_info(name, default)
 
-    def _decrypt_input(self, protocol: StreamProtocol, ciphertext: memoryview) -> None:
-        """A `MemoryBIO` never shrinks, so it gets `ciphertext` one record's length at a time."""
-        incoming, chunks, is_open = self._incoming, [], True
-        while is_open and (ciphertext or incoming.pending):
-            free_bytes = max(0, _MIN_READ_BYTES - incoming.pending)
-            ciphertext = ciphertext[incoming.write(ciphertext[:free_bytes]) :]
-            try:
-                chunks.append(self._session.read(RECORD_BYTES))
-                is_open = bool(chunks[-1])
-            except ssl.SSLWantReadError:
-                pass
-            except ssl.SSLError:
-                is_open = False
-        if plaintext := b"".join(chunks):
-            protocol.data_received(plaintext)
+    def _send_output(self) -> None:
+        self._transport.write(self._outgoing.read())
+
+    def _advance_handshake(self) -> None:
+        """Raise `SSLWantReadError` unless the input so far completes the handshake."""
+        if self.is_closing():
+            raise ConnectionResetError("the peer closed the connection")
+        self._has_handshake_input.clear()
+        self._incoming.write(self._handshake_input)
+        try:
+            self._session.do_handshake()
+        finally:
+            self._handshake_input = self._incoming.read()
+            self._send_output()
+            self._transport.resume_reading()
+
+    def _decrypt_input(self, protocol: StreamProtocol, ciphertext: Buffer) -> None:
+        incoming, plaintext, byte_count, is_open = (
+            self._incoming,
+            _shared_buffers.plaintext,
+            0,
+            True,
+        )
+        incoming.write(ciphertext)
+        try:
+            while is_open and incoming.pending:
+                # With a buffer, `read` returns a count, although its annotation says otherwise.
+                read_count = cast(Any, self._session).read(RECORD_BYTES, plaintext[byte_count:])
+                byte_count, is_open = byte_count + read_count, read_count > 0
+        except ssl.SSLWantReadError:
+            pass
+        except ssl.SSLError:
+            is_open = False
+        finally:
+            incoming.read()
+            if self._outgoing.pending:
+                self._send_output()
+        if byte_count:
+            protocol.data_received(bytes(plaintext[:byte_count]))
         if not is_open:
             self.abort()
