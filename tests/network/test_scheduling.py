@@ -1,6 +1,7 @@
 """One address cannot occupy the event loop with expensive requests or TLS handshakes."""
 
 import asyncio
+import itertools
 import socket
 import ssl
 import time
@@ -68,6 +69,31 @@ def test_expensive_turns_delay_their_own_address_and_keep_their_order():
     turns = uvloop.run(scenario())
     assert [index for address, index in turns if address == "expensive"] == list(range(40))
     assert {address for address, _ in turns[-20:]} == {"expensive"}
+
+
+def test_immediate_turns_keep_the_batch_size_and_the_order_of_arrival():
+    async def scenario():
+        scheduler, counter = FairScheduler(4, slice_ms=60_000), IterationCounter()
+        turns, immediate_turns, indexes = [], [], itertools.count()
+
+        async def take_turn(index):
+            if scheduler.try_start_turn("address"):
+                immediate_turns.append(index)
+            else:
+                await scheduler.wait_for_turn("address")
+            counter.record_event()
+            turns.append(index)
+
+        async with asyncio.TaskGroup() as tasks:
+            for arrival_count in (10, 3, 0, 3, 4, *[0] * 10, 2):
+                for _ in range(arrival_count):
+                    tasks.create_task(take_turn(next(indexes)))
+                await asyncio.sleep(0)
+        assert turns == list(range(22))
+        assert immediate_turns == [0, 1, 2, 3, 20, 21]
+        assert max(counter.counts.values()) == 4
+
+    uvloop.run(scenario())
 
 
 @pytest.mark.parametrize("is_long_poll", [False, True])

@@ -1,7 +1,7 @@
 """Division of a limited resource among client addresses."""
 
 import asyncio
-from collections import Counter, OrderedDict
+from collections import OrderedDict
 
 
 class FairShare:
@@ -15,15 +15,16 @@ class FairShare:
     def __init__(self, capacity: int) -> None:
         self._capacity = capacity
         self.used = 0
-        self._held: Counter[str] = Counter()
+        # Not a `Counter`, whose missing and deleted keys each cost a Python call.
+        self._held: dict[str, int] = {}
         self._waiters: dict[str, OrderedDict[asyncio.Future[bool], int]] = {}
 
     def has_capacity(self, address: str) -> bool:
-        return self._held[address] < self._capacity - self.used
+        return self._held.get(address, 0) < self._capacity - self.used
 
     def charge_units(self, address: str, amount: int) -> None:
         """Take an `amount` that is known only after the work that `has_capacity` admitted."""
-        self._held[address] += amount
+        self._held[address] = self._held.get(address, 0) + amount
         self.used += amount
 
     def try_acquire(self, address: str, amount: int = 1) -> bool:
@@ -52,9 +53,8 @@ class FairShare:
 
     def release(self, address: str, amount: int = 1) -> None:
         self.used -= amount
-        self._held[address] -= amount
-        if not self._held[address]:
-            del self._held[address]
+        if held_amount := self._held.pop(address, 0) - amount:
+            self._held[address] = held_amount
         if self._waiters:
             self._grant_waiters()
 
@@ -65,7 +65,7 @@ class FairShare:
 
     def _grant_waiters(self) -> None:
         while self._waiters:
-            address = min(self._waiters, key=self._held.__getitem__)
+            address = min(self._waiters, key=lambda address: self._held.get(address, 0))
             granted, amount = next(iter(self._waiters[address].items()))
             if not self.try_acquire(address, amount):
                 return

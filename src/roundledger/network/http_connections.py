@@ -9,12 +9,7 @@ from http import HTTPStatus
 import httptools
 
 from roundledger.network.fair_share import FairShare
-from roundledger.network.http_stream import (
-    WRITE_CHUNK_BYTES,
-    HttpStream,
-    MalformedHttpError,
-    format_head,
-)
+from roundledger.network.http_stream import WRITE_CHUNK_BYTES, HttpStream, MalformedHttpError
 from roundledger.network.listener import ConnectionPermit
 from roundledger.network.settings import HttpSettings
 from roundledger.protocol.encoding import Buffer
@@ -28,7 +23,7 @@ _RATE_WAIT_MS = 1500
 BUFFER_BYTES = 2048
 # Bodies up to this size have their own share, so that they never wait behind bulk transfers.
 SMALL_BODY_BYTES = 64 * 1024
-_STATUS_LINES = {status.value: f"HTTP/1.1 {status.value} {status.phrase}" for status in HTTPStatus}
+_STATUS_LINES = {item.value: f"HTTP/1.1 {item.value} {item.phrase}".encode() for item in HTTPStatus}
 
 
 class ClientLimits:
@@ -126,6 +121,8 @@ class ClientConnection(HttpStream[httptools.HttpRequestParser]):
 
     async def read_body(self, body_bytes: int) -> bytes:
         """Return the request's body. A client below the minimum rate is disconnected."""
+        if self.is_complete:
+            return b"".join(await self.read_chunks(body_bytes))
         body: list[bytes] = []
         self.deadline = self._compute_deadline(0)
         while chunks := await self.read_chunks(body_bytes):
@@ -135,25 +132,29 @@ class ClientConnection(HttpStream[httptools.HttpRequestParser]):
         self.deadline = math.inf
         return b"".join(body)
 
-    async def send_response(
-        self, status: int, headers: dict[str, str], body: Buffer, body_bytes: int | None = None
-    ) -> None:
+    def send_response(
+        self, status: int, header_lines: bytes, body: Buffer, body_bytes: int | None = None
+    ) -> Awaitable[None]:
         """Send a response. If `body_bytes` exceeds `body`, `send_body` must send the rest."""
         if status != HTTPStatus.NOT_MODIFIED:
-            headers = {**headers, "Content-Length": str(body_bytes or len(body))}
+            header_lines += b"Content-Length: %d\r\n" % (body_bytes or len(body))
         if not (self.is_reusable and self.is_complete):
-            self.is_reusable, headers = False, {**headers, "Connection": "close"}
+            self.is_reusable = False
+            header_lines += b"Connection: close\r\n"
         self.has_sent_head = True
-        head = format_head(_STATUS_LINES[status], headers)
-        await self.send_body(b"" if self.method == b"HEAD" else body, head)
+        head = b"%b\r\n%b\r\n" % (_STATUS_LINES[status], header_lines)
+        return self.send_body(b"" if self.method == b"HEAD" else body, head)
 
     async def send_body(self, data: Buffer, head: bytes = b"") -> None:
         """Send `data` at the client's pace. A client below the minimum rate is disconnected."""
-        view = memoryview(data)
-        while head or view:
+        while head or data:
+            chunk, data = data, b""
+            if len(chunk) > WRITE_CHUNK_BYTES:
+                view = memoryview(chunk)
+                chunk, data = view[:WRITE_CHUNK_BYTES], view[WRITE_CHUNK_BYTES:]
             self.deadline = self._compute_deadline(WRITE_CHUNK_BYTES)
-            await self.write_buffers(head, view[:WRITE_CHUNK_BYTES])
-            head, view = b"", view[WRITE_CHUNK_BYTES:]
+            await self.write_buffers(head, chunk)
+            head = b""
         self.deadline = math.inf
 
     async def _serve_request(self) -> None:

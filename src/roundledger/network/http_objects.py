@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable
 from http import HTTPStatus
 
 from roundledger.network.http_connections import ClientConnection
+from roundledger.network.http_stream import format_headers
 from roundledger.protocol.api.stripes import ByteRange
 from roundledger.protocol.encoding import MAX_INTEGER, MEBIBYTE
 from roundledger.protocol.replies import UnavailableError
@@ -13,6 +14,14 @@ from roundledger.protocol.replies import UnavailableError
 SEGMENT_BYTES = 4 * MEBIBYTE
 # RFC 9110 lets a server ignore other forms, such as several ranges, and send the whole object.
 _SINGLE_RANGE = re.compile(r"bytes=(?:([0-9]{1,15})-([0-9]{1,15})?|-([0-9]{1,15}))")
+_OBJECT_HEADERS = format_headers(
+    {
+        "Content-Type": "application/octet-stream",
+        "Cache-Control": "public, max-age=31536000, immutable",
+        "Accept-Ranges": "bytes",
+        "X-Content-Type-Options": "nosniff",
+    }
+)
 
 # Takes an offset and a maximum size.
 RangeReader = Callable[[int, int], Awaitable[ByteRange]]
@@ -78,20 +87,14 @@ class ObjectReply:
         status, headers = HTTPStatus.OK, self._build_headers()
         if self._is_partial and start == stop:
             status = HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE
-            headers = {"Content-Range": f"bytes */{total_bytes}"}
+            headers = b"Content-Range: bytes */%d\r\n" % total_bytes
         elif self._is_partial:
             status = HTTPStatus.PARTIAL_CONTENT
-            headers["Content-Range"] = f"bytes {start}-{stop - 1}/{total_bytes}"
+            headers += b"Content-Range: bytes %d-%d/%d\r\n" % (start, stop - 1, total_bytes)
         await self._connection.send_response(status, headers, segment.data, stop - start)
 
-    def _build_headers(self) -> dict[str, str]:
-        return {
-            "Content-Type": "application/octet-stream",
-            "Cache-Control": "public, max-age=31536000, immutable",
-            "ETag": self._etag,
-            "Accept-Ranges": "bytes",
-            "X-Content-Type-Options": "nosniff",
-        }
+    def _build_headers(self) -> bytes:
+        return b"%bETag: %b\r\n" % (_OBJECT_HEADERS, self._etag.encode())
 
     async def _parse_range(self) -> tuple[int, int] | None:
         """Return the requested start and stop offsets, or None for the whole object."""

@@ -8,7 +8,7 @@ import ssl
 import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
-from functools import partial
+from functools import lru_cache, partial
 from http import HTTPStatus
 from typing import Any
 from urllib.parse import parse_qsl, unquote
@@ -24,6 +24,7 @@ from roundledger.network.http_connections import (
 )
 from roundledger.network.http_mapping import MESSAGEPACK_TYPE, Router, parse_parameters
 from roundledger.network.http_objects import ObjectReply
+from roundledger.network.http_stream import format_headers
 from roundledger.network.listener import Listener
 from roundledger.network.scheduler import FairScheduler
 from roundledger.network.settings import HttpSettings
@@ -37,20 +38,28 @@ from roundledger.protocol.replies import (
     TooLargeError,
     UnavailableError,
 )
-from roundledger.protocol.rpc import Binding, Endpoint, Service, caller_address
+from roundledger.protocol.rpc import Binding, Endpoint, Route, Service, caller_address
 
 # Between these batches, the event loop serves other nodes and hands work to the disk.
 REQUESTS_PER_ITERATION = 32
 ADDRESS_MS_PER_ITERATION = 5
-_MESSAGEPACK_HEADERS = {"Content-Type": MESSAGEPACK_TYPE, "Cache-Control": "no-store"}
-_JSON_HEADERS = {
-    "Content-Type": "application/json",
-    "Cache-Control": "no-store",
-    "X-Content-Type-Options": "nosniff",
-}
+_MESSAGEPACK_HEADERS = format_headers(
+    {"Content-Type": MESSAGEPACK_TYPE, "Cache-Control": "no-store"}
+)
+_JSON_HEADERS = format_headers(
+    {
+        "Content-Type": "application/json",
+        "Cache-Control": "no-store",
+        "X-Content-Type-Options": "nosniff",
+    }
+)
 
-# Takes the connection and the request's path and query parameters.
-_RouteHandler = Callable[[ClientConnection, dict[str, str]], Awaitable[None]]
+# Most readers ask for the same few objects. An entry takes at most twice `MAX_HEAD_BYTES`.
+CACHED_TARGET_COUNT = 512
+
+_Handler = Callable[[ClientConnection], Awaitable[None]]
+# Takes a request's path and query parameters.
+_HandlerFactory = Callable[[dict[str, str]], _Handler]
 
 logger = logging.getLogger(__name__)
 
@@ -58,7 +67,8 @@ logger = logging.getLogger(__name__)
 @dataclass(slots=True)
 class Page:
     body: bytes
-    headers: dict[str, str]
+    # From `format_headers`.
+    header_lines: bytes
 
 
 class HttpServer:
@@ -71,20 +81,17 @@ class HttpServer:
             settings.max_connections,
             settings.stall_timeout_ms,
         )
-        self._router: Router[_RouteHandler] = Router()
+        self._router: Router[_HandlerFactory] = Router()
+        self._get_handler = lru_cache(CACHED_TARGET_COUNT)(self._parse_target)
         for binding in service.bindings.values():
-            if (route := binding.endpoint.route) is None:
-                continue
-            if route.method == "POST":
-                self._router.add_route("POST", route.path, partial(self._handle_post, binding))
-            else:
-                handler = self._handle_object if route.immutable else self._handle_get
-                self._router.add_route("GET", route.path, partial(handler, binding.endpoint))
+            if route := binding.endpoint.route:
+                create_handler = partial(self._create_handler, binding, route)
+                self._router.add_route(route.method, route.path, create_handler)
 
     def add_page(self, path: str, build_page: Callable[[], Page]) -> None:
         """Serve GET and HEAD for a path that is not an endpoint, under the same limits."""
         self._router.add_route(
-            "GET", path, lambda connection, _: _send_page(connection, build_page())
+            "GET", path, lambda _: lambda connection: _send_page(connection, build_page())
         )
 
     async def serve(self, listener: socket.socket, tls_context: ssl.SSLContext | None) -> None:
@@ -114,9 +121,11 @@ class HttpServer:
         try:
             if not limits.request_share.try_acquire(connection.address):
                 await limits.wait_for_rate(connection.address)
-            await self._scheduler.wait_for_turn(connection.address)
-            handler, parameters = self._find_handler(connection)
-            await handler(connection, parameters)
+            if not self._scheduler.try_start_turn(connection.address):
+                await self._scheduler.wait_for_turn(connection.address)
+            if connection.parse_error is not None:
+                raise InvalidRequestError(f"malformed HTTP request: {connection.parse_error}")
+            await self._get_handler(connection.method, connection.target)(connection)
         except RequestError as error:
             await self._send_error(connection, error)
         except Exception as error:
@@ -126,16 +135,23 @@ class HttpServer:
             message = "internal error; the node's log has the details"
             await self._send_error(connection, UnavailableError(message))
 
-    def _find_handler(self, connection: ClientConnection) -> tuple[_RouteHandler, dict[str, str]]:
-        if connection.parse_error is not None:
-            raise InvalidRequestError(f"malformed HTTP request: {connection.parse_error}")
-        method = "GET" if connection.method == b"HEAD" else connection.method.decode()
-        path, _, query = connection.target.decode("latin-1").partition("?")
+    def _parse_target(self, request_method: bytes, target: bytes) -> _Handler:
+        method = "GET" if request_method == b"HEAD" else request_method.decode()
+        path, _, query = target.decode("latin-1").partition("?")
         route = self._router.find_route(method, unquote(path))
         if route is None:
             raise NotFoundError(f"this node has no route {method} {path!r:.200}")
-        handler, parameters = route
-        return handler, dict(parse_qsl(query)) | parameters if query else parameters
+        create_handler, parameters = route
+        return create_handler(dict(parse_qsl(query)) | parameters)
+
+    def _create_handler(
+        self, binding: Binding[Any, Any], route: Route, parameters: dict[str, str]
+    ) -> _Handler:
+        if route.method == "POST":
+            return partial(self._handle_post, binding)
+        request = parse_parameters(parameters, binding.endpoint.request_type)
+        handler = self._handle_object if route.immutable else self._handle_get
+        return partial(handler, binding.endpoint, request)
 
     async def _send_error(self, connection: ClientConnection, error: RequestError) -> None:
         self._limits.counters[f"{error.code}_errors"] += 1
@@ -145,13 +161,12 @@ class HttpServer:
         page = _encode_reply(connection, error.build_reply(self._service.get_position()))
         if isinstance(error, UnavailableError):
             retry_after_ms = error.retry_after_ms or DEFAULT_RETRY_AFTER_MS
-            page.headers = page.headers | {"Retry-After": str(math.ceil(retry_after_ms / 1000))}
-        await connection.send_response(error.http_status, page.headers, page.body)
+            page.header_lines += b"Retry-After: %d\r\n" % math.ceil(retry_after_ms / 1000)
+        await connection.send_response(error.http_status, page.header_lines, page.body)
 
     async def _handle_get(
-        self, endpoint: Endpoint[Any, Any], connection: ClientConnection, parameters: dict[str, str]
+        self, endpoint: Endpoint[Any, Any], request: Any, connection: ClientConnection
     ) -> None:
-        request = parse_parameters(parameters, endpoint.request_type)
         batch_number = self._scheduler.batch_number
         reply = await self._service.dispatch(endpoint, request)
         if self._scheduler.batch_number != batch_number:
@@ -162,9 +177,8 @@ class HttpServer:
         await _send_page(connection, page)
 
     async def _handle_object(
-        self, endpoint: Endpoint[Any, Any], connection: ClientConnection, parameters: dict[str, str]
+        self, endpoint: Endpoint[Any, Any], request: Any, connection: ClientConnection
     ) -> None:
-        request = parse_parameters(parameters, endpoint.request_type)
 
         def read_range(offset: int, max_bytes: int) -> Awaitable[ByteRange]:
             read = msgspec.structs.replace(request, offset=offset, max_bytes=max_bytes)
@@ -172,9 +186,7 @@ class HttpServer:
 
         await ObjectReply(connection, request.digest, read_range).send()
 
-    async def _handle_post(
-        self, binding: Binding[Any, Any], connection: ClientConnection, _parameters: dict[str, str]
-    ) -> None:
+    async def _handle_post(self, binding: Binding[Any, Any], connection: ClientConnection) -> None:
         limits, endpoint = self._limits, binding.endpoint
         if b"content-length" not in connection.headers:
             raise InvalidRequestError("a POST request needs a Content-Length header")
@@ -238,7 +250,7 @@ async def _send_page(connection: ClientConnection, page: Page) -> None:
     if is_counted and not share.try_acquire(address, body_bytes):
         raise limits.build_limit_error(address, limit_name)
     try:
-        await connection.send_response(HTTPStatus.OK, page.headers, page.body)
+        await connection.send_response(HTTPStatus.OK, page.header_lines, page.body)
     finally:
         if is_counted:
             share.release(address, body_bytes)

@@ -24,10 +24,13 @@ class MalformedHttpError(ConnectionError):
     """The peer's message is not HTTP, or exceeds a limit."""
 
 
-def format_head(start_line: str, headers: Mapping[str, str]) -> bytes:
+def format_headers(headers: Mapping[str, str]) -> bytes:
     """Callers pass only text that they generated or quoted themselves."""
-    lines = "".join([f"{name}: {value}\r\n" for name, value in headers.items()])
-    return f"{start_line}\r\n{lines}\r\n".encode()
+    return "".join([f"{name}: {value}\r\n" for name, value in headers.items()]).encode()
+
+
+def format_head(start_line: str, headers: Mapping[str, str]) -> bytes:
+    return b"%b\r\n%b\r\n" % (start_line.encode(), format_headers(headers))
 
 
 class _ReceiveBuffer(threading.local):

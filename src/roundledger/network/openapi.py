@@ -17,6 +17,7 @@ from msgspec import inspect
 
 from roundledger.network.http_mapping import MESSAGEPACK_TYPE, PATH_PARAMETER, RANGE_FIELDS
 from roundledger.network.http_server import Page
+from roundledger.network.http_stream import format_headers
 from roundledger.protocol import api
 from roundledger.protocol.replies import ERROR_TYPES, ErrorReply
 from roundledger.protocol.rpc import Endpoint, Route
@@ -204,4 +205,4 @@ def build_openapi(endpoints: Iterable[Endpoint[Any, Any]]) -> _Document:
 @cache
 def build_openapi_page() -> Page:
     body = msgspec.json.encode(build_openapi(list_public_endpoints()))
-    return Page(body, {"Content-Type": "application/json"})
+    return Page(body, format_headers({"Content-Type": "application/json"}))

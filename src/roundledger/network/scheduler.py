@@ -24,7 +24,18 @@ class FairScheduler:
         self._used_seconds: defaultdict[str | None, float] = defaultdict(float)
         self._turn_address: str | None = None
         self._turn_start_seconds = 0.0
-        self._is_scheduled = False
+        self._is_scheduled = self._has_resumed_tasks = False
+        # The turns that can still start without a wait in this iteration. 0 while any task waits.
+        self._free_turn_count = batch_size
+
+    def try_start_turn(self, address: str) -> bool:
+        """Start a turn at once if the iteration has room. Otherwise, call `wait_for_turn`."""
+        if not (self._free_turn_count and self._start_turn(address)):
+            return False
+        self._free_turn_count -= 1
+        if not self._is_scheduled:
+            self._schedule_batch()
+        return True
 
     async def wait_for_turn(self, address: str, *, is_continuation: bool = False) -> None:
         """A continuation of started work precedes the address's other waiters."""
@@ -33,16 +44,19 @@ class FairScheduler:
             await self._add_waiter(address, is_first=True)
 
     def _add_waiter(self, address: str, *, is_first: bool) -> asyncio.Future[None]:
-        loop = asyncio.get_running_loop()
-        waiter = loop.create_future()
+        waiter = asyncio.get_running_loop().create_future()
+        self._free_turn_count = 0
         if is_first:
             self._first_waiters.append((address, waiter))
         else:
             self._queues.setdefault(address, deque()).append(waiter)
         if not self._is_scheduled:
-            self._is_scheduled = True
-            loop.call_soon(self._resume_batch)
+            self._schedule_batch()
         return waiter
+
+    def _schedule_batch(self) -> None:
+        self._is_scheduled = True
+        asyncio.get_running_loop().call_soon(self._resume_batch)
 
     def _start_turn(self, address: str) -> bool:
         """The tasks of a batch run consecutively, so each one ends the turn before it."""
@@ -57,7 +71,13 @@ class FairScheduler:
             self._queues.setdefault(address, deque()).appendleft(waiter)
         self.batch_number += 1
         self._used_seconds.clear()
-        self._turn_address, self._is_scheduled = None, bool(self._queues)
+        # The previous batch's tasks have run in this iteration, so it has no room left.
+        is_busy = self._has_resumed_tasks or bool(self._queues)
+        self._turn_address, self._is_scheduled = None, False
+        self._has_resumed_tasks = bool(self._queues)
+        if not is_busy:
+            self._free_turn_count = self._batch_size
+            return
         for _ in range(self._batch_size):
             if not self._queues:
                 break
@@ -66,5 +86,4 @@ class FairScheduler:
                 waiter.set_result(None)
             if queue:
                 self._queues[address] = queue
-        if self._is_scheduled:
-            asyncio.get_running_loop().call_soon(self._resume_batch)
+        self._schedule_batch()

@@ -15,6 +15,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from roundledger.network.http_server import Page
+from roundledger.network.http_stream import format_headers
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.api.health import GET_HEALTH, GET_READINESS, Health
 from roundledger.protocol.digests import Digest
@@ -83,4 +84,4 @@ class MetricsPage(Collector):
 
     def build_page(self) -> Page:
         headers = {"Content-Type": CONTENT_TYPE_LATEST, "Cache-Control": "no-store"}
-        return Page(generate_latest(self._registry), headers)
+        return Page(generate_latest(self._registry), format_headers(headers))

@@ -5,6 +5,7 @@ from importlib.resources import files
 from pathlib import PurePath
 
 from roundledger.network.http_server import HttpServer, Page
+from roundledger.network.http_stream import format_headers
 
 CONTENT_TYPES = {
     ".html": "text/html",
@@ -31,4 +32,4 @@ def add_dashboard_routes(server: HttpServer) -> None:
         if content_type := CONTENT_TYPES.get(PurePath(file.name).suffix):
             path = "/" if file.name == "index.html" else f"/dashboard/{file.name}"
             headers = RESPONSE_HEADERS | {"Content-Type": f"{content_type}; charset=utf-8"}
-            server.add_page(path, partial(Page, file.read_bytes(), headers))
+            server.add_page(path, partial(Page, file.read_bytes(), format_headers(headers)))
