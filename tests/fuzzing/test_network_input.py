@@ -43,8 +43,10 @@ HANDSHAKE_FRAMES = b"".join(
     build_frame(FrameKind.HANDSHAKE, encode(message))
     for message in (Hello(1, "replica-1", bytes(32)), Proof(bytes(64)))
 )
-REQUEST_FRAMES = build_frame(FrameKind.FRAGMENT, b"echo\0") + build_frame(
-    FrameKind.REQUEST, ECHO_BODY
+REQUEST_FRAMES = (
+    FRAME_HEADER.pack(len(b"echo\0" + ECHO_BODY), 1, FrameKind.ANNOUNCE)
+    + build_frame(FrameKind.FRAGMENT, b"echo\0")
+    + build_frame(FrameKind.REQUEST, ECHO_BODY)
 )
 
 

@@ -2,10 +2,12 @@
 
 A frame is a header (payload size, call id, kind) and a payload. A small message is one frame,
 written at once. Large messages queue and leave in fragments at the pace of the socket, so that a
-consensus heartbeat waits for a few fragments and not for a whole relayed update.
+consensus heartbeat waits for a few fragments and not for a whole relayed update. Their size is
+announced first, so that the kernel can copy each fragment to its final position.
 """
 
 import asyncio
+import mmap
 import socket
 import struct
 from abc import ABC, abstractmethod
@@ -14,6 +16,7 @@ from collections.abc import Sequence
 from enum import IntEnum
 from typing import cast
 
+from roundledger.network.http_stream import receive_buffer
 from roundledger.network.peer_handshake import Handshake
 from roundledger.network.settings import PeerSettings
 from roundledger.protocol.encoding import MEBIBYTE, Buffer
@@ -25,6 +28,8 @@ FRAGMENT_BYTES = 256 * 1024
 MAX_HANDSHAKE_BYTES = 1024
 MAX_MESSAGE_BYTES = 2048 * MEBIBYTE
 _PINGS_PER_SILENCE_TIMEOUT = 8
+# A larger message is mapped, because zeroing all of it at once would stall the event loop.
+_MAX_HEAP_MESSAGE_BYTES = 16 * MEBIBYTE
 # A receiver that keeps up never pauses the sender, which would then occupy its event loop.
 _MAX_BYTES_PER_ITERATION = 8 * MEBIBYTE
 
@@ -40,6 +45,25 @@ class FrameKind(IntEnum):
     # The fragments of this call id will not be completed.
     DISCARD = 6
     PING = 7
+    # Has no payload. Its size is that of a message whose fragments are queued at the sender.
+    ANNOUNCE = 8
+
+
+class _IncomingMessage:
+    __slots__ = ("data", "received_bytes", "total_bytes")
+
+    def __init__(self, total_bytes: int) -> None:
+        self.total_bytes = total_bytes
+        self.received_bytes = 0
+        # Allocated at its first byte, so that a message that is still queued takes no memory.
+        self.data = memoryview(b"")
+
+    def view_free_space(self, max_bytes: int) -> memoryview:
+        if not self.data:
+            size = self.total_bytes
+            is_mapped = size > _MAX_HEAP_MESSAGE_BYTES
+            self.data = memoryview(mmap.mmap(-1, size) if is_mapped else bytearray(size))
+        return self.data[self.received_bytes : self.received_bytes + max_bytes]
 
 
 def _take_fragment(buffers: deque[memoryview]) -> list[memoryview]:
@@ -54,7 +78,7 @@ def _take_fragment(buffers: deque[memoryview]) -> list[memoryview]:
     return parts
 
 
-class PeerConnection(asyncio.Protocol, ABC):
+class PeerConnection(asyncio.BufferedProtocol, ABC):
     def __init__(self, handshake: Handshake, settings: PeerSettings) -> None:
         self.loop = asyncio.get_running_loop()
         # Set when the peer is authenticated, or when the connection closes before that.
@@ -65,13 +89,13 @@ class PeerConnection(asyncio.Protocol, ABC):
         self._silent_tick_count = 0
         self._is_writing_paused = self._is_write_scheduled = False
         self._outgoing: OrderedDict[int, tuple[FrameKind, deque[memoryview]]] = OrderedDict()
-        self._incoming: dict[int, list[memoryview]] = {}
+        self._incoming: dict[int, _IncomingMessage] = {}
         self._last_send_time = self._last_fragment_time = 0.0
         self._partial_header = b""
         self._frame_call_id = self._frame_kind = self._frame_remaining_bytes = 0
 
     @abstractmethod
-    def handle_message(self, call_id: int, kind: int, data: bytes) -> None:
+    def handle_message(self, call_id: int, kind: int, data: memoryview) -> None:
         """Take a complete message from the authenticated peer."""
 
     def handle_sent(self, call_id: int) -> None:
@@ -82,12 +106,14 @@ class PeerConnection(asyncio.Protocol, ABC):
         self, call_id: int, kind: FrameKind, prefix: bytes, body: Sequence[Buffer]
     ) -> None:
         """Send the short `prefix` and `body` as one message, without copying a large `body`."""
-        if sum(map(len, body)) <= SMALL_MESSAGE_BYTES:
+        message_bytes = len(prefix) + sum(map(len, body))
+        if message_bytes <= SMALL_MESSAGE_BYTES:
             self._write_frame(call_id, kind, b"".join((prefix, *body)))
-        elif self.close_reason is None:
+        elif not self._transport.is_closing():
             # This frame also tells the peer that the message is queued, which counts as progress.
-            self._write_frame(call_id, FrameKind.FRAGMENT, prefix)
-            self._outgoing[call_id] = (kind, deque(memoryview(part) for part in body))
+            announcement = FRAME_HEADER.pack(message_bytes, call_id, FrameKind.ANNOUNCE)
+            self._transport.writelines([announcement])
+            self._outgoing[call_id] = (kind, deque(memoryview(part) for part in (prefix, *body)))
             self._write_fragments()
 
     def discard_message(self, call_id: int) -> None:
@@ -121,6 +147,7 @@ class PeerConnection(asyncio.Protocol, ABC):
         self._tick_timer.cancel()
         self._outgoing.clear()
         self._incoming.clear()
+        self._frame_remaining_bytes = 0
         self.handshake_finished.set()
 
     def pause_writing(self) -> None:
@@ -130,44 +157,80 @@ class PeerConnection(asyncio.Protocol, ABC):
         self._is_writing_paused = False
         self._write_fragments()
 
+    def get_buffer(self, sizehint: int) -> memoryview:
+        if not self._frame_remaining_bytes:
+            return receive_buffer.view
+        # With the next frame's header, which saves a system call per fragment.
+        max_bytes = self._frame_remaining_bytes + FRAME_HEADER.size
+        return self._incoming[self._frame_call_id].view_free_space(max_bytes)
+
+    def buffer_updated(self, nbytes: int) -> None:
+        payload_bytes = min(nbytes, self._frame_remaining_bytes)
+        rest = self.get_buffer(nbytes)[payload_bytes:nbytes]
+        self._consume_input(payload_bytes, rest)
+
     def data_received(self, data: bytes) -> None:
-        view = memoryview(self._partial_header + data)
-        self._partial_header = b""
+        """Take decrypted input from a `TlsStream`."""
+        self._consume_input(0, memoryview(data))
+
+    def _consume_input(self, stored_bytes: int, rest: memoryview) -> None:
+        """Count `stored_bytes` that are already in the current message, then parse `rest`."""
         try:
-            while view and self.close_reason is None:
-                view = self._parse_frame(view)
+            if stored_bytes:
+                self._advance_frame(stored_bytes)
+            while rest and self.close_reason is None:
+                parse = self._copy_payload if self._frame_remaining_bytes else self._parse_header
+                rest = parse(rest)
         except VerificationError as error:
             self.close(f"peer rejected: {error}")
         if self._handshake is None:
             self._silent_tick_count = 0
 
-    def _parse_frame(self, view: memoryview) -> memoryview:
-        """Consume `view` up to the end of the current frame, and return the rest."""
-        if not self._frame_remaining_bytes:
-            if len(view) < FRAME_HEADER.size:
-                self._partial_header = bytes(view)
-                return view[:0]
-            size, self._frame_call_id, self._frame_kind = FRAME_HEADER.unpack_from(view)
-            is_handshake = self._frame_kind == FrameKind.HANDSHAKE and size <= MAX_HANDSHAKE_BYTES
-            if self._handshake and not is_handshake:
-                raise VerificationError("the first frames are not a roundledger peer handshake")
-            self._frame_remaining_bytes = size
-            view = view[FRAME_HEADER.size :]
-        part = view[: self._frame_remaining_bytes]
-        parts = self._incoming.setdefault(self._frame_call_id, [])
-        if parts or self._frame_kind == FrameKind.FRAGMENT:
+    def _parse_header(self, view: memoryview) -> memoryview:
+        """Consume `view` up to the end of a frame's header, and return the rest."""
+        missing_bytes = FRAME_HEADER.size - len(self._partial_header)
+        self._partial_header += view[:missing_bytes]
+        if len(view) >= missing_bytes:
+            header, self._partial_header = self._partial_header, b""
+            self._start_frame(*FRAME_HEADER.unpack(header))
+        return view[missing_bytes:]
+
+    def _start_frame(self, size: int, call_id: int, kind: int) -> None:
+        if self._handshake and (kind != FrameKind.HANDSHAKE or size > MAX_HANDSHAKE_BYTES):
+            raise VerificationError("the first frames are not a roundledger peer handshake")
+        if kind == FrameKind.ANNOUNCE:
+            self._incoming[call_id] = _IncomingMessage(size)
             self._last_fragment_time = self.loop.time()
-        parts.append(part)
-        self._frame_remaining_bytes -= len(part)
+            return
+        if (message := self._incoming.get(call_id)) is None:
+            message = self._incoming[call_id] = _IncomingMessage(min(size, SMALL_MESSAGE_BYTES))
+        if size > message.total_bytes - message.received_bytes:
+            raise VerificationError(f"a frame of {size} bytes exceeds its message's size")
+        self._frame_call_id, self._frame_kind, self._frame_remaining_bytes = call_id, kind, size
+        if not size:
+            self._advance_frame(0)
+
+    def _copy_payload(self, view: memoryview) -> memoryview:
+        """Consume `view` up to the end of the current frame, and return the rest."""
+        part = view[: self._frame_remaining_bytes]
+        self._incoming[self._frame_call_id].view_free_space(len(part))[:] = part
+        self._advance_frame(len(part))
+        return view[len(part) :]
+
+    def _advance_frame(self, byte_count: int) -> None:
+        message = self._incoming[self._frame_call_id]
+        message.received_bytes += byte_count
+        self._frame_remaining_bytes -= byte_count
+        if message.total_bytes > byte_count:
+            self._last_fragment_time = self.loop.time()
         if not self._frame_remaining_bytes and self._frame_kind != FrameKind.FRAGMENT:
             del self._incoming[self._frame_call_id]
             if self._handshake:
-                self._continue_handshake(self._handshake, b"".join(parts))
+                self._continue_handshake(self._handshake, message.data)
             elif self._frame_kind < FrameKind.FRAGMENT:
-                self.handle_message(self._frame_call_id, self._frame_kind, b"".join(parts))
-        return view[len(part) :]
+                self.handle_message(self._frame_call_id, self._frame_kind, message.data)
 
-    def _continue_handshake(self, handshake: Handshake, data: bytes) -> None:
+    def _continue_handshake(self, handshake: Handshake, data: Buffer) -> None:
         if (message := handshake.receive_message(data)) is not None:
             self._write_frame(0, FrameKind.HANDSHAKE, message)
         else:

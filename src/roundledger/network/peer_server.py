@@ -19,6 +19,8 @@ from roundledger.protocol.replies import (
 )
 from roundledger.protocol.rpc import Service
 
+_MAX_NAME_BYTES = 64
+
 logger = logging.getLogger(__name__)
 
 
@@ -44,13 +46,17 @@ class PeerServer:
             for task in self._tasks:
                 task.cancel()
 
-    def start_request(self, connection: PeerConnection, call_id: int, data: bytes) -> None:
+    def start_request(
+        self, connection: PeerConnection, call_id: int, data: memoryview
+    ) -> None:
         """Run the handler to its end, even if the caller disconnects."""
         task = connection.loop.create_task(self._answer_request(connection, call_id, data))
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
 
-    async def _answer_request(self, connection: PeerConnection, call_id: int, data: bytes) -> None:
+    async def _answer_request(
+        self, connection: PeerConnection, call_id: int, data: memoryview
+    ) -> None:
         try:
             kind, body = FrameKind.REPLY, await self._dispatch_request(data)
         except RequestError as error:
@@ -60,15 +66,15 @@ class PeerServer:
             )
         connection.send_message(call_id, kind, b"", body)
 
-    async def _dispatch_request(self, data: bytes) -> list[Buffer]:
+    async def _dispatch_request(self, data: memoryview) -> list[Buffer]:
         """Answer a message that holds an endpoint name, a zero byte and the encoded request."""
-        name_end = data.find(b"\0")
-        name = data[:name_end].decode(errors="replace")
+        encoded_name = bytes(data[:_MAX_NAME_BYTES]).partition(b"\0")[0]
+        name = encoded_name.decode(errors="replace")
         binding = self._service.bindings.get(name)
         if binding is None:
-            raise NotFoundError(f"{self._identity.node_name} has no endpoint {name!r:.200}")
+            raise NotFoundError(f"{self._identity.node_name} has no endpoint {name!r}")
         try:
-            request = decode(memoryview(data)[name_end + 1 :], binding.endpoint.request_type)
+            request = decode(data[len(encoded_name) + 1 :], binding.endpoint.request_type)
             return encode_buffers(await self._service.dispatch(binding.endpoint, request))
         except RequestError:
             raise
@@ -100,5 +106,5 @@ class _ServerConnection(PeerConnection):
         self._permit.release()
         super().connection_lost(exc)
 
-    def handle_message(self, call_id: int, kind: int, data: bytes) -> None:
+    def handle_message(self, call_id: int, kind: int, data: memoryview) -> None:
         self._server.start_request(self, call_id, data)

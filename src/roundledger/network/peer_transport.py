@@ -25,7 +25,7 @@ logger = logging.getLogger(__name__)
 @dataclass(slots=True)
 class _PendingCall:
     # The kind and the bytes of the answer.
-    answer: asyncio.Future[tuple[int, bytes]]
+    answer: asyncio.Future[tuple[int, Buffer]]
     timeout_ms: int
     timer: asyncio.TimerHandle
     sent_time: float = 0.0
@@ -40,7 +40,7 @@ class _CallerConnection(PeerConnection):
 
     async def exchange(
         self, prefix: bytes, body: Sequence[Buffer], timeout_ms: int
-    ) -> tuple[int, bytes]:
+    ) -> tuple[int, Buffer]:
         if self.close_reason is not None:
             raise UnavailableError(f"{self._node_name}: {self.close_reason}")
         call_id = next(self._call_ids)
@@ -54,7 +54,7 @@ class _CallerConnection(PeerConnection):
             del self._calls[call_id]
             self.discard_message(call_id)
 
-    def handle_message(self, call_id: int, kind: int, data: bytes) -> None:
+    def handle_message(self, call_id: int, kind: int, data: memoryview) -> None:
         if (call := self._calls.get(call_id)) and not call.answer.done():
             call.answer.set_result((kind, data))
 

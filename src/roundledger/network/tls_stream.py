@@ -14,6 +14,7 @@ from contextlib import suppress
 from typing import Any, cast
 
 from roundledger.network.http_stream import HttpStream, receive_buffer
+from roundledger.network.peer_connection import PeerConnection
 from roundledger.network.scheduler import FairScheduler
 from roundledger.protocol.encoding import Buffer
 
@@ -21,7 +22,7 @@ RECORD_BYTES = 16 * 1024
 # With room for the framing, and for a request head in a record of its own.
 _MIN_READ_BYTES = RECORD_BYTES + 1024
 
-StreamProtocol = asyncio.Protocol | HttpStream[Any]
+StreamProtocol = PeerConnection | HttpStream[Any]
 
 
 class _SharedBuffers(threading.local):
@@ -85,7 +86,7 @@ class TlsStream(asyncio.BufferedProtocol, asyncio.Transport):
             protocol.connection_lost(exc)
 
     def get_buffer(self, sizehint: int) -> memoryview:
-        if isinstance(self._protocol, asyncio.Protocol):
+        if isinstance(self._protocol, PeerConnection):
             return receive_buffer.view
         read_bytes = len(self._protocol.get_buffer(sizehint)) if self._protocol else 0
         return receive_buffer.view[: max(read_bytes, _MIN_READ_BYTES)]
