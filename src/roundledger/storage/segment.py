@@ -4,7 +4,7 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple, Self
 
 from roundledger.protocol.encoding import Buffer
-from roundledger.storage.disk import DamagedRecordError, Disk
+from roundledger.storage.disk import DamagedRecordError, Disk, StorageError
 from roundledger.storage.framing import (
     HEADER_BYTES,
     Payload,
@@ -79,14 +79,18 @@ class SegmentFile:
                 return payload
         raise self._build_error(offset)
 
-    def read_bounded_record(self, offset: int, max_payload_bytes: int) -> memoryview:
-        """Like `read_record`, in one system call. A longer payload counts as damaged."""
-        data = self._file.read(offset, HEADER_BYTES + max_payload_bytes)
-        if header := parse_header(data, 0, offset):
-            payload = memoryview(data)[HEADER_BYTES : HEADER_BYTES + header.payload_bytes]
-            if header.matches(payload):
-                return payload
-        raise self._build_error(offset)
+    def read_records(self, ranges: Sequence[range]) -> list[memoryview | None]:
+        """Return the payload of the record that starts each byte range, or None if it is damaged.
+
+        A record must end within its range. Each run of overlapping ranges takes one system call.
+        """
+        runs: list[list[range]] = []
+        for item in ranges:
+            if runs and item.start in runs[-1][-1]:
+                runs[-1].append(item)
+            else:
+                runs.append([item])
+        return [payload for run in runs for payload in self._read_run(run)]
 
     def scan(self, offset: int = 0, end_offset: int | None = None) -> Iterator[ScannedRecord]:
         """Yield the records from `offset`, until one is incomplete or has a damaged header."""
@@ -140,6 +144,22 @@ class SegmentFile:
 
     def close(self) -> None:
         self._file.close()
+
+    def _read_run(self, ranges: Sequence[range]) -> list[memoryview | None]:
+        first_offset = ranges[0].start
+        try:
+            data = self._file.read(first_offset, max(item.stop for item in ranges) - first_offset)
+        except StorageError:
+            # An unreadable block must not mark the run's other records as damaged.
+            return [self._read_run([item])[0] for item in ranges] if len(ranges) > 1 else [None]
+        payloads: list[memoryview | None] = [None] * len(ranges)
+        for index, item in enumerate(ranges):
+            if header := parse_header(data, item.start - first_offset, item.start):
+                start = item.start - first_offset + HEADER_BYTES
+                payload = memoryview(data)[start : start + header.payload_bytes]
+                if header.matches(payload):
+                    payloads[index] = payload
+        return payloads
 
     def _build_error(self, offset: int) -> DamagedRecordError:
         return DamagedRecordError(f"the record at offset {offset} of {self.name} is damaged")

@@ -15,7 +15,7 @@ from roundledger.protocol.digests import Digest, hash_object
 from roundledger.protocol.encoding import Record, Unsigned, decode, encode
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.archive import ARCHIVE_BLOCK_BYTES, Archive
-from roundledger.server.aggregator.round_store import Extent, read_extent
+from roundledger.server.aggregator.round_store import Extent, read_extents
 from roundledger.server.caching import LruCache, SingleFlight
 from roundledger.storage.disk import DamagedRecordError, Disk, StorageError
 from roundledger.storage.framing import HEADER_BYTES
@@ -149,7 +149,8 @@ class HistoryStore:
         with SegmentFile(self._disk, name) as segment:
             for extent in index.extents:
                 if start < position + extent.byte_count and position < stop:
-                    data = read_extent(segment, extent)
+                    if (data := read_extents(segment, [extent])[0]) is None:
+                        raise DamagedRecordError(f"{name} is damaged at offset {extent.offset}")
                     parts.append(data[max(0, start - position) : stop - position])
                 position += extent.byte_count
         return b"".join(parts)

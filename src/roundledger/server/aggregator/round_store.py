@@ -19,6 +19,7 @@ from roundledger.protocol.encoding import Buffer, Record, decode, encode
 from roundledger.server.aggregator.tasks import ChangeSignal, convert_storage_errors
 from roundledger.server.waiting import Batcher
 from roundledger.storage.disk import DamagedRecordError, Disk, MissingFileError, StorageError
+from roundledger.storage.framing import HEADER_BYTES
 from roundledger.storage.segment import SegmentFile
 
 _LABEL_SIZE_BYTES = 2
@@ -66,9 +67,12 @@ class _RoundFile:
             self.arrivals.setdefault(header.slot.base_digest, []).append(header.update_digest)
 
 
-def read_extent(segment: SegmentFile, extent: Extent) -> memoryview:
-    record = segment.read_bounded_record(extent.offset, _MAX_LABEL_BYTES + extent.byte_count)
-    return record[-extent.byte_count :]
+def read_extents(segment: SegmentFile, extents: Sequence[Extent]) -> list[memoryview | None]:
+    """Return the bytes of each extent, or None if its record is damaged."""
+    overhead_bytes = HEADER_BYTES + _MAX_LABEL_BYTES
+    ranges = [range(offset, offset + overhead_bytes + size) for offset, size in extents]
+    pairs = zip(segment.read_records(ranges), extents, strict=True)
+    return [record and record[-extent.byte_count :] for record, extent in pairs]
 
 
 class RoundStore:
@@ -248,14 +252,8 @@ class RoundStore:
             segment.evict_pages(segment.get_size())
 
     def _read_extents(self, name: str, extents: Sequence[Extent]) -> list[memoryview | None]:
-        objects: list[memoryview | None] = []
         with SegmentFile(self._disk, name) as segment:
-            for extent in extents:
-                try:
-                    objects.append(read_extent(segment, extent))
-                except StorageError:
-                    objects.append(None)
-        return objects
+            return read_extents(segment, extents)
 
     async def _write_batch(self, batch: list[list[StoredObject]]) -> None:
         objects_by_round: dict[int, list[StoredObject]] = {}

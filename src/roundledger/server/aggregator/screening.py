@@ -56,7 +56,6 @@ class StatisticsProvider:
         commit = stripe.extract_commit(content.commit)
         if commit.seal_index != request.seal_index:
             raise NotFoundError(f"seal_index={request.seal_index} was abandoned")
-        host_batches = stripe.split_batches([item.body.slot.host_index for item in content.headers])
         read = Read(min_log_index=request.commit_index)
         seed = (await stripe.ledger.call_replica(GET_SKETCH_SEED, read)).seed
         await self._deriver.wait_for_commit(commit)
@@ -64,8 +63,9 @@ class StatisticsProvider:
             latest = self._deriver.latest_sum
             total = latest[1] if latest and latest[0] == commit else await stripe.sum_round(commit)
             collector = StatisticsCollector(stripe.recipe, stripe.index, total, sketch_seed=seed)
-            async for payloads in stripe.iterate_payloads(commit):
-                await asyncio.to_thread(collector.add_payloads, next(host_batches), payloads)
+            async for indexes, payloads in stripe.iterate_payloads(commit):
+                host_indexes = [content.headers[index].body.slot.host_index for index in indexes]
+                await asyncio.to_thread(collector.add_payloads, host_indexes, payloads)
         await stripe.rounds.evict_round(commit.round_number)
         return self._replies.put(commit.seal_index, StatisticsReply(collector.build_statistics()))
 

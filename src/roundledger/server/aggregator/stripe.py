@@ -177,29 +177,50 @@ class Stripe:
         data, offset = await asyncio.to_thread(b"".join, payloads), start % self.payload_bytes
         return memoryview(data)[offset : offset + stop - start]
 
-    async def iterate_payloads(self, commit: StripeCommit) -> AsyncIterator[list[memoryview]]:
-        """Yield a committed round's payloads in batches, in order of host index."""
-        for start, stop in self.list_batch_ranges(commit):
-            yield await self._read_uploads(commit, start, stop) or split_buffer(
-                await self._read_history(commit, start, stop), self.payload_bytes
-            )
+    async def iterate_payloads(
+        self, commit: StripeCommit
+    ) -> AsyncIterator[tuple[Sequence[int], list[memoryview]]]:
+        """Yield a committed round's payloads in batches, with their indexes in order of host.
+
+        An upload segment is read in file order, which takes one system call per batch.
+        """
+        unread_indexes = dict.fromkeys(range(commit.update_count))
+        if commit.round_number in self.rounds.list_rounds():
+            digests = await self._list_update_digests(commit, slice(None))
+            with suppress(DamagedRecordError):
+                extents = self.rounds.get_extents(commit.round_number, digests)
+                for indexes in self.split_batches(sorted(unread_indexes, key=extents.__getitem__)):
+                    batch = [digests[index] for index in indexes]
+                    yield indexes, await self.rounds.read(commit.round_number, batch)
+                    for index in indexes:
+                        del unread_indexes[index]
+        # The round is final, or became final during the loop above.
+        for indexes in self.split_batches(range(commit.update_count)):
+            if selected := [index for index in indexes if index in unread_indexes]:
+                first, size = indexes[0], self.payload_bytes
+                data = await self._read_history(commit, first * size, (indexes[-1] + 1) * size)
+                payloads = split_buffer(data, size)
+                yield selected, [payloads[index - first] for index in selected]
 
     async def sum_round(self, commit: StripeCommit) -> StripeSum:
         stripe_sum = StripeSum(self.recipe, self.index)
-        async for payloads in self.iterate_payloads(commit):
+        async for _, payloads in self.iterate_payloads(commit):
             await asyncio.to_thread(stripe_sum.add_payloads, payloads)
         return stripe_sum
+
+    async def _list_update_digests(self, commit: StripeCommit, part: slice) -> list[Digest]:
+        content = await self.ledger.fetch_round(commit.round_number)
+        if content.commit.seal_index != commit.seal_index:
+            raise NotFoundError(f"seal_index={commit.seal_index} was abandoned")
+        return [header.body.update_digest for header in content.headers[part]]
 
     async def _read_uploads(
         self, commit: StripeCommit, start: int, stop: int
     ) -> list[memoryview] | None:
         """Return the payloads that overlap a range, if the round's upload segment has them."""
         if commit.round_number in self.rounds.list_rounds():
-            content = await self.ledger.fetch_round(commit.round_number)
-            if content.commit.seal_index != commit.seal_index:
-                raise NotFoundError(f"seal_index={commit.seal_index} was abandoned")
-            headers = content.headers[start // self.payload_bytes : -(-stop // self.payload_bytes)]
-            digests = [header.body.update_digest for header in headers]
+            part = slice(start // self.payload_bytes, -(-stop // self.payload_bytes))
+            digests = await self._list_update_digests(commit, part)
             with suppress(DamagedRecordError):
                 return await self.rounds.read(commit.round_number, digests)
         return None
