@@ -206,6 +206,8 @@ class HttpServer:
         ):
             raise limits.build_limit_error(connection.address, limit_name)
         try:
+            if binding.wait_for_capacity:
+                await binding.wait_for_capacity()
             request = decode(await connection.read_body(body_bytes), endpoint.request_type)
             page = _encode_reply(connection, await self._service.dispatch(endpoint, request))
             del request  # A client that does not read its reply must not keep the body in memory.

@@ -90,6 +90,8 @@ class Binding(Generic[RequestT, ReplyT]):
     handler: Callable[[RequestT], Awaitable[ReplyT]]
     # The limit for clients. Nodes are trusted, and only the frame size limits their requests.
     max_request_bytes: int
+    # Awaited before the body of a client's request is read, which keeps it out of the process.
+    wait_for_capacity: Callable[[], Awaitable[None]] | None
 
 
 @dataclass
@@ -105,8 +107,11 @@ class Service:
         handler: Callable[[RequestT], Awaitable[ReplyT]],
         *,
         max_request_bytes: int = DEFAULT_MAX_REQUEST_BYTES,
+        wait_for_capacity: Callable[[], Awaitable[None]] | None = None,
     ) -> None:
-        self.bindings[endpoint.name] = Binding(endpoint, handler, max_request_bytes)
+        self.bindings[endpoint.name] = Binding(
+            endpoint, handler, max_request_bytes, wait_for_capacity
+        )
 
     async def dispatch(self, endpoint: Endpoint[RequestT, ReplyT], request: RequestT) -> ReplyT:
         """Run the handler. A request that fails verification is answered as invalid."""
