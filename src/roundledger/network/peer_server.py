@@ -46,9 +46,7 @@ class PeerServer:
             for task in self._tasks:
                 task.cancel()
 
-    def start_request(
-        self, connection: PeerConnection, call_id: int, data: memoryview
-    ) -> None:
+    def start_request(self, connection: PeerConnection, call_id: int, data: memoryview) -> None:
         """Run the handler to its end, even if the caller disconnects."""
         task = connection.loop.create_task(self._answer_request(connection, call_id, data))
         self._tasks.add(task)

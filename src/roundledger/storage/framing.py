@@ -42,10 +42,10 @@ class Header(NamedTuple):
     follows_sync: bool
 
     def matches(self, payload: Buffer) -> bool:
-        return _compute_checksum((payload,)) == self.checksum
+        return compute_checksum((payload,)) == self.checksum
 
 
-def _compute_checksum(parts: Sequence[Buffer]) -> bytes:
+def compute_checksum(parts: Sequence[Buffer]) -> bytes:
     hasher = xxh3_64()
     for part in parts:
         is_short = len(part) <= _MAX_LOCKED_SLICE_COUNT * _LOCKED_HASH_BYTES
@@ -55,7 +55,9 @@ def _compute_checksum(parts: Sequence[Buffer]) -> bytes:
     return hasher.digest()[:CHECKSUM_BYTES]
 
 
-def frame_record(payload: Payload | None, offset: int, follows_sync: bool) -> list[Buffer]:
+def frame_record(
+    payload: Payload | None, offset: int, follows_sync: bool, checksum: bytes | None = None
+) -> list[Buffer]:
     """Return the buffers that store `payload` at `offset`. None is stored as a damaged record."""
     parts: list[Buffer] = []
     if payload is not None:
@@ -64,7 +66,8 @@ def frame_record(payload: Payload | None, offset: int, follows_sync: bool) -> li
     payload_bytes = sum(map(len, parts))
     if payload_bytes > MAX_PAYLOAD_BYTES:
         raise StorageError(f"a record of {payload_bytes} bytes exceeds {MAX_PAYLOAD_BYTES}")
-    checksum = bytes(CHECKSUM_BYTES) if payload is None else _compute_checksum(parts)
+    if checksum is None:
+        checksum = bytes(CHECKSUM_BYTES) if payload is None else compute_checksum(parts)
     fields = _FIELDS.pack(FORMAT_VERSION * 2 + follows_sync, payload_bytes, checksum)
     return [_HEADER.pack(fields, zlib.crc32(fields, offset)), *parts]
 

@@ -1,6 +1,7 @@
 """An append-only file of checksummed records, addressed by offset."""
 
 from collections.abc import Iterator, Sequence
+from itertools import zip_longest
 from typing import NamedTuple, Self
 
 from roundledger.protocol.encoding import Buffer
@@ -43,16 +44,19 @@ class SegmentFile:
     def get_size(self) -> int:
         return self._file.get_size()
 
-    def append(self, payloads: Sequence[Payload | None]) -> list[int]:
+    def append(
+        self, payloads: Sequence[Payload | None], checksums: Sequence[bytes | None] = ()
+    ) -> list[int]:
         """Append all of `payloads` or none, and return their offsets. `sync` makes them durable.
 
-        None takes the position of a record that is lost, and reads as damaged.
+        None takes the position of a record that is lost, and reads as damaged. `checksums` are
+        the payloads' results of `compute_checksum`, where the caller already has them.
         """
         offset = self.get_size()
         offsets = []
         buffers: list[Buffer] = []
-        for payload in payloads:
-            frame = frame_record(payload, offset, follows_sync=offset == self._synced_size)
+        for payload, checksum in zip_longest(payloads, checksums):
+            frame = frame_record(payload, offset, offset == self._synced_size, checksum)
             offsets.append(offset)
             buffers += frame
             offset += sum(map(len, frame))

@@ -17,6 +17,8 @@ class RelayRequest(BulkMessage, frozen=True):
     # A receiver that is behind this index cannot judge the headers yet.
     log_index: Unsigned
     headers: tuple[SignedHeader, ...]
+    # Of each update's record, where the sender has computed it.
+    checksums: tuple[bytes | None, ...]
     # None asks only whether the receiver has stored the update already.
     payloads: tuple[memoryview | None, ...]
 

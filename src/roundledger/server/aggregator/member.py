@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from roundledger.protocol.api.nodes import StripeReport
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.server.aggregator.archiver import Archiver
+from roundledger.server.aggregator.backpressure import WriteBacklog
 from roundledger.server.aggregator.derivation import Deriver
 from roundledger.server.aggregator.downloads import DownloadHandler
 from roundledger.server.aggregator.history import HistoryKeeper
@@ -36,6 +37,7 @@ class SharedComponents:
     witness: HeaderWitness
     # Notified when there may be something new to report to the leader.
     reportable: ChangeSignal
+    backlog: WriteBacklog
     load_initial_weights: Callable[[int], Int32Array]
     read_permits: asyncio.Semaphore = field(
         default_factory=lambda: asyncio.Semaphore(MAX_CONCURRENT_READS)
@@ -52,7 +54,7 @@ class GroupMember:
         self._shared = shared
         self.states = states = StateStore(stripe, shared.load_initial_weights)
         self.deriver = deriver = Deriver(stripe, states)
-        self.pending = PendingUpdates(stripe, shared.witness, shared.reportable)
+        self.pending = PendingUpdates(stripe, shared.witness, shared.reportable, shared.backlog)
         self.uploads = UploadHandler(stripe, self.pending, shared.witness)
         self.repairer = Repairer(shared.context, stripe, deriver)
         weights = WeightsBuilder(stripe, states, deriver, shared.rebuild_permits)

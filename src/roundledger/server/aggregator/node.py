@@ -14,6 +14,7 @@ from roundledger.protocol.replies import InvalidRequestError, NotFoundError, Una
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Service
 from roundledger.server.aggregator import endpoints
 from roundledger.server.aggregator.archive import Archive
+from roundledger.server.aggregator.backpressure import WriteBacklog
 from roundledger.server.aggregator.data_format import check_format
 from roundledger.server.aggregator.downloads import select_range
 from roundledger.server.aggregator.endpoints import StatisticsReply, StatisticsRequest
@@ -56,18 +57,23 @@ class Aggregator:
         self._dataset = verify_text(manifest.recipe.dataset, dataset_text)
         self._is_started = False
         self.ledger = ledger = LedgerView(context)
+        stripe_indexes = [
+            index
+            for index, group in enumerate(manifest.stripe_groups)
+            if context.node_index in group
+        ]
         self._shared = shared = SharedComponents(
             context,
             HeaderWitness(context, settings, ledger),
             ChangeSignal(),
+            WriteBacklog(len(stripe_indexes)),
             load_initial_weights or partial(create_initial_stripe, load_program(manifest.recipe)),
         )
         self._spool = HeaderSpool(context.disk, ledger, shared.witness)
         # By stripe index.
         self.members = {
             index: GroupMember(Stripe(context, settings, ledger, archive, index), shared)
-            for index, group in enumerate(manifest.stripe_groups)
-            if context.node_index in group
+            for index in stripe_indexes
         }
         self._reporter = Reporter(shared, settings, ledger, list(self.members.values()))
         self.service = Service(lambda: ledger.state.position)
@@ -164,7 +170,12 @@ class Aggregator:
 
         payload_sizes = [member.stripe.payload_bytes for member in self.members.values()]
         max_bytes = max(payload_sizes, default=0) + UPLOAD_OVERHEAD_BYTES
-        self.service.bind(endpoint, handle_request, max_request_bytes=max_bytes)
+        self.service.bind(
+            endpoint,
+            handle_request,
+            max_request_bytes=max_bytes,
+            wait_for_capacity=self._shared.backlog.wait_for_capacity,
+        )
 
     def _get_member(self, stripe_index: int) -> GroupMember:
         if (member := self.members.get(stripe_index)) is None:

@@ -4,18 +4,21 @@ import asyncio
 from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 from typing import NoReturn
 
 from roundledger.ledger.admission import Admission, judge_header
 from roundledger.ledger.transition import Outcome
 from roundledger.protocol import entries as commands
 from roundledger.protocol.contributions import SignedHeader, Slot
+from roundledger.server.aggregator.backpressure import WriteBacklog
 from roundledger.server.aggregator.endpoints import RelayReply, RelayRequest
-from roundledger.server.aggregator.relay import Relay
+from roundledger.server.aggregator.relay import Relay, RelayedUpdate
 from roundledger.server.aggregator.round_store import StoredObject
 from roundledger.server.aggregator.stripe import Stripe
 from roundledger.server.aggregator.tasks import ChangeSignal
 from roundledger.server.aggregator.witness import HeaderWitness
+from roundledger.server.waiting import ChangeNotifier
 from roundledger.storage.disk import StorageError
 
 # A member adopts an update that is still pending after one to two of these intervals.
@@ -32,18 +35,29 @@ class PendingUpdate:
     is_stored_locally: bool = False
     # Whether this node knows that a majority stores it.
     is_durable: bool = False
-    replication: asyncio.Future[bool] | None = None
+    # The undecided quorum writes with its payload, and those that only ask who has stored it.
+    write_count: int = 0
+    query_count: int = 0
     # Identifies the leadership to which the header was last reported.
     report_key: object = None
-    # Set when the header stops being admissible.
-    resolution: asyncio.Event = field(default_factory=asyncio.Event)
+    # Whether the header has stopped being admissible.
+    is_resolved: bool = False
+    # Notified when a quorum write is decided, and at the resolution.
+    changes: ChangeNotifier = field(default_factory=ChangeNotifier)
 
 
 class PendingUpdates:
-    def __init__(self, stripe: Stripe, witness: HeaderWitness, reportable: ChangeSignal) -> None:
+    def __init__(
+        self,
+        stripe: Stripe,
+        witness: HeaderWitness,
+        reportable: ChangeSignal,
+        backlog: WriteBacklog,
+    ) -> None:
         self._stripe = stripe
         self._witness = witness
         self._reportable = reportable
+        self._backlog = backlog
         self.relay = Relay(stripe, self.store_updates)
         # By slot and executor index.
         self.updates: dict[tuple[Slot, int], PendingUpdate] = {}
@@ -71,27 +85,27 @@ class PendingUpdates:
         self._unjudged[key] = pending
         return pending
 
-    def replicate(self, pending: PendingUpdate, payload: memoryview) -> asyncio.Future[bool]:
-        """Return the outcome of the quorum write of `pending`. Concurrent retries share one."""
-        replication = pending.replication
-        if replication is None or (replication.done() and not replication.result()):
-            replication = pending.replication = self._start_write(pending, payload)
-        return replication
+    async def replicate(self, pending: PendingUpdate, update: RelayedUpdate) -> None:
+        """Return once `pending` is durable or its write has failed. Retries share one write."""
+        if not (pending.is_durable or pending.write_count):
+            self._start_write(pending, update)
+        while pending.write_count and not pending.is_durable:
+            await pending.changes.wait_for_change()
 
     async def store_updates(self, request: RelayRequest) -> RelayReply:
         """Write verified updates to this disk, whether this node or a peer received them."""
         rounds, final_round = self._stripe.rounds, self._stripe.ledger.state.final_round
         entries = [self.register(header, request.log_index) for header in request.headers]
         written, objects = [], []
-        for pending, header, payload in zip(
-            entries, request.headers, request.payloads, strict=True
+        for pending, header, checksum, payload in zip(
+            entries, request.headers, request.checksums, request.payloads, strict=True
         ):
             round_number = header.body.slot.round_number
             if pending is None or payload is None or round_number <= final_round:
                 continue
             if not self._is_stored(pending):
                 written.append(pending)
-                objects.append(StoredObject(round_number, header, payload))
+                objects.append(StoredObject(round_number, header, payload, checksum))
         if objects:
             await rounds.store(objects)
         else:
@@ -110,7 +124,8 @@ class PendingUpdates:
                 del self._unjudged[key]
                 if admission is not Admission.ADMISSIBLE:
                     del self.updates[key]
-                    pending.resolution.set()
+                    pending.is_resolved = True
+                    pending.changes.notify()
                     if admission is not Admission.ACCEPTED:
                         unaccepted.append(pending.header)
         self._witness.add_headers(unaccepted)
@@ -138,19 +153,19 @@ class PendingUpdates:
 
     async def _adopt_updates(self, candidates: Iterable[PendingUpdate]) -> None:
         def needs_adoption(pending: PendingUpdate) -> bool:
-            is_settled = pending.is_durable or pending.resolution.is_set()
+            is_settled = pending.is_durable or pending.is_resolved
             return not is_settled and self._is_stored(pending)
 
         entries = list(filter(needs_adoption, candidates))
-        outcomes = await asyncio.gather(*(self._start_write(entry, None) for entry in entries))
-        writes = []
-        for pending, is_durable in zip(entries, outcomes, strict=True):
-            if not is_durable and needs_adoption(pending):
-                header = pending.header.body
-                round_number = header.slot.round_number
-                (payload,) = await self._stripe.rounds.read(round_number, [header.update_digest])
-                writes.append(self._start_write(pending, payload))
-        await asyncio.gather(*writes)
+        for pending in entries:
+            self._start_write(pending, RelayedUpdate(pending.header))
+        await _wait_for_writes(entries)
+        for pending in filter(needs_adoption, entries):
+            header = pending.header.body
+            round_number = header.slot.round_number
+            (payload,) = await self._stripe.rounds.read(round_number, [header.update_digest])
+            self._start_write(pending, RelayedUpdate(pending.header, payload=payload))
+        await _wait_for_writes(entries)
 
     def _is_stored(self, pending: PendingUpdate) -> bool:
         """Return whether the payload is on this disk, and the header there or in the ledger."""
@@ -159,14 +174,28 @@ class PendingUpdates:
             pending.is_stored_locally or stripe.ledger.state.find_contribution(header) is not None
         )
 
-    def _start_write(
-        self, pending: PendingUpdate, payload: memoryview | None
-    ) -> asyncio.Future[bool]:
-        def record_outcome(outcome: asyncio.Future[bool]) -> None:
-            if not outcome.cancelled() and outcome.result():
-                pending.is_durable = True
-                self._reportable.notify()
+    def _start_write(self, pending: PendingUpdate, update: RelayedUpdate) -> None:
+        byte_count = len(update.payload or b"")
+        if byte_count:
+            pending.write_count += 1
+        else:
+            pending.query_count += 1
+        self._backlog.add_bytes(byte_count)
+        self.relay.replicate(update, partial(self._finish_write, pending, byte_count))
 
-        outcome = self.relay.replicate(pending.header, payload)
-        outcome.add_done_callback(record_outcome)
-        return outcome
+    def _finish_write(self, pending: PendingUpdate, byte_count: int, is_durable: bool) -> None:
+        if byte_count:
+            pending.write_count -= 1
+        else:
+            pending.query_count -= 1
+        self._backlog.remove_bytes(byte_count)
+        pending.changes.notify()
+        if is_durable:
+            pending.is_durable = True
+            self._reportable.notify()
+
+
+async def _wait_for_writes(entries: Iterable[PendingUpdate]) -> None:
+    for pending in entries:
+        while pending.write_count or pending.query_count:
+            await pending.changes.wait_for_change()

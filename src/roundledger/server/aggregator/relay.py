@@ -4,7 +4,7 @@ import asyncio
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.encoding import MEBIBYTE
@@ -25,24 +25,42 @@ MAX_CONCURRENT_BATCHES = 2
 StoreBatch = Callable[[RelayRequest], Awaitable[RelayReply]]
 
 
+class RelayedUpdate(NamedTuple):
+    """One entry of a `RelayRequest`."""
+
+    header: SignedHeader
+    checksum: bytes | None = None
+    payload: memoryview | None = None
+
+
 class _QuorumWrite:
-    __slots__ = ("_missing_count", "_tolerated_failure_count", "header", "outcome", "payload")
+    __slots__ = (
+        "_missing_count",
+        "_on_outcome",
+        "_tolerated_failure_count",
+        "is_decided",
+        "update",
+    )
 
     def __init__(
-        self, header: SignedHeader, payload: memoryview | None, member_count: int, majority: int
+        self,
+        update: RelayedUpdate,
+        on_outcome: Callable[[bool], None],
+        member_count: int,
+        majority: int,
     ) -> None:
-        self.header = header
-        self.payload = payload
-        self.outcome: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
+        self.update = update
+        self.is_decided = False
+        self._on_outcome = on_outcome
         self._missing_count = majority
         self._tolerated_failure_count = member_count - majority
 
     def record_vote(self, is_stored: bool) -> None:
         self._missing_count -= is_stored
         self._tolerated_failure_count -= not is_stored
-        is_decided = self._missing_count == 0 or self._tolerated_failure_count < 0
-        if is_decided and not self.outcome.done():
-            self.outcome.set_result(is_stored)
+        if not self.is_decided and (self._missing_count == 0 or self._tolerated_failure_count < 0):
+            self.is_decided = True
+            self._on_outcome(is_stored)
 
 
 class _MemberQueue:
@@ -68,16 +86,16 @@ class _MemberQueue:
             if not await self._send_batch():
                 await asyncio.sleep(self._stripe.settings.retry_interval_ms / 1000)
                 # A failing member is sent only what still needs its vote, or else one probe.
-                undecided = [write for write in self.writes if not write.outcome.done()]
+                undecided = [write for write in self.writes if not write.is_decided]
                 self.writes = deque(undecided or list(self.writes)[-1:])
 
     async def _send_batch(self) -> bool:
         stripe = self._stripe
         batch = [self.writes.popleft() for _ in range(min(len(self.writes), stripe.batch_count))]
-        headers = tuple(write.header for write in batch)
-        payloads = tuple(write.payload for write in batch)
+        headers, checksums, payloads = zip(*(write.update for write in batch), strict=True)
+        log_index = stripe.ledger.state.log_index
         try:
-            request = RelayRequest(stripe.index, stripe.ledger.state.log_index, headers, payloads)
+            request = RelayRequest(stripe.index, log_index, headers, checksums, payloads)
             votes: Sequence[bool] = (await self._store_batch(request)).is_stored
         except RECOVERABLE_ERRORS:
             votes = ()
@@ -105,9 +123,8 @@ class Relay:
     def count_queued(self) -> int:
         return sum(len(queue.writes) for queue in self._queues)
 
-    def replicate(self, header: SignedHeader, payload: memoryview | None) -> asyncio.Future[bool]:
-        """Return a future for whether the update became durable on a majority."""
-        write = _QuorumWrite(header, payload, len(self._queues), self._majority)
+    def replicate(self, update: RelayedUpdate, on_outcome: Callable[[bool], None]) -> None:
+        """Call `on_outcome` once, with whether `update` became durable on a majority."""
+        write = _QuorumWrite(update, on_outcome, len(self._queues), self._majority)
         for queue in self._queues:
             queue.enqueue(write)
-        return write.outcome

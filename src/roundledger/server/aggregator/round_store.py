@@ -19,7 +19,7 @@ from roundledger.protocol.encoding import Buffer, Record, decode, encode
 from roundledger.server.aggregator.tasks import ChangeSignal, convert_storage_errors
 from roundledger.server.waiting import Batcher
 from roundledger.storage.disk import DamagedRecordError, Disk, MissingFileError, StorageError
-from roundledger.storage.framing import HEADER_BYTES
+from roundledger.storage.framing import HEADER_BYTES, compute_checksum
 from roundledger.storage.segment import SegmentFile
 
 _LABEL_SIZE_BYTES = 2
@@ -44,6 +44,8 @@ class StoredObject(NamedTuple):
     round_number: int
     identity: SignedHeader | Digest
     data: Buffer
+    # From `compute_record_checksum`. None leaves it to the writing thread.
+    checksum: bytes | None = None
 
 
 @dataclass
@@ -65,6 +67,16 @@ class _RoundFile:
             header = identity.body
             self.extents[header.update_digest] = extent
             self.arrivals.setdefault(header.slot.base_digest, []).append(header.update_digest)
+
+
+def _build_record(identity: SignedHeader | Digest, data: Buffer) -> tuple[bytes, Buffer]:
+    label = encode(_Label(identity))
+    return len(label).to_bytes(_LABEL_SIZE_BYTES, "little") + label, data
+
+
+def compute_record_checksum(header: SignedHeader, payload: Buffer) -> bytes:
+    """It is equal on every member, so the one that verifies `payload` computes it for all."""
+    return compute_checksum(_build_record(header, payload))
 
 
 def read_extents(segment: SegmentFile, extents: Sequence[Extent]) -> list[memoryview | None]:
@@ -272,7 +284,7 @@ class RoundStore:
             offsets = await asyncio.to_thread(_append_objects, file, objects)
         finally:
             self._changes.notify()
-        for (_, identity, data), offset in zip(objects, offsets, strict=True):
+        for (_, identity, data, _), offset in zip(objects, offsets, strict=True):
             file.add_record(identity, Extent(offset, len(data)))
             if not isinstance(identity, bytes):
                 self._recent_payloads[identity.body.update_digest] = data
@@ -281,11 +293,8 @@ class RoundStore:
 
 
 def _append_objects(file: _RoundFile, objects: Sequence[StoredObject]) -> list[int]:
-    records = []
-    for stored in objects:
-        label = encode(_Label(stored.identity))
-        records.append((len(label).to_bytes(_LABEL_SIZE_BYTES, "little") + label, stored.data))
+    records = [_build_record(stored.identity, stored.data) for stored in objects]
     file.segment.evict_pages(file.evictable_bytes)
-    offsets = file.segment.append(records)
+    offsets = file.segment.append(records, [stored.checksum for stored in objects])
     file.segment.sync()
     return offsets

@@ -2,7 +2,6 @@
 
 import asyncio
 
-from roundledger.concurrency import wait_for_event
 from roundledger.ledger.admission import Admission, judge_header
 from roundledger.protocol.api.common import MAX_WAIT_MS
 from roundledger.protocol.api.stripes import ContributionStatus, StripeUpload, UploadReply
@@ -19,6 +18,8 @@ from roundledger.protocol.replies import (
 )
 from roundledger.protocol.signatures import verify_signature
 from roundledger.server.aggregator.pending import PendingUpdates
+from roundledger.server.aggregator.relay import RelayedUpdate
+from roundledger.server.aggregator.round_store import compute_record_checksum
 from roundledger.server.aggregator.stripe import Stripe
 from roundledger.server.aggregator.witness import HeaderWitness
 
@@ -71,7 +72,7 @@ class UploadHandler:
         if accepted is None or accepted.signed_header != signed_header:
             verify_signature(ledger.state.run_id, signed_header, executor.public_key)
 
-    def _verify_payload(self, upload: StripeUpload) -> None:
+    def _verify_payload(self, upload: StripeUpload) -> RelayedUpdate:
         stripe = self._stripe
         if upload.proof.leaf_count != stripe.recipe.stripe_count:
             raise VerificationError(
@@ -81,38 +82,38 @@ class UploadHandler:
         stripe.update_codec.validate(upload.payload, stripe.parameter_count, stripe.recipe.norm_cap)
         update_digest = upload.header.body.update_digest
         verify_merkle_proof(update_digest, hash_object(upload.payload), upload.proof)
+        checksum = compute_record_checksum(upload.header, upload.payload)
+        return RelayedUpdate(upload.header, checksum, upload.payload)
 
     async def _process_upload(self, upload: StripeUpload) -> ContributionStatus:
         header, ledger = upload.header.body, self._ledger
         await ledger.require_current(upload.min_log_index)
         if len(upload.payload) < MIN_THREAD_PAYLOAD_BYTES:
-            self._verify_payload(upload)
+            update = self._verify_payload(upload)
         else:
-            await asyncio.to_thread(self._verify_payload, upload)
+            update = await asyncio.to_thread(self._verify_payload, upload)
         admission = judge_header(ledger.state, header)
         if admission in _PROVISIONAL_ADMISSIONS:
             await ledger.synchronize()
             admission = judge_header(ledger.state, header)
         if admission is Admission.ADMISSIBLE:
-            admission = await self._store_upload(upload)
+            admission = await self._store_update(update, min(upload.wait_ms, MAX_WAIT_MS))
         if admission is Admission.ROUND_FINAL:
             content = await ledger.fetch_round(header.slot.round_number)
             admission = content.judge_header(header)
         return self._get_status(header, admission)
 
-    async def _store_upload(self, upload: StripeUpload) -> Admission:
-        """Make an admissible upload durable, wait for its acceptance, and judge it again."""
-        pending = self._pending.register(upload.header, self._ledger.state.log_index)
+    async def _store_update(self, update: RelayedUpdate, wait_ms: int) -> Admission:
+        """Make an admissible update durable, wait for its acceptance, and judge it again."""
+        pending = self._pending.register(update.header, self._ledger.state.log_index)
         if pending is None:
             return Admission.EQUIVOCATION
-        is_durable = pending.is_durable or await asyncio.shield(
-            self._pending.replicate(pending, upload.payload)
-        )
-        if is_durable and upload.wait_ms:
-            await wait_for_event(pending.resolution, min(upload.wait_ms, MAX_WAIT_MS))
-        admission = judge_header(self._ledger.state, upload.header.body)
+        await self._pending.replicate(pending, update)
+        if pending.is_durable and wait_ms:
+            await pending.changes.wait_until(lambda: pending.is_resolved, wait_ms)
+        admission = judge_header(self._ledger.state, update.header.body)
         # A resolved header is admissible again only if a rollback has reopened its round.
-        if admission is Admission.ADMISSIBLE and (not is_durable or pending.resolution.is_set()):
+        if admission is Admission.ADMISSIBLE and (not pending.is_durable or pending.is_resolved):
             raise UnavailableError(
                 f"stripe {self._stripe.index} is not stored on a majority of its group",
                 retry_after_ms=self._stripe.settings.retry_interval_ms,

@@ -1,0 +1,42 @@
+"""Leaves uploads in the kernel's socket buffers until the group can store them.
+
+Reading them at once would not make them durable sooner. It would fill the heap, and take the event
+loop from the relays while the disks idle. See journal/upload-path.md.
+"""
+
+import asyncio
+
+from roundledger.protocol.encoding import MEBIBYTE
+from roundledger.server.waiting import ChangeNotifier
+
+MAX_BACKLOG_BYTES_PER_STRIPE = 16 * MEBIBYTE
+# A quorum write takes about ten iterations of the event loops, so iterations have to be short.
+UPLOADS_PER_ITERATION = 8
+# A group that stores nothing must still answer its uploads, and witness their headers.
+MAX_DELAY_MS = 100
+
+
+class WriteBacklog:
+    """The payload bytes of one process whose quorum writes are undecided.
+
+    A slow minority adds nothing to it, and neither does a body that a client is still sending.
+    """
+
+    def __init__(self, stripe_count: int) -> None:
+        self._byte_count = 0
+        self._max_bytes = stripe_count * MAX_BACKLOG_BYTES_PER_STRIPE
+        self._changes = ChangeNotifier()
+        self._permits = asyncio.Semaphore(UPLOADS_PER_ITERATION)
+
+    def add_bytes(self, byte_count: int) -> None:
+        self._byte_count += byte_count
+
+    def remove_bytes(self, byte_count: int) -> None:
+        self._byte_count -= byte_count
+        self._changes.notify()
+
+    async def wait_for_capacity(self) -> None:
+        """Return when the body of one more upload should be read."""
+        async with self._permits:
+            await self._changes.wait_until(lambda: self._byte_count < self._max_bytes, MAX_DELAY_MS)
+            await asyncio.sleep(0)
