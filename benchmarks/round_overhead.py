@@ -34,6 +34,10 @@ from roundledger.protocol.rpc import NodeRole
 
 # Hosts connect and load the initial weights, and buffers grow to their working size.
 WARMUP_ROUNDS = 2
+MAX_DEFAULT_ROUNDS = 20
+MIN_DEFAULT_ROUNDS = 3
+# Every update stays on three disks. This limits the default to 5 rounds of 6,000 hosts.
+DEFAULT_MEASURED_UPDATE_BYTES = 3 * 10**9
 
 
 class RoundRecorder:
@@ -171,12 +175,17 @@ def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--hosts", type=int, default=600, help="number of hosts")
     parser.add_argument("--parameters", type=int, default=100_000, help="size of the model")
-    parser.add_argument("--rounds", type=int, default=20, help="number of measured rounds")
+    parser.add_argument(
+        "--rounds", type=int, help="number of measured rounds (default: 20, fewer in large runs)"
+    )
     parser.add_argument("--tls", action="store_true", help="use TLS on every connection")
     parser.add_argument(
         "--client-processes", type=int, default=max(1, count_cores() // 2), help="for the hosts"
     )
     options = parser.parse_args()
+    fitting_rounds = DEFAULT_MEASURED_UPDATE_BYTES // (options.hosts * options.parameters)
+    default_rounds = max(MIN_DEFAULT_ROUNDS, min(MAX_DEFAULT_ROUNDS, fitting_rounds))
+    options.rounds = options.rounds or default_rounds
     print_result(measure_rounds(options), options.json)
 
 
