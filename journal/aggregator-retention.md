@@ -49,3 +49,17 @@ every server, and does not show that the bytes can be read back.
 
 boto3 is given its endpoint, region, credentials and defaults mode explicitly. Without credentials,
 or with the defaults mode `auto` from the environment, it would query the instance metadata service.
+
+## A disk that is smaller than the finality lag
+
+Only final rounds move to the archive, so whatever a full disk delays must not be needed for
+finality. `tests/simulation/test_small_disks.py` reports a full disk at two rounds, and showed two
+circular waits. The second appeared only after the first was fixed.
+
+| Wait | Fix |
+|---|---|
+| Coverage audits waited for `coverage_rounds` rounds, which never opened. | They start on the oldest round once the last deadline is a round length past, as they already did for an overdue seal. An entry that announces the full disk would save that one round length, at the cost of another command. |
+| A conviction abandoned the oldest round, which could not reopen. Coverage audits run just when the disk is full, so this is the usual time of a conviction. | The oldest round reopens regardless of disk space. It mostly keeps its contributions, and otherwise follows a round that has just become final. |
+
+Rewriting a final round needs space for a second copy, so an aggregator now reserves two rounds instead
+of one. That wait was found by reading. Superseded updates stay until their round is final.

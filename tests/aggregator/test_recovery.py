@@ -173,3 +173,13 @@ def test_a_directory_of_another_format_version_is_refused():
     write_snapshot(disk, "format", encode([2]))
     with pytest.raises(ConfigurationError, match="format version 2; this release"):
         check_format(disk)
+
+
+@run_simulated
+async def test_a_disk_without_space_for_a_round_and_its_compacted_copy_is_full():
+    cluster = await Cluster(parameter_count=4000).start()
+    round_bytes = len(cluster.state.active_hosts) * cluster.nodes[0].members[0].stripe.payload_bytes
+    for disk, free_round_count in zip(cluster.disks, [0.5, 1.5, 2.5], strict=True):
+        disk.capacity_bytes = disk.get_used_bytes() + int(free_round_count * round_bytes)
+    await asyncio.sleep(1)
+    assert [cluster.replica.reports[i].has_disk_space for i in range(3)] == [False, False, True]

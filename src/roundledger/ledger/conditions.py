@@ -88,14 +88,18 @@ def is_coverage_due(state: LedgerState, round_: Round, time_ms: int) -> bool:
     """Return whether coverage audits should start on the sealed `round_`.
 
     They wait for `coverage_rounds` rounds, so that one audit covers several, unless no more come.
+    A full disk opens no round until the oldest is final and archived, so a delay counts as well.
     """
     open_round = state.open_round
     last_sealed = state.head_round + (state.current_round is not open_round)
     if last_sealed - round_.round_number + 1 >= round_.audit_policy.coverage_rounds:
         return True
+    is_overdue = time_ms >= state.last_deadline_ms + state.policy.round_ms
     if open_round:
-        return time_ms >= open_round.deadline_ms + state.policy.round_ms
+        return is_overdue
     is_oldest = round_.round_number == state.final_round + 1
+    if is_oldest and is_overdue:
+        return True
     return last_sealed == state.last_opened_round and (
         state.is_paused
         or last_sealed == state.last_round

@@ -113,8 +113,11 @@ class BeaconDraws:
         state, policy = self._timeline.states[-1], self._timeline.run.manifest.policy
         if last_sealed_round + 1 - attempt.round_number >= attempt.audit_policy.coverage_rounds:
             return True
+        is_overdue = time_ms >= state.last_deadline_ms + policy.round_ms
         if state.open_attempt:
-            return time_ms >= state.open_attempt.deadline_ms + policy.round_ms
+            return is_overdue
+        if is_overdue and attempt.parent is state.final:
+            return True
         is_at_bound = state.last_opened_round - state.final.round_number >= policy.history_bound
         return last_sealed_round == state.last_opened_round and (
             state.terms.is_paused

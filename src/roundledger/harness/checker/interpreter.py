@@ -54,6 +54,7 @@ class LedgerInterpreter:
             chain_digest=entries.extend_chain(timeline.states[-1].chain_digest, encoded_entry),
             time_ms=self._time_ms,
             terms=self._terms,
+            last_deadline_ms=self._deadline_ms,
         )
         timeline.entries.append(encoded_entry)
         timeline.states.append(state)

@@ -127,6 +127,8 @@ class State(NamedTuple):
     chain_digest: Digest
     time_ms: int
     terms: RunTerms
+    # That of the latest opening.
+    last_deadline_ms: int = 0
 
 
 class Timeline:

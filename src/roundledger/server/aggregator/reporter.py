@@ -43,10 +43,10 @@ class Reporter:
             )
 
     def has_disk_space(self) -> bool:
-        """Return whether one more round of every host's updates fits."""
+        """Return whether one more round of every host's updates fits, with its compacted copy."""
         update_bytes = sum(member.stripe.payload_bytes for member in self._members)
         round_bytes = update_bytes * len(self._ledger.state.active_hosts)
-        return self.free_bytes > self._settings.min_free_bytes + round_bytes
+        return self.free_bytes > self._settings.min_free_bytes + 2 * round_bytes
 
     async def _measure_disk(self) -> None:
         try:

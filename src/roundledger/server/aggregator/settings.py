@@ -28,7 +28,7 @@ class AggregatorSettings(Struct, frozen=True, forbid_unknown_fields=True):
     retry_interval_ms: Positive = 200
     # The memory for weights and deltas that are kept ready to serve, besides those of the head.
     cache_bytes: Positive = 1024 * MEBIBYTE
-    # With less free space than this plus one round, the aggregator reports a full disk.
+    # With less free space than this plus two rounds, the aggregator reports a full disk.
     min_free_bytes: Unsigned = 64 * MEBIBYTE
     # The rate at which stored files are read again to find damage.
     scrub_bytes_per_second: Positive = 16 * MEBIBYTE

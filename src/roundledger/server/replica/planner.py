@@ -177,7 +177,10 @@ class Planner:
 
     def _plan_opening(self, state: LedgerState) -> Iterator[Command]:
         if conditions.find_open_blocker(state) is None:
-            self.round_blocker = self.reports.find_disk_blocker()
+            # No space is freed until the oldest round is final, so it may use the reserve.
+            oldest = state.oldest_round
+            uses_reserve = oldest and oldest.has_roster and state.head_round == state.final_round
+            self.round_blocker = None if uses_reserve else self.reports.find_disk_blocker()
             if self.round_blocker is None:
                 yield entries.OpenRound(state.head_round + 1)
 
