@@ -94,16 +94,20 @@ amendment. Power loss dropped unsynced writes.
 | 70 rounds | Partitions among the servers, in one direction, from everyone, and into three parts. Power loss of each minority in turn during uploads, at least twice with the leader. One machine destroyed, and power loss of all others 47 s later |
 | 18 rounds | A partition. Power loss of the leader's minority during uploads. One machine off, power loss of all others 36 s later, and its return on an empty disk once they had committed again |
 
-### False reports that remain
+### False reports
 
-The history checker does not know audit assignments, so it guesses which entries took effect. In each
-case the ledger was right. The checker is unchanged.
+The history checker does not know audit assignments, so it infers which entries took effect. In each
+case the ledger was right. The seeds are those of commit 80abe73, and `tests/harness/test_checker_rules.py`
+has each case as a short ledger.
 
-| Seed | The checker's mistake |
-|---|---|
-| 1088271 | It counted a late pass that the ledger had skipped, and then ignored the real second pass |
-| 1022502 | It ignored a second pass after an amendment had raised `repeat_rate` from 0 for kept work |
-| 1089670 | It opened a round that the ledger had refused at the backlog bound |
+| Seed | The checker's mistake | Its rule now |
+|---|---|---|
+| 1088271 | It counted a late pass that the ledger had skipped, and then ignored the real second pass | A pass counts only if an `assign` entry follows the slot's previous pass and its repeat draw |
+| 1022502 | It ignored a second pass after an amendment had raised `repeat_rate` from 0 for kept work | A pass under a rate of 0 stays undecided. A later selection or conviction applies the round's rate again |
+| 1089670 | It opened a round that the ledger had refused at the backlog bound | The backlog needs passes of the drawn slots, not only as many passes |
+
+Each mistake could also have hidden a violation. A late pass that is logged after both the repeat draw
+and the next `assign` entry is still counted; only repeating the assignments would tell it apart.
 
 Clients under TLS also log `Future exception was never retrieved` for reset connections.
 
@@ -119,6 +123,5 @@ Clients under TLS also log `Future exception was never retrieved` for reset conn
 | The archive, caches, the dashboard | `tests/integration`; the simulator has an archive in memory |
 | `end`, and replacing keys or the beacon | The checker knows these orders, but no load test sends them. Every simulator seed sends `end`. |
 
-One hazard was seen and not tested. Coverage audits wait for `coverage_rounds` rounds, and a full disk
-opens none. With an archive and a disk too small for that many rounds, the run would wait for more space
-instead of finalizing and archiving what it has.
+One hazard was seen by reading: a full disk delayed the rounds that coverage audits waited for.
+[Retention](aggregator-retention.md#a-disk-that-is-smaller-than-the-finality-lag) has its test and fix.

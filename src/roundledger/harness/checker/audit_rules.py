@@ -20,6 +20,7 @@ class AuditRules:
         self.draws = BeaconDraws(timeline)
         # The last round that had opened when each header under dispute was challenged.
         self.held_rounds: dict[Header, int] = {}
+        self.last_assignment_index = 0
         # By header digest. Each list is shared with `AcceptedHeader.passes`.
         self.passes: defaultdict[Digest, list[tuple[int, int | None]]] = defaultdict(list)
         self._accepted_by_executor: defaultdict[int, list[AcceptedHeader]] = defaultdict(list)
@@ -48,19 +49,22 @@ class AuditRules:
             or auditor_index in timeline.conviction_indexes
             or auditor_index in timeline.states[-1].terms.revocations
             or len(accepted.auditors) >= (2 if accepted.needs_repeat else 1)
+            or self.last_assignment_index < accepted.audit_start_index
         ):
             return
         accepted.auditors |= {auditor_index}
-        if not attempt.audit_policy.repeat_ppm:
-            accepted.needs_repeat = bool(accepted.needs_repeat)
+        accepted.audit_start_index = log_index
+        accepted.schedule_repeat_draw(attempt.audit_policy)
 
     def void_passes(self, offenders: set[int]) -> None:
         timeline = self._timeline
         for attempt in chain(*timeline.attempts[timeline.states[-1].final.round_number + 1 :]):
+            policy = timeline.attempts[attempt.round_number][-1].audit_policy
             for accepted in attempt.slots.values():
                 accepted.auditors -= offenders
                 if not (accepted.auditors or accepted.needs_repeat):
                     accepted.needs_repeat = None
+                accepted.schedule_repeat_draw(policy)
 
     def find_opening_violations(self, log_index: int) -> Iterator[Violation]:
         """Yield the orders and bounds that forbid a new round at `log_index`."""
@@ -105,6 +109,9 @@ class AuditRules:
         sample_size = max(1, len(slots) * policy.sample_ppm // MILLION)
         if len(passed_hosts) < sample_size:
             yield f"{len(passed_hosts)} audits passed, and its sample needs {sample_size}"
+        sampled_hosts = {host for host, item in slots.items() if item.sample_index < log_index}
+        if hosts := sampled_hosts - passed_hosts:
+            yield f"the sampled hosts {sorted(hosts)} have no pass"
         if attempt.screened_hosts is None and policy.screen_count:
             yield "its screens are not logged"
         if hosts := (slots.keys() & (attempt.screened_hosts or ())) - passed_hosts:

@@ -17,8 +17,9 @@ class BeaconDraws:
         self._required: defaultdict[int, dict[AcceptedHeader, None]] = defaultdict(dict)
 
     def require_audits(self, attempt: RoundAttempt, host_indexes: Iterable[int]) -> None:
-        slots = (attempt.slots[host] for host in host_indexes if host in attempt.slots)
-        self._required[attempt.round_number].update(dict.fromkeys(slots))
+        for accepted in filter(None, map(attempt.slots.get, host_indexes)):
+            self._required[attempt.round_number][accepted] = None
+            accepted.schedule_repeat_draw(attempt.audit_policy)
 
     def reveal_value(
         self, value: Digest, pending: Sequence[RoundAttempt], log_index: int, time_ms: int
@@ -27,7 +28,7 @@ class BeaconDraws:
         if hash_bytes("beacon", value) != self.beacon_value:
             return
         self.beacon_value = value
-        self._draw_repeats()
+        self._draw_repeats(log_index)
         sealed = [attempt for attempt in pending if attempt.seal_index < log_index]
         for attempt in sealed:
             if attempt.draw_index < attempt.seal_index:
@@ -41,7 +42,7 @@ class BeaconDraws:
                 continue
             if not accepted.auditors:
                 yield f"the selected slot of host {host} has no pass"
-            elif accepted.needs_repeat is None and attempt.audit_policy.repeat_ppm:
+            elif accepted.awaits_repeat_draw:
                 yield f"the repeat of host {host} is not drawn"
             elif accepted.needs_repeat and len(accepted.auditors) < 2:
                 yield f"no second auditor repeated the pass of host {host}"
@@ -71,18 +72,20 @@ class BeaconDraws:
             if len(sample) >= count_sample(len(slots)):
                 break
             sample.add(host)
-        for host in sample:
-            slots[host].sample_index = min(slots[host].sample_index, log_index)
-        self.require_audits(attempt, sorted(sample))
+        added_hosts = sorted(host for host in sample if slots[host].sample_index == NEVER)
+        for host in added_hosts:
+            slots[host].sample_index = log_index
+        self.require_audits(attempt, added_hosts)
         attempt.draw_index = log_index
 
-    def _draw_repeats(self) -> None:
+    def _draw_repeats(self, log_index: int) -> None:
         for number, required in self._required.items():
             repeat_ppm = self._timeline.attempts[number][-1].audit_policy.repeat_ppm
             for accepted in required:
-                if accepted.auditors and accepted.needs_repeat is None:
+                if accepted.awaits_repeat_draw:
                     draw = self._draw_number("repeat", number, accepted.header.slot.host_index)
                     accepted.needs_repeat = draw % MILLION < repeat_ppm
+                    accepted.awaits_repeat_draw, accepted.audit_start_index = False, log_index
 
     def _draw_blocks(self, sealed: Sequence[RoundAttempt], time_ms: int) -> None:
         blocks: defaultdict[int, list[tuple[RoundAttempt, int]]] = defaultdict(list)

@@ -90,6 +90,7 @@ class LedgerInterpreter:
             case entries.RecordScreens(seal_index, host_indexes) if seal_index in self._sealed:
                 self._record_screens(self._sealed[seal_index], host_indexes)
             case entries.AssignAudits(coverage=targets):
+                self._rules.last_assignment_index = log_index
                 self._require_coverage(targets)
             case entries.RecordPasses(passes):
                 for body in (signed.body for signed in passes):

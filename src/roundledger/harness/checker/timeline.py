@@ -39,12 +39,20 @@ class AcceptedHeader:
     sample_index: int = NEVER
     # None until the beacon has decided.
     needs_repeat: bool | None = None
+    awaits_repeat_draw: bool = False
+    # The log index of its latest pass or repeat draw. Each ends all earlier assignments.
+    audit_start_index: int = 0
     # Under block coverage: the contribution that the beacon drew from its block.
     block_draw: "AcceptedHeader | None" = None
 
     @property
     def is_reexecuted(self) -> bool:
         return self.is_cleared or bool(self.auditors)
+
+    def schedule_repeat_draw(self, policy: AuditPolicy) -> None:
+        """Apply the round's present `policy`, as each pass, selection and conviction does."""
+        is_undecided = bool(self.auditors) and self.needs_repeat is None
+        self.awaits_repeat_draw = is_undecided and policy.repeat_ppm > 0
 
 
 @dataclass(eq=False)

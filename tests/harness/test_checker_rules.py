@@ -1,0 +1,88 @@
+"""The checker agrees with the ledger about entries whose effect depends on earlier audits."""
+
+import pytest
+from msgspec.structs import replace
+
+from roundledger.harness.checker.effects import ObservedEffects
+from roundledger.harness.checker.interpreter import LedgerInterpreter
+from roundledger.harness.checker.timeline import Timeline
+from roundledger.harness.checker.violations import ViolationLog
+from roundledger.protocol import entries
+from roundledger.protocol.encoding import decode
+from roundledger.protocol.manifest import MILLION
+from roundledger.protocol.orders import AmendAuditPolicy
+from tests.ledger.script import AUDITORS, SAMPLE_ONLY, LedgerScript
+
+FIRST_AUDITOR, SECOND_AUDITOR, THIRD_AUDITOR = AUDITORS
+
+
+def interpret_ledger(script):
+    """Return the checker's last state. Without replies, its own rules decide every effect."""
+    ledger = [decode(entry, entries.Entry) for entry in script.encoded_entries]
+    effects = ObservedEffects(ledger, [], script.state.convictions.values())
+    timeline, log = Timeline(script.keyed_run.run), ViolationLog()
+    interpreter = LedgerInterpreter(timeline, effects, log)
+    for encoded_entry, entry in zip(script.encoded_entries, ledger, strict=True):
+        interpreter.apply_entry(encoded_entry, entry)
+    assert log.violations == []
+    return timeline.states[-1]
+
+
+def complete_audits(script, auditor_index):
+    script.assign_audits([auditor_index])
+    for audit in list(script.state.audits.values()):
+        script.pass_audit(audit)
+
+
+def check_finalization(script, expected_final_round):
+    script.time_ms += script.state.policy.window_ms
+    script.append(entries.Finalize(script.state.rounds[1].seal_index))
+    assert script.state.final_round == expected_final_round
+    assert interpret_ledger(script).final.round_number == expected_final_round
+
+
+@pytest.mark.parametrize("is_repeated", [False, True])
+def test_late_pass_of_the_first_audit_is_no_repeat(is_repeated):
+    script = LedgerScript(audit={"repeat_ppm": MILLION})
+    script.run_rounds()
+    [audit] = script.state.audits.values()
+    script.assign_audits([FIRST_AUDITOR])
+    script.time_ms += script.state.policy.window_ms
+    complete_audits(script, SECOND_AUDITOR)
+    script.reveal_beacon()
+    script.pass_audit(audit, FIRST_AUDITOR)
+    if is_repeated:
+        complete_audits(script, THIRD_AUDITOR)
+        script.convict_participant(SECOND_AUDITOR)
+        complete_audits(script, FIRST_AUDITOR)
+    check_finalization(script, int(is_repeated))
+
+
+@pytest.mark.parametrize("is_repeated", [False, True])
+def test_kept_pass_is_repeated_after_an_amendment_and_a_conviction(is_repeated):
+    script = LedgerScript(audit={"sample_ppm": MILLION})
+    script.run_rounds()
+    complete_audits(script, FIRST_AUDITOR)
+    script.convict_participant(0)
+    script.apply_order(AmendAuditPolicy(replace(SAMPLE_ONLY, repeat_ppm=MILLION)))
+    script.open_round()
+    script.close_round()
+    script.convict_participant(THIRD_AUDITOR)
+    script.time_ms += script.state.policy.window_ms
+    script.reveal_beacon()
+    if is_repeated:
+        complete_audits(script, SECOND_AUDITOR)
+    check_finalization(script, int(is_repeated))
+
+
+def test_pass_outside_the_sample_does_not_lift_the_backlog_bound():
+    script = LedgerScript(backlog_bound=1)
+    script.run_rounds()
+    header = script.get_header(1, next(iter(script.state.rounds[1].unselected_hosts)))
+    script.apply(script.build_challenge(FIRST_AUDITOR, header, "fake"))
+    script.reexecute_header(header)
+    script.expect_rejection(entries.OpenRound(2), "backlog bound")
+    assert interpret_ledger(script).last_opened_round == 1
+    complete_audits(script, SECOND_AUDITOR)
+    script.open_round()
+    assert interpret_ledger(script).last_opened_round == 2
