@@ -63,3 +63,11 @@ circular waits. The second appeared only after the first was fixed.
 
 Rewriting a final round needs space for a second copy, so an aggregator now reserves two rounds instead
 of one. That wait was found by reading. Superseded updates stay until their round is final.
+
+## Recovery from the archive
+
+A group that lost every copy of an archived round's result file could not use the archive: the deltas
+and the blocks' digests existed only on its disks. Both are now archived too, and are read when no peer
+has them. A delta is verified against the ledger, and an index against its checksum and the commit.
+Deriving them from the blocks would need no new objects, but a download of the whole round, and for the
+delta an optimizer state that only a replay from round 1 gives.

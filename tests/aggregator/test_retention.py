@@ -7,6 +7,10 @@ from tests.aggregator.cluster import Cluster, MemoryArchive, run_simulated
 from tests.simulation.loop import wait_until
 
 
+def list_block_keys(keys):
+    return [key for key in keys if key.rpartition("/")[2].isdigit()]
+
+
 async def wait_until_archived(cluster):
     await cluster.wait_for_history()
     await wait_until(
@@ -41,7 +45,7 @@ async def test_each_round_is_archived_once_and_stays_readable():
     cluster.start_node(1)
     await wait_until_archived(cluster)
     assert not archive.read_keys
-    assert len(archive.written_keys) == len(archive.objects) == 5
+    assert len(list_block_keys(archive.written_keys)) == len(list_block_keys(archive.objects)) == 5
     for index in cluster.indexes:
         await cluster.check_all_rounds(index)
     await cluster.check_updates(0, 2, offset=7, max_bytes=100)
@@ -67,7 +71,7 @@ async def test_other_members_upload_for_a_dead_one():
     cluster.crash_node(1)
     await cluster.run_rounds(3, is_finalized=True)
     await wait_until_archived(cluster)
-    assert len(cluster.archive.written_keys) == 3
+    assert len(list_block_keys(cluster.archive.written_keys)) == 3
 
 
 @run_simulated
@@ -89,7 +93,53 @@ async def test_a_damaged_archive_object_is_not_served():
     cluster = await Cluster(archive=MemoryArchive()).start()
     await cluster.run_rounds(1, is_finalized=True)
     await wait_until_archived(cluster)
-    [(key, data)] = cluster.archive.objects.items()
-    cluster.archive.objects[key] = bytes(len(data))
+    [key] = list_block_keys(cluster.archive.objects)
+    cluster.archive.objects[key] = bytes(len(cluster.archive.objects[key]))
     with pytest.raises(UnavailableError):
         await cluster.check_updates(0, 1)
+
+
+def wipe_group(cluster):
+    for index in cluster.indexes:
+        cluster.crash_node(index)
+        cluster.disks[index].wipe()
+    for index in cluster.indexes:
+        cluster.start_node(index)
+
+
+def damage_result_files(cluster):
+    for index in cluster.indexes:
+        for name in cluster.list_files(index, ".result"):
+            cluster.disks[index].flip_bit(name, offset=0)
+
+
+@pytest.mark.parametrize("group", [(0,), (0, 1, 2)])
+@pytest.mark.parametrize("lose_data", [wipe_group, damage_result_files])
+@run_simulated
+async def test_rounds_that_every_member_lost_are_recovered_from_the_archive(lose_data, group):
+    cluster = await Cluster(stripe_groups=(group,), archive=MemoryArchive()).start()
+    await cluster.run_rounds(3, is_finalized=True)
+    await wait_until_archived(cluster)
+    lose_data(cluster)
+    await asyncio.sleep(2 * cluster.settings.scrub_interval_ms / 1000)
+    await cluster.wait_until_ready()
+    await cluster.run_rounds(1, is_finalized=True)
+    await wait_until_archived(cluster)
+    for index in cluster.indexes:
+        await cluster.check_all_rounds(index)
+
+
+@pytest.mark.parametrize("object_name", ["index", "delta-"])
+@run_simulated
+async def test_a_damaged_archive_object_is_not_recovered(object_name):
+    cluster = await Cluster(archive=MemoryArchive()).start()
+    await cluster.run_rounds(1, is_finalized=True)
+    await wait_until_archived(cluster)
+    objects = cluster.archive.objects
+    [(key, data)] = [item for item in objects.items() if object_name in item[0]]
+    objects[key] = data[:-1] + bytes([data[-1] ^ 1])
+    wipe_group(cluster)
+    await asyncio.sleep(30)
+    assert cluster.get_metric(0, "incomplete_final_rounds") == 1
+    objects[key] = data
+    await cluster.wait_for_history()

@@ -1,4 +1,4 @@
-"""Moves the updates of final rounds to the archive.
+"""Moves the updates of final rounds to the archive, with a copy of their result files.
 
 Every member compares the archive's bytes with its own before it deletes them. One member, chosen
 by round number, uploads; the others do so only if an object stays missing or wrong.
@@ -8,9 +8,9 @@ import asyncio
 
 from roundledger.protocol.digests import Digest, hash_object
 from roundledger.protocol.replies import UnavailableError
-from roundledger.server.aggregator.archive import ARCHIVE_BLOCK_BYTES, Archive
+from roundledger.server.aggregator.archive import ARCHIVE_BLOCK_BYTES, Archive, format_block_name
 from roundledger.server.aggregator.history import HistoryKeeper
-from roundledger.server.aggregator.history_store import FinalIndex, Location
+from roundledger.server.aggregator.history_store import FinalIndex, Location, build_result_objects
 from roundledger.server.aggregator.states import StateStore
 from roundledger.server.aggregator.stripe import Stripe
 
@@ -50,9 +50,10 @@ class Archiver:
         if index.location is not Location.ARCHIVED:
             if not await self._copy_blocks(index):
                 return
-            del self._progress_times[round_number]
-            digests = tuple(self._block_digests.pop(round_number))
+            digests = tuple(self._block_digests[round_number])
             index = FinalIndex(index.commit, Location.ARCHIVED, block_digests=digests)
+            await self._copy_result(index)
+            del self._progress_times[round_number], self._block_digests[round_number]
         async with history.write_lock:
             await history.write_result(index, await history.read_deltas(round_number))
             await history.delete_other_copies(index)
@@ -68,7 +69,7 @@ class Archiver:
         digests = self._block_digests.setdefault(round_number, [])
         total_bytes = index.commit.update_count * stripe.payload_bytes
         for start in range(len(digests) * ARCHIVE_BLOCK_BYTES, total_bytes, ARCHIVE_BLOCK_BYTES):
-            key = stripe.history.format_archive_key(round_number, len(digests))
+            key = stripe.history.format_archive_key(round_number, format_block_name(len(digests)))
             await stripe.wait_for_distribution()
             archived = await self._archive.read_object(key)
             if archived is None and not is_uploader:
@@ -92,6 +93,18 @@ class Archiver:
             if await asyncio.to_thread(stripe_sum.compute_digest) != commit.result.aggregate:
                 stripe.record_damage(commit.round_number)
                 raise UnavailableError(f"the local copy of {key} differs from its commit")
-        await self._archive.write_object(key, block)
-        if await self._archive.read_object(key) != block:
+        await self._write_verified(key, block)
+
+    async def _copy_result(self, index: FinalIndex) -> None:
+        """Any member uploads these few objects, from which a whole group can be restored."""
+        history, round_number = self._stripe.history, index.commit.round_number
+        objects = build_result_objects(index, await history.read_deltas(round_number))
+        for name, data in objects.items():
+            key = history.format_archive_key(round_number, name)
+            if await self._archive.read_object(key) != data:
+                await self._write_verified(key, data)
+
+    async def _write_verified(self, key: str, data: bytes) -> None:
+        await self._archive.write_object(key, data)
+        if await self._archive.read_object(key) != data:
             raise UnavailableError(f"archive object {key} differs from what was just written")

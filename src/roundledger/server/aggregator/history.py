@@ -1,4 +1,4 @@
-"""Gives every final round its permanent files, from this disk or from the group.
+"""Gives every final round its permanent files, from this disk, the group or the archive.
 
 A round that has just become final, one that a wiped disk lacks and one that the scrubber found
 damaged are all members of `Stripe.incomplete_rounds`, and are completed in the same way.
@@ -157,15 +157,18 @@ class HistoryKeeper:
         return ()
 
     async def _copy_archived_index(self, commit: StripeCommit) -> FinalIndex | None:
-        """Return a peer's index of an archived round of which this disk has no file.
+        """Return the index of an archived round of which this disk has no index and no updates.
 
         Otherwise a replacement machine would download the whole archive, only to delete it.
         """
         stripe, history, number = self._stripe, self._stripe.history, commit.round_number
         if not history.archive or number in stripe.rounds.list_rounds():
             return None
-        names = (history.format_name(number, kind) for kind in (RESULT_SUFFIX, *LOCAL_LOCATIONS))
+        names = (history.format_name(number, kind) for kind in LOCAL_LOCATIONS)
         if not (await history.list_names(number)).isdisjoint(names):
+            return None
+        with suppress(StorageError):
+            await history.read_index(number)
             return None
         request = IndexRequest(stripe.index, number)
         for name in stripe.peers.sort_by_health(stripe.peers.peer_names):
@@ -173,7 +176,7 @@ class HistoryKeeper:
                 index = await stripe.peers.call(name, FETCH_INDEX, request)
                 if index.commit == commit and index.location is Location.ARCHIVED:
                     return index
-        return None
+        return await history.find_archived_index(commit)
 
     async def _collect_deltas(self, commit: StripeCommit) -> dict[Digest, bytes]:
         stripe, round_number = self._stripe, commit.round_number
@@ -190,7 +193,12 @@ class HistoryKeeper:
         stripe = self._stripe
         with suppress(StorageError):
             return bytes(stripe.deltas.get(digest) or await stripe.read_delta(round_number, digest))
-        return await stripe.peers.fetch_object(round_number, digest)
+        try:
+            return await stripe.peers.fetch_object(round_number, digest)
+        except RequestError:
+            if delta := await stripe.history.find_archived_delta(round_number, digest):
+                return delta
+            raise
 
     async def _write_compacted(
         self, commit: StripeCommit, temporary_name: str, *, uses_local_copy: bool

@@ -11,10 +11,16 @@ from enum import StrEnum
 from functools import partial
 
 from roundledger.protocol.checkpoints import StripeResult
-from roundledger.protocol.digests import Digest, hash_object
+from roundledger.protocol.digests import DIGEST_BYTES, Digest, hash_object
 from roundledger.protocol.encoding import Record, Unsigned, decode, encode
 from roundledger.protocol.replies import UnavailableError
-from roundledger.server.aggregator.archive import ARCHIVE_BLOCK_BYTES, Archive
+from roundledger.server.aggregator.archive import (
+    ARCHIVE_BLOCK_BYTES,
+    INDEX_OBJECT_NAME,
+    Archive,
+    format_block_name,
+    format_delta_name,
+)
 from roundledger.server.aggregator.round_store import Extent, read_extents
 from roundledger.server.caching import LruCache, SingleFlight
 from roundledger.storage.disk import DamagedRecordError, Disk, StorageError
@@ -64,6 +70,13 @@ class _Deltas(Record, frozen=True):
     items: tuple[tuple[Digest, bytes], ...]
 
 
+def build_result_objects(index: FinalIndex, deltas: dict[Digest, bytes]) -> dict[str, bytes]:
+    """Return the archive's copy of a result file, by object name and in order of upload."""
+    objects = {format_delta_name(digest): delta for digest, delta in deltas.items()}
+    encoded_index = encode(index)
+    return {**objects, INDEX_OBJECT_NAME: hash_object(encoded_index) + encoded_index}
+
+
 class HistoryStore:
     def __init__(
         self,
@@ -86,8 +99,8 @@ class HistoryStore:
     def format_name(self, round_number: int, suffix: str) -> str:
         return f"{self._format_directory(round_number)}/{round_number:010}.{suffix}"
 
-    def format_archive_key(self, round_number: int, block_index: int) -> str:
-        return f"{self._archive_prefix}/{round_number:010}/{block_index:06}"
+    def format_archive_key(self, round_number: int, object_name: str) -> str:
+        return f"{self._archive_prefix}/{round_number:010}/{object_name}"
 
     async def list_names(self, round_number: int) -> set[str]:
         """Return the full names of the files in the directory of `round_number`."""
@@ -110,6 +123,18 @@ class HistoryStore:
             if index.location is Location.ARCHIVED:
                 return await self._read_archived_updates(index, start, stop)
             return await asyncio.to_thread(self._read_local_updates, index, start, stop)
+
+    async def find_archived_index(self, commit: StripeCommit) -> FinalIndex | None:
+        """Return None unless the archive has an intact index of `commit`."""
+        data = await self._read_archive_object(commit.round_number, INDEX_OBJECT_NAME)
+        if hash_object(data[DIGEST_BYTES:]) != data[:DIGEST_BYTES]:
+            return None
+        index = decode(data[DIGEST_BYTES:], FinalIndex)
+        return index if index.commit == commit else None
+
+    async def find_archived_delta(self, round_number: int, digest: Digest) -> bytes | None:
+        delta = await self._read_archive_object(round_number, format_delta_name(digest))
+        return delta if await asyncio.to_thread(hash_object, delta) == digest else None
 
     async def write_result(self, index: FinalIndex, deltas: dict[Digest, bytes]) -> None:
         def write_file() -> None:
@@ -158,13 +183,18 @@ class HistoryStore:
     async def _read_archived_updates(self, index: FinalIndex, start: int, stop: int) -> bytes:
         parts = []
         for block_index in range(start // ARCHIVE_BLOCK_BYTES, -(-stop // ARCHIVE_BLOCK_BYTES)):
-            key = self.format_archive_key(index.commit.round_number, block_index)
+            key = self.format_archive_key(index.commit.round_number, format_block_name(block_index))
             block = self._blocks.get(key) or await self._block_reads.compute(
                 key, partial(self._read_block, key, index.block_digests[block_index])
             )
             position = block_index * ARCHIVE_BLOCK_BYTES
             parts.append(block[max(0, start - position) : stop - position])
         return b"".join(parts)
+
+    async def _read_archive_object(self, round_number: int, object_name: str) -> bytes:
+        """Return the unverified bytes, which are empty without the object or an archive."""
+        key = self.format_archive_key(round_number, object_name)
+        return (await self.archive.read_object(key) if self.archive else None) or b""
 
     async def _read_block(self, key: str, digest: Digest) -> bytes:
         if self.archive is None:
