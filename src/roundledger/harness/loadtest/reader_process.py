@@ -1,12 +1,13 @@
-"""A process that runs its share of a scenario's readers until SIGTERM."""
+"""The processes that each run a share of a scenario's readers until SIGTERM."""
 
 import asyncio
 import itertools
+import os
 import signal
 import sys
 import time
-from collections.abc import Iterator
-from contextlib import suppress
+from collections.abc import AsyncIterator, Iterator, Sequence
+from contextlib import ExitStack, asynccontextmanager, suppress
 from enum import StrEnum
 from pathlib import Path
 
@@ -21,14 +22,17 @@ from roundledger.harness.loadtest.history import iterate_records, write_records
 from roundledger.harness.loadtest.plan import LoadPlan, read_plan
 from roundledger.harness.loadtest.recording import CallLog, RecordingTransport
 from roundledger.harness.loadtest.scenario import ReaderGroup
+from roundledger.harness.fleet import FleetError
+from roundledger.harness.processes import start_child
 from roundledger.network.http_transport import HttpTransport
-from roundledger.network.runtime import tune_garbage_collector
+from roundledger.network.runtime import count_usable_cores, tune_garbage_collector
 from roundledger.network.tls import ServerTrust
 from roundledger.protocol.api.reads import Status
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import RequestError
 
 LATENCIES_DIRECTORY = "latencies"
+READERS_PER_PROCESS = 400
 # The standard deviation of the logarithm of a reader's rate.
 ACTIVITY_SPREAD = 1.0
 # Small, so that a read of the lineage spans requests and can span a rollback.
@@ -60,6 +64,7 @@ class ReadLatency(Struct, frozen=True, array_like=True, gc=False):
     """The time of one operation, with its retries and failovers."""
 
     operation: Operation
+    start_seconds: float
     seconds: float
     has_capped_link: bool
 
@@ -100,7 +105,8 @@ class _LoadReader:
 
     def _record_latency(self, operation: Operation, start_seconds: float) -> None:
         is_capped = self._group.download_bytes_per_second is not None
-        self._latencies.append(ReadLatency(operation, time.monotonic() - start_seconds, is_capped))
+        seconds = time.monotonic() - start_seconds
+        self._latencies.append(ReadLatency(operation, start_seconds, seconds, is_capped))
 
     def _choose_operation(self, status: Status) -> Operation:
         if self._random.random() < self._group.download_rate:
@@ -172,6 +178,34 @@ async def _run_readers(directory: Path, process_index: int, process_count: int) 
         await stop_event.wait()
     log.flush()
     write_records(directory / LATENCIES_DIRECTORY / f"{process_index}.bin", latencies)
+
+
+@asynccontextmanager
+async def run_reader_processes(
+    plan: LoadPlan, directory: Path, log_path: Path, cores: Sequence[int]
+) -> AsyncIterator[None]:
+    """Run the readers during the block, on any core if `cores` is empty."""
+    reader_count = sum(group.count for group in plan.scenario.readers)
+    process_count = min(-(-reader_count // READERS_PER_PROCESS), len(cores) or count_usable_cores())
+    processes = []
+    with ExitStack() as stack:
+        for index in range(process_count):
+            arguments = [str(directory), str(index), str(process_count)]
+            process = start_child(__name__, arguments, log_path=log_path, use_pipes=True)
+            processes.append(process)
+            stack.enter_context(process.stdin)
+            stack.enter_context(process.stdout)
+            stack.callback(process.kill)
+            if cores:
+                os.sched_setaffinity(process.pid, cores)
+        for process in processes:
+            await asyncio.to_thread(process.stdout.readline)
+        yield
+        for process in processes:
+            process.send_signal(signal.SIGTERM)
+        for process in processes:
+            if await process.wait_for_exit():
+                raise FleetError(f"a reader process failed; see {log_path}")
 
 
 if __name__ == "__main__":

@@ -11,7 +11,7 @@ from msgspec import Struct
 
 from roundledger.harness.loadtest.history import FaultRecord, Summary
 from roundledger.harness.loadtest.plan import LoadPlan
-from roundledger.harness.loadtest.reader_process import iterate_latencies
+from roundledger.harness.loadtest.reader_process import ReadLatency, iterate_latencies
 from roundledger.harness.loadtest.scenario import LedgerEvent
 from roundledger.harness.loadtest.timeline import TimedEvent, Timeline
 from roundledger.ledger.state import LedgerState
@@ -39,6 +39,14 @@ class FaultReport(Struct, frozen=True):
     next_commit_seconds: float | None
 
 
+class SteadyState(Struct, frozen=True):
+    """From the first finalization to the last commit: rounds run, and every read has a subject."""
+
+    seconds: float
+    round_seconds: Distribution
+    read_seconds: dict[str, Distribution | None]
+
+
 class LoadReport(Struct, frozen=True):
     goodput: float
     due_slots: int
@@ -58,6 +66,7 @@ class LoadReport(Struct, frozen=True):
     turnaround_outside_faults_seconds: Distribution | None
     # By operation, for readers whose link has no cap.
     read_seconds: dict[str, Distribution | None]
+    steady_state: SteadyState | None
     rollbacks: list[RollbackReport]
     faults: list[FaultReport]
     # The indexes of the scenario's faults whose event never occurred.
@@ -98,6 +107,7 @@ def build_report(observed: Observations, history: Path, violations: list[str]) -
     slot_share = 1 - lost_counts.total() / due_count if due_count else 0
     violations = [*violations, *observed.node_problems]
     turnarounds = _list_turnarounds(observed)
+    latencies = list(iterate_latencies(history))
     return LoadReport(
         goodput=0 if violations else round(slot_share * round_rate, 4),
         due_slots=due_count,
@@ -109,10 +119,7 @@ def build_report(observed: Observations, history: Path, violations: list[str]) -
         convicted_participants=sorted(observed.state.convictions),
         violations=len(violations),
         violation_messages=violations[:MAX_LISTED_VIOLATIONS],
-        round_seconds=summarize_distribution(
-            later.observed_seconds - earlier.observed_seconds
-            for earlier, later in itertools.pairwise(commits)
-        ),
+        round_seconds=_summarize_intervals(commits),
         finality_lag_seconds=summarize_distribution(
             item.observed_seconds - commit_times[item.round_number]
             for item in timeline.list_events(LedgerEvent.FINALIZE)
@@ -121,7 +128,8 @@ def build_report(observed: Observations, history: Path, violations: list[str]) -
         turnaround_outside_faults_seconds=summarize_distribution(
             end - start for start, end in turnarounds if not _overlaps_fault(observed, start, end)
         ),
-        read_seconds=_summarize_reads(history),
+        read_seconds=_summarize_reads(latencies),
+        steady_state=_summarize_steady_state(timeline, latencies),
         rollbacks=_list_rollbacks(observed, commits),
         faults=[_describe_fault(fault, commits) for fault in summary.faults],
         skipped_faults=observed.skipped_faults,
@@ -178,9 +186,29 @@ def _overlaps_fault(observed: Observations, start_seconds: float, end_seconds: f
     )
 
 
-def _summarize_reads(history: Path) -> dict[str, Distribution | None]:
+def _summarize_intervals(events: Sequence[TimedEvent]) -> Distribution | None:
+    return summarize_distribution(
+        later.observed_seconds - earlier.observed_seconds
+        for earlier, later in itertools.pairwise(events)
+    )
+
+
+def _summarize_steady_state(
+    timeline: Timeline, latencies: Iterable[ReadLatency]
+) -> SteadyState | None:
+    events = timeline.list_events(LedgerEvent.COMMIT, LedgerEvent.FINALIZE)
+    steady_events = itertools.dropwhile(lambda item: item.event is LedgerEvent.COMMIT, events)
+    commits = [item for item in steady_events if item.event is LedgerEvent.COMMIT]
+    if not (round_seconds := _summarize_intervals(commits)):
+        return None
+    start, end = commits[0].observed_seconds, commits[-1].observed_seconds
+    reads = _summarize_reads(item for item in latencies if start <= item.start_seconds < end)
+    return SteadyState(round(end - start, 4), round_seconds, reads)
+
+
+def _summarize_reads(latencies: Iterable[ReadLatency]) -> dict[str, Distribution | None]:
     samples = defaultdict(list)
-    for latency in iterate_latencies(history):
+    for latency in latencies:
         if not latency.has_capped_link:
             samples[latency.operation.value].append(latency.seconds)
     return {name: summarize_distribution(samples[name]) for name in sorted(samples)}

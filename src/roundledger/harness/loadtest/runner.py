@@ -1,9 +1,8 @@
 """Runs a scenario from start to report."""
 
 import asyncio
-import signal
-from collections.abc import AsyncIterator, Callable
-from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from collections.abc import Callable, Sequence
+from contextlib import AsyncExitStack, suppress
 from pathlib import Path
 from random import Random
 
@@ -16,9 +15,10 @@ from roundledger.client.session import Session
 from roundledger.concurrency import TaskScope
 from roundledger.harness.behaviors.base import FakeCreated
 from roundledger.harness.checker import check_history
-from roundledger.harness.fleet import Fleet, FleetError, choose_process_count
+from roundledger.harness.fleet import Fleet, choose_process_count
 from roundledger.harness.fleet_messages import FleetEvent, FleetSettings
-from roundledger.harness.loadtest import history, participant_process, reader_process
+from roundledger.harness.loadtest import history, participant_process
+from roundledger.harness.loadtest.reader_process import run_reader_processes
 from roundledger.harness.loadtest.director import Director, check_targets
 from roundledger.harness.loadtest.history import FaultRecord, ParticipantTruth, write_records
 from roundledger.harness.loadtest.inspection import find_unrepaired_copies, list_recovered_targets
@@ -30,10 +30,8 @@ from roundledger.harness.loadtest.report import LoadReport, Observations, build_
 from roundledger.harness.loadtest.scenario import Scenario
 from roundledger.harness.loadtest.timeline import Timeline
 from roundledger.harness.observer import LedgerObserver
-from roundledger.harness.processes import start_child
 from roundledger.harness.scripted import ParticipantSpec
 from roundledger.network.http_transport import HttpTransport
-from roundledger.network.runtime import count_usable_cores
 from roundledger.owner.creation import create_run
 from roundledger.owner.placement import plan_placement
 from roundledger.owner.signing import Owner
@@ -46,7 +44,6 @@ from roundledger.verify.export_directory import ExportDirectory
 
 HISTORY_DIRECTORY = "history"
 EXPORT_DIRECTORY = "export"
-READERS_PER_PROCESS = 400
 # The observer times the ledger's events, so it leaves a silent replica after twice this long.
 OBSERVER_WAIT_MS = 100
 FINAL_READ_TIMEOUT_MS = 60_000
@@ -64,9 +61,13 @@ def run_scenario(
     *,
     text: bytes | None = None,
     is_cluster_running: bool = False,
+    reader_cores: Sequence[int] = (),
     report_progress: Callable[[str], None] = lambda message: None,
 ) -> LoadReport:
-    """Create a run in `directory` and start its nodes, unless `is_cluster_running`."""
+    """Create a run in `directory` and start its nodes, unless `is_cluster_running`.
+
+    With `reader_cores`, the readers run on those cores only.
+    """
     history_directory = directory / HISTORY_DIRECTORY
     if history_directory.exists():
         raise ConfigurationError(f"{history_directory} already exists; a run takes one load test")
@@ -82,7 +83,7 @@ def run_scenario(
         owner = create_scenario_run(scenario, directory, text)
         node_faults = NodeFaults(directory, scenario.faults, Random(scenario.seed))
     compile_kernels([owner.run.manifest.recipe.update_codec])
-    observed = uvloop.run(_run_load(scenario, owner, node_faults, report_progress))
+    observed = uvloop.run(_run_load(scenario, owner, node_faults, reader_cores, report_progress))
     report_progress("checking the history")
     violations = [str(violation) for violation in check_history(history_directory)]
     return build_report(observed, history_directory, violations)
@@ -92,6 +93,7 @@ async def _run_load(
     scenario: Scenario,
     owner: Owner,
     node_faults: NodeFaults | None,
+    reader_cores: Sequence[int],
     report_progress: Callable[[str], None],
 ) -> Observations:
     async with AsyncExitStack() as stack:
@@ -102,7 +104,8 @@ async def _run_load(
             urls, trust = owner.directory.read_urls().urls, owner.directory.read_trust()
             transport = await stack.enter_async_context(HttpTransport(urls, trust))
             await _check_running_cluster(scenario, owner, transport)
-        return await _LoadTest(scenario, owner, transport, node_faults, report_progress).run()
+        load_test = _LoadTest(scenario, owner, transport, node_faults, report_progress)
+        return await load_test.run(reader_cores)
 
 
 async def _check_running_cluster(scenario: Scenario, owner: Owner, transport: Transport) -> None:
@@ -156,8 +159,8 @@ class _LoadTest:
         self._fake_headers: dict[Header, None] = {}
         self._weights_times: dict[tuple[int, int], float] = {}
 
-    async def run(self) -> Observations:
-        fault_records = await self._run_clients()
+    async def run(self, reader_cores: Sequence[int]) -> Observations:
+        fault_records = await self._run_clients(reader_cores)
         faults, observer = tuple(fault_records.values()), self._observer
         self._report_progress("exporting the run and inspecting the nodes")
         observer.reader.session.retry_timeout_ms = FINAL_READ_TIMEOUT_MS
@@ -199,7 +202,7 @@ class _LoadTest:
                 key = (slot.round_number, slot.host_index)
                 self._weights_times.setdefault(key, item.time_seconds)
 
-    async def _run_clients(self) -> dict[int, FaultRecord]:
+    async def _run_clients(self, reader_cores: Sequence[int]) -> dict[int, FaultRecord]:
         plan, logs_path = self._plan, self._directory.logs_path
         indexes = [index for _, group_indexes in plan.list_groups() for index in group_indexes]
         event_names = frozenset({FakeCreated.__name__, WeightsLoaded.__name__})
@@ -213,7 +216,8 @@ class _LoadTest:
             worker_command=[participant_process.__name__, str(self._history)],
         )
         self._report_progress("starting the clients")
-        async with fleet, _run_readers(plan, self._history, logs_path), TaskScope() as scope:
+        readers = run_reader_processes(plan, self._history, logs_path / "readers.log", reader_cores)
+        async with fleet, readers, TaskScope() as scope:
             scope.create_task(self._observer.run())
             director = Director(
                 plan,
@@ -301,26 +305,3 @@ def _list_truths(plan: LoadPlan) -> tuple[ParticipantTruth, ...]:
         for group, indexes in plan.list_groups()
         for index in indexes
     )
-
-
-@asynccontextmanager
-async def _run_readers(plan: LoadPlan, directory: Path, logs_path: Path) -> AsyncIterator[None]:
-    reader_count = sum(group.count for group in plan.scenario.readers)
-    process_count = min(-(-reader_count // READERS_PER_PROCESS), count_usable_cores())
-    log_path, processes = logs_path / "readers.log", []
-    async with AsyncExitStack() as stack:
-        for index in range(process_count):
-            arguments = [str(directory), str(index), str(process_count)]
-            module = reader_process.__name__
-            processes.append(start_child(module, arguments, log_path=log_path, use_pipes=True))
-            stack.enter_context(processes[-1].stdin)
-            stack.enter_context(processes[-1].stdout)
-            stack.callback(processes[-1].kill)
-        for process in processes:
-            await asyncio.to_thread(process.stdout.readline)
-        yield
-        for process in processes:
-            process.send_signal(signal.SIGTERM)
-        for process in processes:
-            if await process.wait_for_exit():
-                raise FleetError(f"a reader process failed; see {log_path}")
