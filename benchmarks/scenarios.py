@@ -24,7 +24,9 @@ def create_scenario_parser(description: str | None, file_name: str) -> argparse.
 def measure_scenario(scenario: Scenario, reader_cores: Sequence[int] = ()) -> LoadReport:
     """Run `scenario` in a temporary directory. Exit unless every round and fault took place."""
     with tempfile.TemporaryDirectory(prefix="roundledger-benchmark-") as directory:
-        report = run_scenario(scenario, Path(directory), reader_cores=reader_cores, report_progress=print_progress)
+        report = run_scenario(
+            scenario, Path(directory), reader_cores=reader_cores, report_progress=print_progress
+        )
     if report.skipped_faults or report.final_rounds != scenario.run.rounds.last_round:
         raise SystemExit(f"the scenario did not complete: {report}")
     return report

@@ -117,8 +117,10 @@ class Fixture:
 
 
 @asynccontextmanager
-async def start_http(tls_context=None, trust=TRUST, transport_options=None, **settings):
-    service = EchoService()
+async def start_http(
+    tls_context=None, trust=TRUST, transport_options=None, service=None, **settings
+):
+    service = service or EchoService()
     server = HttpServer(service, HttpSettings(**settings))
     async with run_server(server, tls_context) as port:
         urls = {"replica-0": f"{'https' if tls_context else 'http'}://127.0.0.1:{port}"}

@@ -16,7 +16,14 @@ from roundledger.network.fair_share import FairShare
 from roundledger.network.http_objects import SEGMENT_BYTES
 from roundledger.network.peer_server import PeerServer
 from roundledger.network.settings import PeerSettings
-from roundledger.protocol.api.stripes import GET_DATASET_CHUNK, ByteRange, DatasetRead
+from roundledger.protocol.api.stripes import (
+    GET_DATASET_CHUNK,
+    GET_DELTA,
+    GET_WEIGHTS,
+    ByteRange,
+    DatasetRead,
+    ObjectRead,
+)
 from roundledger.protocol.encoding import encode
 from tests.network.support import (
     DIGEST,
@@ -244,6 +251,25 @@ def test_download_bytes(open_connections, caplog):
 
     uvloop.run(scenario())
     assert not caplog.records
+
+
+def test_slow_readers_that_hold_all_download_bytes_do_not_delay_deltas(open_connections):
+    async def read_object(read):
+        data = memoryview(OBJECTS[0])
+        return ByteRange(data[read.offset :][: read.max_bytes], len(data))
+
+    async def scenario():
+        service = EchoService()
+        service.bind(GET_WEIGHTS, read_object)
+        service.bind(GET_DELTA, read_object)
+        async with start_http(service=service, max_download_bytes=SEGMENT_BYTES) as fixture:
+            request = build_request("GET", f"/v1/stripes/0/rounds/1/weights/{DIGEST.hex()}")
+            open_connections(fixture.port, 2, request)
+            await wait_until(lambda: fixture.get_metric("download_bytes") == SEGMENT_BYTES)
+            reply = await fixture.call(GET_DELTA, ObjectRead(0, 1, DIGEST))
+            assert bytes(reply.data) == OBJECTS[0]
+
+    uvloop.run(scenario())
 
 
 def test_slow_downloads_do_not_retain_whole_objects(open_connections):

@@ -11,15 +11,21 @@ from contextlib import ExitStack, suppress
 import pytest
 import uvloop
 
-from roundledger.network import http_server
+from roundledger.concurrency import TaskScope
+from roundledger.network import http_connections, http_server
 from roundledger.network.certificates import RunAuthority
 from roundledger.network.scheduler import FairScheduler
 from roundledger.network.tls import get_client_context
+from roundledger.protocol.api.stripes import GET_DATASET_CHUNK, DatasetRead
 from tests.network.support import (
+    DIGEST,
+    ECHO,
     GET_ITEM,
+    OBJECTS,
     OWNER_SEED,
     RUN_ID,
     TRUST,
+    Echo,
     EchoService,
     ItemRead,
     start_http,
@@ -103,7 +109,7 @@ def test_expensive_replies_are_encoded_in_separate_iterations(monkeypatch, is_lo
 
         def encode_slowly(reply):
             counter.record_event()
-            block_event_loop(http_server.ADDRESS_MS_PER_ITERATION)
+            block_event_loop(http_connections.ADDRESS_MS_PER_ITERATION)
             return encode(reply)
 
         async def handle_read(service, request):
@@ -122,6 +128,20 @@ def test_expensive_replies_are_encoded_in_separate_iterations(monkeypatch, is_lo
             assert await replies == requests
         assert list(counter.counts.values()) == [1] * 20
 
+    uvloop.run(scenario())
+
+
+def test_round_traffic_passes_readers_that_wait_for_their_turn(monkeypatch):
+    async def scenario():
+        async with start_http() as fixture, TaskScope() as scope:
+            read = scope.create_task(fixture.call(GET_ITEM, ItemRead(0)))
+            await wait_until(lambda: fixture.get_metric("requests_total") == 1)
+            assert await fixture.call(ECHO, Echo()) == Echo()
+            chunk = await fixture.call(GET_DATASET_CHUNK, DatasetRead(DIGEST, 1))
+            assert chunk.data == OBJECTS[1]
+            assert not read.done()
+
+    monkeypatch.setattr(http_connections, "READER_REQUESTS_PER_ITERATION", 0)
     uvloop.run(scenario())
 
 

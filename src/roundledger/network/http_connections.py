@@ -11,6 +11,7 @@ import httptools
 from roundledger.network.fair_share import FairShare
 from roundledger.network.http_stream import WRITE_CHUNK_BYTES, HttpStream, MalformedHttpError
 from roundledger.network.listener import ConnectionPermit
+from roundledger.network.scheduler import FairScheduler
 from roundledger.network.settings import HttpSettings
 from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.replies import UnavailableError
@@ -23,7 +24,19 @@ _RATE_WAIT_MS = 1500
 BUFFER_BYTES = 2048
 # Bodies up to this size have their own share, so that they never wait behind bulk transfers.
 SMALL_BODY_BYTES = 64 * 1024
+# Between these batches, the event loop serves other nodes and hands work to the disk.
+ROUND_REQUESTS_PER_ITERATION = 32
+READER_REQUESTS_PER_ITERATION = 16
+ADDRESS_MS_PER_ITERATION = 5
 _STATUS_LINES = {item.value: f"HTTP/1.1 {item.value} {item.phrase}".encode() for item in HTTPStatus}
+
+
+class TrafficClass:
+    """The resources for which the requests of rounds and those of readers queue separately."""
+
+    def __init__(self, settings: HttpSettings, requests_per_iteration: int) -> None:
+        self.scheduler = FairScheduler(requests_per_iteration, ADDRESS_MS_PER_ITERATION)
+        self.download_share = FairShare(settings.max_download_bytes)
 
 
 class ClientLimits:
@@ -34,7 +47,8 @@ class ClientLimits:
         self.connections: set[ClientConnection] = set()
         self.request_share = FairShare(settings.max_requests_per_second)
         self.upload_share = FairShare(settings.max_upload_bytes)
-        self.download_share = FairShare(settings.max_download_bytes)
+        self.round_traffic = TrafficClass(settings, ROUND_REQUESTS_PER_ITERATION)
+        self.reader_traffic = TrafficClass(settings, READER_REQUESTS_PER_ITERATION)
         self.small_body_share = FairShare(settings.max_small_body_bytes)
         self.json_share = FairShare(settings.max_json_ms_per_second)
         self.counters: Counter[str] = Counter()
@@ -80,6 +94,7 @@ class ClientConnection(HttpStream[httptools.HttpRequestParser]):
         # The event loop time after which the connection is aborted.
         self.deadline = math.inf
         self.method = self.target = b""
+        self.traffic_class = limits.reader_traffic
         self.has_sent_head = False
         self._permit = permit
         self._handle_request = handle_request

@@ -56,7 +56,7 @@ class ObjectReply:
     async def _send_next_segment(self) -> None:
         """Read and send one segment, which counts against `max_download_bytes` meanwhile."""
         connection, limits = self._connection, self._connection.limits
-        share, address = limits.download_share, connection.address
+        share, address = connection.traffic_class.download_share, connection.address
         is_head = connection.method == b"HEAD"
         held_bytes = 1 if is_head else min(SEGMENT_BYTES, self._stop - self._start)
         if not await share.acquire(

@@ -21,12 +21,12 @@ from roundledger.network.http_connections import (
     SMALL_BODY_BYTES,
     ClientConnection,
     ClientLimits,
+    TrafficClass,
 )
 from roundledger.network.http_mapping import MESSAGEPACK_TYPE, Router, parse_parameters
 from roundledger.network.http_objects import ObjectReply
 from roundledger.network.http_stream import format_headers
 from roundledger.network.listener import Listener
-from roundledger.network.scheduler import FairScheduler
 from roundledger.network.settings import HttpSettings
 from roundledger.protocol.api.stripes import ByteRange
 from roundledger.protocol.encoding import convert_to_json, decode, encode
@@ -40,9 +40,6 @@ from roundledger.protocol.replies import (
 )
 from roundledger.protocol.rpc import Binding, Endpoint, Route, Service, caller_address
 
-# Between these batches, the event loop serves other nodes and hands work to the disk.
-REQUESTS_PER_ITERATION = 32
-ADDRESS_MS_PER_ITERATION = 5
 _MESSAGEPACK_HEADERS = format_headers(
     {"Content-Type": MESSAGEPACK_TYPE, "Cache-Control": "no-store"}
 )
@@ -75,18 +72,20 @@ class HttpServer:
     def __init__(self, service: Service, settings: HttpSettings) -> None:
         self._service = service
         self._limits = ClientLimits(settings)
-        self._scheduler = FairScheduler(REQUESTS_PER_ITERATION, ADDRESS_MS_PER_ITERATION)
         self._listener = Listener(
             lambda permit: ClientConnection(permit, self._limits, self._handle_request),
             settings.max_connections,
             settings.stall_timeout_ms,
         )
         self._router: Router[_HandlerFactory] = Router()
+        self._round_routes: Router[Route] = Router()
         self._get_handler = lru_cache(CACHED_TARGET_COUNT)(self._parse_target)
         for binding in service.bindings.values():
             if route := binding.endpoint.route:
                 create_handler = partial(self._create_handler, binding, route)
                 self._router.add_route(route.method, route.path, create_handler)
+                if route.is_round_traffic:
+                    self._round_routes.add_route(route.method, route.path, route)
 
     def add_page(self, path: str, build_page: Callable[[], Page]) -> None:
         """Serve GET and HEAD for a path that is not an endpoint, under the same limits."""
@@ -110,7 +109,8 @@ class HttpServer:
             "roundledger_http_connections": self._listener.share.used,
             "roundledger_http_refused_connections_total": self._listener.refused_count,
             "roundledger_http_upload_bytes": limits.upload_share.used,
-            "roundledger_http_download_bytes": limits.download_share.used,
+            "roundledger_http_download_bytes": limits.round_traffic.download_share.used
+            + limits.reader_traffic.download_share.used,
             **{f"roundledger_http_{name}_total": count for name, count in limits.counters.items()},
         }
 
@@ -118,11 +118,13 @@ class HttpServer:
         limits = self._limits
         limits.counters["requests"] += 1
         caller_address.set(connection.address)
+        connection.traffic_class = self._classify_request(connection)
+        scheduler = connection.traffic_class.scheduler
         try:
             if not limits.request_share.try_acquire(connection.address):
                 await limits.wait_for_rate(connection.address)
-            if not self._scheduler.try_start_turn(connection.address):
-                await self._scheduler.wait_for_turn(connection.address)
+            if not scheduler.try_start_turn(connection.address):
+                await scheduler.wait_for_turn(connection.address)
             if connection.parse_error is not None:
                 raise InvalidRequestError(f"malformed HTTP request: {connection.parse_error}")
             await self._get_handler(connection.method, connection.target)(connection)
@@ -134,6 +136,14 @@ class HttpServer:
             logger.exception("the handler of %r failed", connection.target.partition(b"?")[0])
             message = "internal error; the node's log has the details"
             await self._send_error(connection, UnavailableError(message))
+
+    def _classify_request(self, connection: ClientConnection) -> TrafficClass:
+        """This precedes the turn, so it neither unquotes the path nor parses the query."""
+        if connection.method == b"POST" or self._round_routes.find_route(
+            "GET", connection.target.decode("latin-1").partition("?")[0]
+        ):
+            return self._limits.round_traffic
+        return self._limits.reader_traffic
 
     def _parse_target(self, request_method: bytes, target: bytes) -> _Handler:
         method = "GET" if request_method == b"HEAD" else request_method.decode()
@@ -167,11 +177,12 @@ class HttpServer:
     async def _handle_get(
         self, endpoint: Endpoint[Any, Any], request: Any, connection: ClientConnection
     ) -> None:
-        batch_number = self._scheduler.batch_number
+        scheduler = connection.traffic_class.scheduler
+        batch_number = scheduler.batch_number
         reply = await self._service.dispatch(endpoint, request)
-        if self._scheduler.batch_number != batch_number:
+        if scheduler.batch_number != batch_number:
             # One entry or one load can end thousands of waits, and each reply needs encoding.
-            await self._scheduler.wait_for_turn(connection.address, is_continuation=True)
+            await scheduler.wait_for_turn(connection.address, is_continuation=True)
         page = _encode_read_reply(connection, reply)
         del reply
         await _send_page(connection, page)
@@ -179,7 +190,6 @@ class HttpServer:
     async def _handle_object(
         self, endpoint: Endpoint[Any, Any], request: Any, connection: ClientConnection
     ) -> None:
-
         def read_range(offset: int, max_bytes: int) -> Awaitable[ByteRange]:
             read = msgspec.structs.replace(request, offset=offset, max_bytes=max_bytes)
             return self._service.dispatch(endpoint, read)
@@ -244,7 +254,7 @@ def _encode_reply(connection: ClientConnection, reply: object) -> Page:
 
 async def _send_page(connection: ClientConnection, page: Page) -> None:
     limits, address, body_bytes = connection.limits, connection.address, len(page.body)
-    share, limit_name = limits.download_share, "max_download_bytes"
+    share, limit_name = connection.traffic_class.download_share, "max_download_bytes"
     if body_bytes <= SMALL_BODY_BYTES:
         share, limit_name = limits.small_body_share, "max_small_body_bytes"
     # The page is already in memory, so waiting for room would not bound anything.

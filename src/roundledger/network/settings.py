@@ -14,7 +14,7 @@ class HttpSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     max_requests_per_second: Positive = 40_000
     # The total size of the request bodies in memory.
     max_upload_bytes: Positive = 1024 * MEBIBYTE
-    # The total size of the reply bodies that wait for their readers.
+    # The total size of the replies that wait for readers. Round traffic has as much again.
     max_download_bytes: Positive = 512 * MEBIBYTE
     # The same for requests and replies of up to 64 KiB, which the two limits above leave out.
     max_small_body_bytes: Positive = 512 * MEBIBYTE

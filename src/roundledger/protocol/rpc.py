@@ -56,6 +56,8 @@ class Route:
     path: str
     # The reply is raw bytes that the path's `{digest}` identifies, so any cache may keep it.
     immutable: bool = False
+    # Rounds depend on this GET. Like every POST, it never queues behind the requests of readers.
+    is_round_traffic: bool = False
 
 
 @dataclass(frozen=True, eq=False)

@@ -18,11 +18,11 @@ from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.client.transfers import MAX_RANGE_BYTES, Downloader
 from roundledger.concurrency import TaskScope
+from roundledger.harness.fleet import FleetError
 from roundledger.harness.loadtest.history import iterate_records, write_records
 from roundledger.harness.loadtest.plan import LoadPlan, read_plan
 from roundledger.harness.loadtest.recording import CallLog, RecordingTransport
 from roundledger.harness.loadtest.scenario import ReaderGroup
-from roundledger.harness.fleet import FleetError
 from roundledger.harness.processes import start_child
 from roundledger.network.http_transport import HttpTransport
 from roundledger.network.runtime import count_usable_cores, tune_garbage_collector

@@ -129,7 +129,7 @@ def build_report(observed: Observations, history: Path, violations: list[str]) -
             end - start for start, end in turnarounds if not _overlaps_fault(observed, start, end)
         ),
         read_seconds=_summarize_reads(latencies),
-        steady_state=_summarize_steady_state(timeline, latencies),
+        steady_state=summarize_steady_state(timeline, latencies),
         rollbacks=_list_rollbacks(observed, commits),
         faults=[_describe_fault(fault, commits) for fault in summary.faults],
         skipped_faults=observed.skipped_faults,
@@ -193,7 +193,7 @@ def _summarize_intervals(events: Sequence[TimedEvent]) -> Distribution | None:
     )
 
 
-def _summarize_steady_state(
+def summarize_steady_state(
     timeline: Timeline, latencies: Iterable[ReadLatency]
 ) -> SteadyState | None:
     events = timeline.list_events(LedgerEvent.COMMIT, LedgerEvent.FINALIZE)

@@ -18,13 +18,13 @@ from roundledger.harness.checker import check_history
 from roundledger.harness.fleet import Fleet, choose_process_count
 from roundledger.harness.fleet_messages import FleetEvent, FleetSettings
 from roundledger.harness.loadtest import history, participant_process
-from roundledger.harness.loadtest.reader_process import run_reader_processes
 from roundledger.harness.loadtest.director import Director, check_targets
 from roundledger.harness.loadtest.history import FaultRecord, ParticipantTruth, write_records
 from roundledger.harness.loadtest.inspection import find_unrepaired_copies, list_recovered_targets
 from roundledger.harness.loadtest.node_faults import NodeFaults
 from roundledger.harness.loadtest.owner_orders import OwnerOrders
 from roundledger.harness.loadtest.plan import PLAN_FILE, LoadPlan, ParticipantPlan
+from roundledger.harness.loadtest.reader_process import run_reader_processes
 from roundledger.harness.loadtest.recording import CallLog, RecordingTransport, find_highest_index
 from roundledger.harness.loadtest.report import LoadReport, Observations, build_report
 from roundledger.harness.loadtest.scenario import Scenario

@@ -82,7 +82,12 @@ GET_QUESTION = Endpoint(
     QuestionRead,
     QuestionReply,
     "The question that this referee awaits an answer to from one party of a dispute.",
-    Route(NodeRole.REFEREE, "GET", "/v1/disputes/{header_digest}/questions/{party_index}"),
+    Route(
+        NodeRole.REFEREE,
+        "GET",
+        "/v1/disputes/{header_digest}/questions/{party_index}",
+        is_round_traffic=True,
+    ),
 )
 SUBMIT_MOVE = Endpoint(
     "submit_move",

@@ -68,8 +68,10 @@ class DatasetRead(RangeRead, frozen=True):
     chunk_index: Unsigned
 
 
-def _build_route(path: str) -> Route:
-    return Route(NodeRole.AGGREGATOR, "GET", path, immutable=True)
+def _build_route(path: str, *, is_round_traffic: bool = False) -> Route:
+    return Route(
+        NodeRole.AGGREGATOR, "GET", path, immutable=True, is_round_traffic=is_round_traffic
+    )
 
 
 UPLOAD_STRIPE = Endpoint(
@@ -91,7 +93,9 @@ GET_DELTA = Endpoint(
     ObjectRead,
     ByteRange,
     "One stripe of the encoded difference between a round's base and its weights.",
-    _build_route("/v1/stripes/{stripe_index}/rounds/{round_number}/delta/{digest}"),
+    _build_route(
+        "/v1/stripes/{stripe_index}/rounds/{round_number}/delta/{digest}", is_round_traffic=True
+    ),
 )
 GET_UPDATES = Endpoint(
     "get_updates",
@@ -105,5 +109,5 @@ GET_DATASET_CHUNK = Endpoint(
     DatasetRead,
     ByteRange,
     "One encoded dataset chunk with its Merkle proof.",
-    _build_route("/v1/dataset/{digest}/{chunk_index}"),
+    _build_route("/v1/dataset/{digest}/{chunk_index}", is_round_traffic=True),
 )
