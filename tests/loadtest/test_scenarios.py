@@ -1,17 +1,35 @@
 """Small versions of the fault scenarios, on real processes."""
 
+import json
+import os
 from collections import defaultdict
+from unittest.mock import patch
 
 import pytest
 
 from roundledger.harness.loadtest.history import iterate_calls, read_summary
 from roundledger.harness.loadtest.runner import HISTORY_DIRECTORY, run_scenario
+from tests.loadtest import ordered_participants
 from tests.loadtest.support import read_small_scenario
+
+# By scenario and round: the group that must contribute for the expected rollbacks to happen.
+FIRST_GROUPS = {
+    "disks-and-clocks": {14: "cheater"},
+    "history-bound": {1: "cheater"},
+    "leader-kills": {1: "cheater", 2: "equivocator", 3: "leavers", 4: "equivocator"},
+    "owner-orders": {4: "cheater", 8: "equivocator", 9: "equivocator"},
+    "volunteers": {5: "equivocator", 6: "equivocator"},
+}
 
 
 def run_small_scenario(name, directory):
     scenario = read_small_scenario(name)
-    report = run_scenario(scenario, directory, report_progress=print)
+    first_groups = json.dumps(list(FIRST_GROUPS.get(name, {}).items()))
+    with (
+        patch.dict(os.environ, {ordered_participants.FIRST_GROUPS_VARIABLE: first_groups}),
+        patch("roundledger.harness.loadtest.runner.participant_process", ordered_participants),
+    ):
+        report = run_scenario(scenario, directory, report_progress=print)
     summary = read_summary(directory / HISTORY_DIRECTORY)
     assert report.violation_messages == []
     assert report.skipped_faults == []
