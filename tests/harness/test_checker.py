@@ -1,15 +1,15 @@
-"""A real history is clean, and each check fires when that history is doctored."""
+"""A recorded history is clean, and each check fires when that history is doctored."""
 
 import shutil
+from operator import attrgetter
 from unittest.mock import patch
 
+import pytest
 from msgspec.structs import replace
 
 from roundledger.harness.checker import Check, check_history
 from roundledger.harness.faulty_program import corrupt_operation
 from roundledger.harness.loadtest import history as files
-from roundledger.harness.loadtest.runner import run_scenario
-from roundledger.harness.loadtest.scenario import read_scenario
 from roundledger.protocol import entries, orders
 from roundledger.protocol.api.participation import AuditTask, DisputeTask, OrderRequest
 from roundledger.protocol.api.reads import IncidentsReply
@@ -20,25 +20,12 @@ from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.history import Advisory, Conviction, Offence
 from roundledger.protocol.manifest import MILLION, AuditPolicy, Coverage
 from roundledger.protocol.replies import ErrorReply
-from roundledger.protocol.signatures import Signed, SigningKey
-from roundledger.server.config import read_key_file
+from roundledger.protocol.signatures import Signed
 from roundledger.training.registry import load_program
+from tests.harness.simulated_history import AUDITOR_INDEX, CHEATER_INDEX, record_history
+from tests.support.runs import derive_key
 
-CHEATER_INDEX, AUDITOR_INDEX = 4, 5
 WRONG_DIGEST = bytes(32)
-SCENARIO = """
-participants = [
-    { name = "hosts", count = 4, retry_count = 1 },
-    { name = "cheater", behaviors = [{ kind = "corrupt_operation", first_round = 3 }] },
-    { name = "auditors", role = "auditor", count = 2 },
-]
-readers = [{ count = 10, interval_seconds = 0.1 }]
-run.training = { program = "synthetic", program_settings = { parameter_count = 64 } }
-run.rounds = { round_seconds = 0.5, last_round = 7, min_contributions = 4, history_bound = 5, \
-backlog_bound = 3 }
-run.audits = { coverage = "latest" }
-run.cluster = { replica_count = 1, beacon_length = 4096 }
-"""
 
 
 def replace_path(value, path, new_value):
@@ -56,9 +43,6 @@ class DoctoredHistory:
 
     def __init__(self, source, directory):
         self.directory = shutil.copytree(source, directory, ignore=shutil.ignore_patterns("calls"))
-        self.replica_key = SigningKey(
-            read_key_file(min(source.parent.glob("nodes/replica-0/keys/signing-*")))
-        )
         self.summary = files.read_summary(source)
         self.entries = list(files.iterate_entries(source))
         self.calls = sorted(files.iterate_calls(source), key=lambda call: call.end_seconds)
@@ -213,7 +197,9 @@ def answer_from_old_disk(history):
 def cosign_false_claim(history, name, value):
     certificate = history.find_call("get_certificate").decode_reply().certificate
     run_id = history.find_call("get_status").decode_reply().run_id
-    signed = history.replica_key.sign(run_id, replace(certificate.finalization, **{name: value}))
+    signed = derive_key("replica", 0).sign(
+        run_id, replace(certificate.finalization, **{name: value})
+    )
     certificate = replace_path(certificate, "cosignatures.0.signature", signed.signature)
     history.add_reply(
         "get_certificate", "certificate", replace(certificate, finalization=signed.body)
@@ -370,22 +356,30 @@ CASES = {
 }
 
 
-def test_real_history_is_clean_and_each_check_fires_on_a_doctored_one(tmp_path):
-    """One test, so that parallel test processes do not each repeat the load test."""
-    (tmp_path / "scenario.toml").write_text(SCENARIO)
-    run_scenario(read_scenario(tmp_path / "scenario.toml"), tmp_path / "run")
-    source = tmp_path / "run" / "history"
+@pytest.fixture(scope="module")
+def source(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("history")
+    record_history(directory)
+    return directory
+
+
+def test_recorded_history_is_clean(source):
     assert check_history(source) == []
 
-    assert {*CASES, Check.CLEAN_LINEAGE} == set(Check)
-    for check, cases in CASES.items():
-        for index, (phrase, doctor_history, *arguments) in enumerate(cases):
-            history = DoctoredHistory(source, tmp_path / f"{check.name}-{index}")
-            doctor_history(history, *arguments)
-            messages = [item.message for item in history.list_violations() if item.check is check]
-            assert any(phrase in message for message in messages), (check, phrase, messages)
 
-    # The export is signed, so the oracle changes instead, as if all hosts had computed wrongly.
+@pytest.mark.parametrize(
+    "check", [check for check in Check if check is not Check.CLEAN_LINEAGE], ids=attrgetter("name")
+)
+def test_check_fires_on_each_doctored_history(source, tmp_path, check):
+    for index, (phrase, doctor_history, *arguments) in enumerate(CASES[check]):
+        history = DoctoredHistory(source, tmp_path / str(index))
+        doctor_history(history, *arguments)
+        messages = [item.message for item in history.list_violations() if item.check is check]
+        assert any(phrase in message for message in messages), (phrase, messages)
+
+
+def test_lineage_check_fires_if_all_hosts_computed_wrongly(source):
+    """The export is signed, so the oracle changes instead."""
     program = load_program(files.read_summary(source).manifest.body.recipe)
     faulty_program = corrupt_operation(program, 0, 0)
     with patch("roundledger.training.sequential.load_program", return_value=faulty_program):
