@@ -109,7 +109,18 @@ def has_rederived_round_two(state):
 
 
 def has_colluder_passed(state):
-    return has_rederived_round_two(state) and state.participants[1].covered_index
+    """A false pass is convicted only if the challenge names that header, so it must pass all."""
+    is_stopped = (
+        state.convictions.keys() == {2, 3} and state.head_round == state.policy.history_bound
+    )
+    return is_stopped and all(
+        contribution.auditor_indexes
+        for contribution in (
+            *(round_.contributions[1] for round_ in state.rounds.values()),
+            *map(state.get_audited_contribution, state.audits.values()),
+        )
+        if contribution.header.executor_index == 1
+    )
 
 
 AUDITOR_TACTICS = Attack(

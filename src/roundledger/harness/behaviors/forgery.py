@@ -67,10 +67,14 @@ class ForgingExecutor(ExecutorWrapper):
         super().__init__(context)
         self._forgery = forgery
         self._programs: dict[Header, Program] = {}
+        # By host index. A second, different fake for a reopened slot would be an equivocation.
+        self._last_fakes: dict[int, tuple[Slot, Execution]] = {}
         self._observer = context.follow_ledger() if forgery.timing == "after_pass" else None
         self._covered_index = 0
 
     async def execute_slot(self, slot: Slot, weights: Weights, dataset: Dataset) -> Execution:
+        if (last_fake := self._last_fakes.get(slot.host_index)) and last_fake[0] == slot:
+            return last_fake[1]
         honest_execution = await self.inner.execute_slot(slot, weights, dataset)
         if not self._decide_to_fake(slot):
             return honest_execution
@@ -80,6 +84,7 @@ class ForgingExecutor(ExecutorWrapper):
         if execution != honest_execution:
             header = target.build_header(execution)
             self._programs[header] = program
+            self._last_fakes[slot.host_index] = slot, execution
             self.context.emit_event(FakeCreated(header))
         return execution
 
