@@ -44,7 +44,9 @@ def get_rows(page, title):
 
 async def train_model(local_run):
     owner = local_run.owner
-    behaviors = {0: (CorruptOperation(first_round=40),), 1: (Equivocate(first_round=2),)}
+    # A false header in an open round could be convicted by an audit, as another offence.
+    equivocation = Equivocate("committed", first_round=2)
+    behaviors = {0: (CorruptOperation(first_round=40),), 1: (equivocation,)}
     invitations = [
         *owner.create_invitations(HOST_COUNT, is_host=True, is_auditor=False),
         *owner.create_invitations(2, is_host=False, is_auditor=True),

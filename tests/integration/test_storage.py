@@ -2,11 +2,11 @@
 
 import asyncio
 import json
-import socket
 import subprocess
 import time
 from collections import Counter
 from contextlib import ExitStack, contextmanager, suppress
+from functools import partial
 from random import Random
 
 import boto3
@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from roundledger.client.context import RunResources
 from roundledger.client.executor import ComputePool
 from roundledger.client.session import Session
-from roundledger.harness.cluster import LocalCluster
+from roundledger.harness.cluster import LocalCluster, reserve_port
 from roundledger.harness.scripted import ParticipantSpec, ScriptedParticipant
 from roundledger.network.http_transport import HttpTransport
 from roundledger.owner.creation import create_run
@@ -43,25 +43,25 @@ user {user};
 pid nginx.pid;
 events {{}}
 http {{
-    log_format cache '$request_method $uri $upstream_cache_status';
+    log_format cache '$request_method $uri $upstream_status';
     access_log access.log cache;
     {temporary_paths}
     proxy_cache_path cache keys_zone=objects:10m;
     proxy_cache objects;
     proxy_cache_key $uri;
     proxy_cache_lock on;
+    proxy_cache_lock_age 120s;
+    proxy_cache_lock_timeout 120s;
     client_max_body_size 0;
     {servers}
 }}
 """
 
 
-def find_free_ports(count):
+@pytest.fixture(scope="module")
+def reserve_ports():
     with ExitStack() as stack:
-        sockets = [
-            stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)
-        ]
-        return [item.getsockname()[1] for item in sockets]
+        yield lambda count: [reserve_port(stack) for _ in range(count)]
 
 
 @contextmanager
@@ -85,7 +85,7 @@ def retry_until_success(action, process, error_types):
 
 
 @pytest.fixture(scope="module")
-def archive_settings(tmp_path_factory):
+def archive_settings(tmp_path_factory, reserve_ports):
     directory = tmp_path_factory.mktemp("seaweedfs")
     credentials = [{"accessKey": ACCESS_KEY, "secretKey": SECRET_KEY}]
     identity = {"name": "test", "credentials": credentials, "actions": ["Admin", "Read", "Write"]}
@@ -93,7 +93,7 @@ def archive_settings(tmp_path_factory):
     write_file(directory / "secret", f"{SECRET_KEY}\r\n".encode("utf-8-sig"), is_secret=True)
     services = ("s3", "master", "volume", "filer")
     options = [f"-{service}.{option}" for service in services for option in ("port", "port.grpc")]
-    ports = find_free_ports(len(options))
+    ports = reserve_ports(len(options))
     arguments = [
         *("weed", "server", "-dir=.", "-ip=127.0.0.1", "-master.telemetry=false"),
         *("-s3", "-s3.config=s3.json", "-s3.port.iceberg=0", "-volume.max=32"),
@@ -113,6 +113,9 @@ def archive_settings(tmp_path_factory):
     with run_program(arguments, directory) as process:
         errors = BotoCoreError, ClientError
         retry_until_success(lambda: client.create_bucket(Bucket=BUCKET), process, errors)
+        # Writes fail until the volume server has registered.
+        write_probe = partial(client.put_object, Bucket=BUCKET, Key="probe", Body=b"probe")
+        retry_until_success(write_probe, process, errors)
         yield settings
 
 
@@ -184,9 +187,9 @@ def test_an_archived_run_exports_and_replays(archive_settings, tmp_path):
     assert replay_export(tmp_path / "export").final_rounds == ROUND_COUNT
 
 
-def test_an_nginx_cache_absorbs_the_downloads(tmp_path):
+def test_an_nginx_cache_absorbs_the_downloads(tmp_path, reserve_ports):
     owner = create_owner(tmp_path / "run")
-    ports = dict(zip(owner.run.manifest.list_group_names(0), find_free_ports(3), strict=True))
+    ports = dict(zip(owner.run.manifest.list_group_names(0), reserve_ports(3), strict=True))
 
     async def run_behind_cache():
         async with LocalCluster(tmp_path / "run") as cluster:
@@ -208,9 +211,12 @@ def test_an_nginx_cache_absorbs_the_downloads(tmp_path):
 
     asyncio.run(run_behind_cache())
     lines = map(str.split, (tmp_path / "access.log").read_text().splitlines())
-    downloads = [(path, status) for method, path, status in lines if method == "GET"]
+    # An aggregator that is behind the ledger answers 503, and the client asks again.
+    downloads = [
+        (path, status) for method, path, status in lines if method == "GET" and status != "503"
+    ]
     request_counts = Counter(path for path, _ in downloads)
-    forwarded_counts = Counter(path for path, status in downloads if status != "HIT")
+    forwarded_counts = Counter(path for path, status in downloads if status != "-")
     assert forwarded_counts == dict.fromkeys(request_counts, 1)
     for kind in "/weights/", "/delta/":
         assert max(count for path, count in request_counts.items() if kind in path) >= HOST_COUNT

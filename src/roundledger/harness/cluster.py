@@ -6,7 +6,7 @@ import shutil
 import signal
 import socket
 from collections.abc import Sequence
-from contextlib import AsyncExitStack, suppress
+from contextlib import AsyncExitStack, ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Self
@@ -230,7 +230,7 @@ class LocalCluster:
     def _assign_ephemeral_ports(self, stack: AsyncExitStack) -> None:
         if self._links:
             stack.callback(self._links.close)
-        listen_ports = {name: (_reserve_port(stack), _reserve_port(stack)) for name in self.nodes}
+        listen_ports = {name: (reserve_port(stack), reserve_port(stack)) for name in self.nodes}
         # The port at which each node is reached, by the name of the source.
         routes: dict[str, dict[str, int]] = {}
         for name, (http_port, peer_port) in listen_ports.items():
@@ -295,7 +295,7 @@ class LocalCluster:
                     self.restart_nodes(node.name)
 
 
-def _reserve_port(stack: AsyncExitStack) -> int:
+def reserve_port(stack: ExitStack | AsyncExitStack) -> int:
     """Return a port that the kernel assigns to nobody else until `stack` closes.
 
     The socket never listens. With SO_REUSEADDR a node can listen on the port beside it, and
