@@ -24,7 +24,9 @@ from roundledger.owner.settings import (
     RunSettings,
     TrainingSettings,
 )
+from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.participation import ENROLL, EnrollRequest
+from roundledger.protocol.api.reads import GET_STATUS
 from roundledger.protocol.replies import UnavailableError
 from tests.client.scenarios import SMALL_DECODER
 from tests.support import commands
@@ -93,6 +95,12 @@ class ProcessRun:
                 with suppress(UnavailableError):
                     return await self.call_node(node_name, endpoint, request)
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+    async def fetch_status(self, replica_name):
+        """Skip the stale replies of a replica that is not serving."""
+        return await self.wait_for_reply(
+            replica_name, GET_STATUS, Read(), lambda status: status.is_serving
+        )
 
     async def wait_for_reply(self, node_name, endpoint, request, condition):
         async with asyncio.timeout(TIMEOUT_SECONDS):

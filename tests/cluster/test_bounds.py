@@ -14,7 +14,7 @@ HOST_COUNT, ROUND_SECONDS = (600, 3) if IS_FULL_SIZE else (4, 0.25)
 PAUSE_ROUND_COUNT = 20
 
 
-async def run_paused_auditors(path, backlog_bound, expected_code):
+async def run_paused_auditors(path, expected_code, bound):
     """Return the status at the end of the pause."""
     async with start_test_run(
         path,
@@ -23,15 +23,17 @@ async def run_paused_auditors(path, backlog_bound, expected_code):
         round_seconds=ROUND_SECONDS,
         seal_when_complete=False,
         min_contributions=HOST_COUNT,
-        backlog_bound=backlog_bound,
+        **{"backlog_bound": 100, "history_bound": 100, expected_code: bound},
     ) as test_run:
         await test_run.start_hosts(HOST_COUNT)
         auditor_indexes = [spec.participant_index for spec in await test_run.start_auditors(3)]
-        state = await test_run.wait_for_state(lambda state: state.final_round >= 2)
+        state = await test_run.wait_for_state(
+            lambda state: state.final_round >= 2 and len(state.active_auditors) == 3
+        )
         await test_run.fleet.pause_participants(auditor_indexes)
         leader_name = await test_run.cluster.find_leader()
         # No later round was sealed before the pause, so none can have a pass.
-        last_audited_round = (await test_run.cluster.fetch_status(leader_name)).head_round + 1
+        last_audited_round = (await test_run.fetch_status(leader_name)).head_round + 1
 
         def is_at_bound(status):
             return status.waiting_for and status.waiting_for.code.endswith("_bound")
@@ -39,7 +41,7 @@ async def run_paused_auditors(path, backlog_bound, expected_code):
         await asyncio.sleep(PAUSE_ROUND_COUNT * ROUND_SECONDS)
         stopped = await test_run.wait_for_reply(leader_name, GET_STATUS, Read(), is_at_bound)
         await asyncio.sleep(2 * ROUND_SECONDS)
-        status = await test_run.cluster.fetch_status(leader_name)
+        status = await test_run.fetch_status(leader_name)
         assert (status.head_round, status.open_round) == (stopped.head_round, None)
         assert status.final_round <= last_audited_round
         assert stopped.waiting_for.code == expected_code
@@ -55,14 +57,12 @@ async def run_paused_auditors(path, backlog_bound, expected_code):
 
 
 @pytest.mark.parametrize(
-    ("backlog_bound", "expected_code", "counter_name", "expected_count"),
+    ("expected_code", "counter_name", "bound"),
     [
-        (8, "backlog_bound", "backlog_round_count", 8),
-        (100, "history_bound", "non_final_round_count", 16),
+        ("backlog_bound", "backlog_round_count", 8),
+        ("history_bound", "non_final_round_count", 16),
     ],
 )
-def test_rounds_stop_at_a_bound_and_resume(
-    tmp_path, backlog_bound, expected_code, counter_name, expected_count
-):
-    status = asyncio.run(run_paused_auditors(tmp_path, backlog_bound, expected_code))
-    assert getattr(status, counter_name) == expected_count
+def test_rounds_stop_at_a_bound_and_resume(tmp_path, expected_code, counter_name, bound):
+    status = asyncio.run(run_paused_auditors(tmp_path, expected_code, bound))
+    assert getattr(status, counter_name) == bound

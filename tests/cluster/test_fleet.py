@@ -9,7 +9,13 @@ import pytest
 from roundledger.client.events import AuditPassed, Enrolled
 from roundledger.harness.fleet import FleetError
 from roundledger.harness.scripted import ParticipantEnded
+from roundledger.protocol.api.common import Read
+from roundledger.protocol.api.reads import GET_STATUS
 from tests.cluster.support import start_test_run
+
+
+def is_at_backlog_bound(status):
+    return status.waiting_for and status.waiting_for.code == "backlog_bound"
 
 
 def test_fleet_pauses_restarts_and_reports_a_dead_worker(tmp_path):
@@ -19,8 +25,11 @@ def test_fleet_pauses_restarts_and_reports_a_dead_worker(tmp_path):
             auditor_index = await test_run.start_paused_auditor()
             specs = await test_run.start_hosts(4)
             await test_run.wait_for_state(lambda state: state.head_round == 2)
-            status = await test_run.connection.fetch_status()
-            assert (status.waiting_for.code, status.final_round) == ("backlog_bound", 0)
+            # An election or a late report of an aggregator shows another blocker for a moment.
+            status = await test_run.wait_for_reply(
+                "replica-0", GET_STATUS, Read(), is_at_backlog_bound
+            )
+            assert (status.head_round, status.final_round) == (2, 0)
 
             await fleet.stop_participants([1])
             assert test_run.list_events(ParticipantEnded) == [ParticipantEnded(None)]

@@ -21,6 +21,7 @@ from tests.cluster.support import (
     REPLICA_COUNT,
     start_test_run,
 )
+from tests.network.support import wait_until
 
 HOST_COUNT, DEPARTED_COUNT, FAULT_ROUND = (600, 30, 40) if IS_FULL_SIZE else (8, 2, 4)
 LAST_ROUND = FAULT_ROUND + 3
@@ -34,6 +35,9 @@ class LineageReaders:
     def __init__(self, test_run):
         self._test_run = test_run
         self.observations = set()
+
+    async def wait_for_epoch(self, epoch):
+        await wait_until(lambda: any(item[0] == epoch for item in self.observations))
 
     async def poll_replica(self, name):
         while True:
@@ -95,6 +99,7 @@ async def run_late_proof(path, first_round, kills_leader):
         old_lineage, readers = await fetch_lineage(test_run, 0), LineageReaders(test_run)
         for name in test_run.run.manifest.list_replica_names():
             scope.create_task(readers.poll_replica(name))
+        await readers.wait_for_epoch(0)
 
         challenge_task = scope.create_task(challenge_fake(test_run, path / "challenger"))
         await test_run.wait_for_state(lambda state: state.epoch and state.head_round > FAULT_ROUND)
@@ -103,6 +108,7 @@ async def run_late_proof(path, first_round, kills_leader):
         await test_run.fleet.resume_participants(auditor_indexes)
         state = await test_run.wait_for_state(lambda state: state.is_run_complete)
         await challenge_task
+        await readers.wait_for_epoch(1)
         new_lineage = await fetch_lineage(test_run, 1)
 
     (conviction,), (rollback,) = state.convictions.values(), state.rollbacks

@@ -8,8 +8,9 @@ from roundledger.harness.cluster import ClusterError, LocalCluster
 from roundledger.harness.links import CLIENTS
 from roundledger.network.http_transport import HttpTransport
 from roundledger.owner.requests import submit_orders
-from roundledger.protocol.api.common import Empty
+from roundledger.protocol.api.common import Empty, Read
 from roundledger.protocol.api.health import GET_HEALTH
+from roundledger.protocol.api.reads import GET_STATUS
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.orders import Pause
 from roundledger.protocol.replies import UnavailableError
@@ -50,7 +51,8 @@ async def check_process_faults(cluster, owner, copy_path):
     await wait_until(lambda: cluster.nodes["replica-0"].crash_count)
     await cluster.wait_until_ready()
     for name in cluster.run.manifest.list_replica_names():
-        assert (await cluster.fetch_status(name)).last_order_number == 1
+        status = await cluster.transport.call(name, GET_STATUS, Read(), timeout_ms=60_000)
+        assert status.last_order_number == 1
 
 
 def test_faults(tmp_path):

@@ -3,6 +3,7 @@
 import asyncio
 import io
 import json
+import signal
 import subprocess
 import time
 from contextlib import contextmanager, redirect_stderr, redirect_stdout
@@ -74,8 +75,11 @@ def start_command(log_path, *arguments):
     with child.stdin, child.stdout:
         try:
             yield child
+            # `ChildProcess.stop` would kill a command whose shutdown is merely slow.
+            child.send_signal(signal.SIGTERM)
+            asyncio.run(asyncio.wait_for(child.wait_for_exit(), TIMEOUT_SECONDS))
         finally:
-            asyncio.run(child.stop())
+            child.kill()
 
 
 @contextmanager
