@@ -65,7 +65,7 @@ def recorded_run(tmp_path_factory):
     cluster.loop.close()
 
 
-@settings(max_examples=1000, deadline=None)
+@settings(max_examples=1000)
 @given(data=st.data())
 def test_mutated_call_gets_a_typed_answer_and_convicts_nobody(recorded_run, data):
     cluster, calls = recorded_run
@@ -98,7 +98,7 @@ def run_without_loop_errors(scenario):
     assert errors == []
 
 
-@settings(max_examples=400, deadline=None)
+@settings(max_examples=400)
 @given(st.sampled_from(HTTP_REQUESTS).flatmap(lambda data: splice_bytes(data, HTTP_TOKENS)))
 def test_mutated_http_request_causes_no_server_error(data):
     async def run_scenario():
@@ -117,7 +117,7 @@ def build_handshake_frames():
     )
 
 
-@settings(max_examples=200, deadline=None)
+@settings(max_examples=200)
 @given(splice_bytes(build_handshake_frames()))
 def test_mutated_peer_handshake_reaches_no_handler(data):
     async def run_scenario():
@@ -134,7 +134,7 @@ def build_run_file():
     return "".join(line for line in lines if not line.startswith("#")).encode()
 
 
-@settings(max_examples=400, deadline=None)
+@settings(max_examples=400)
 @given(data=splice_bytes(build_run_file(), TOML_TOKENS))
 def test_mutated_run_file_gives_a_policy_or_names_the_file(tmp_path_factory, data):
     path = tmp_path_factory.getbasetemp() / "fuzzed.toml"
@@ -145,7 +145,6 @@ def test_mutated_run_file_gives_a_policy_or_names_the_file(tmp_path_factory, dat
         assert path.name in str(error)
 
 
-@settings(deadline=None)
 @given(data=st.data())
 def test_mutated_record_file_gives_its_value_or_an_error(tmp_path_factory, data):
     path = tmp_path_factory.getbasetemp() / "fuzzed.record"

@@ -3,7 +3,7 @@
 from hypothesis import HealthCheck, settings
 from hypothesis import strategies as st
 
-FUZZ_SETTINGS = settings(deadline=None, suppress_health_check=list(HealthCheck))
+FUZZ_SETTINGS = settings(suppress_health_check=list(HealthCheck))
 # Delimiters, boundary numbers and MessagePack headers with extreme lengths.
 TOKENS = [
     *(bytes([value]) for value in b"\0\xff\xc0\xc1\x90\x80[]{}=.,:;/?&%@#\"'\\- \n"),

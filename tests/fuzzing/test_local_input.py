@@ -6,6 +6,8 @@ Codecs, segment files, proofs and checkpoints are fuzzed beside their other test
 import base64
 import json
 from contextlib import contextmanager, suppress
+from random import Random
+from unittest.mock import patch
 
 import msgspec
 import numpy as np
@@ -39,7 +41,9 @@ SCENARIO_PATH = VECTORS_PATH.parents[1] / "scenarios" / "goodput.toml"
 
 @pytest.fixture
 def owner(tmp_path):
-    return create_small_run(tmp_path, replica_count=1)
+    """Its keys are fixed, so that an example mutates the same bytes on each run."""
+    with patch("secrets.token_bytes", Random(0).randbytes):
+        return create_small_run(tmp_path, replica_count=1)
 
 
 @contextmanager

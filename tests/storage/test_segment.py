@@ -91,7 +91,7 @@ def test_newer_format_is_refused_and_left_intact():
     assert disk.get_size("file") == HEADER_BYTES
 
 
-@settings(max_examples=300, deadline=None, derandomize=True)
+@settings(max_examples=300)
 @given(st.integers(0, 100), st.integers(0, 100), st.binary(max_size=40))
 def test_fuzzed_file_never_yields_a_wrong_record(start, end, replacement):
     disk, _, _ = write_segment()

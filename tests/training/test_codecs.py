@@ -46,7 +46,7 @@ def create_normal_values(parameter_count, deviation=200):
 
 
 @for_each_name
-@settings(max_examples=120, deadline=None)
+@settings(max_examples=120)
 @given(data=st.data(), values=draw_values(), norm_cap=norm_caps)
 def test_encoding_matches_the_reference_and_validates(name, data, values, norm_cap):
     spec = draw_spec(data, name)
@@ -60,7 +60,7 @@ def test_encoding_matches_the_reference_and_validates(name, data, values, norm_c
 
 
 @for_each_name
-@settings(max_examples=200, deadline=None)
+@settings(max_examples=200)
 @given(data=st.data(), values=draw_values(), norm_cap=norm_caps)
 def test_mutated_payloads_are_judged_as_by_the_reference(name, data, values, norm_cap):
     spec = draw_spec(data, name)
@@ -80,7 +80,7 @@ def test_mutated_payloads_are_judged_as_by_the_reference(name, data, values, nor
 
 
 @for_each_name
-@settings(max_examples=100, deadline=None)
+@settings(max_examples=100)
 @given(data=st.data(), parameter_count=parameter_counts, bit_density=st.floats(0, 1))
 def test_arbitrary_bytes_write_nothing_outside_the_totals(name, data, parameter_count, bit_density):
     codec = create_codec(draw_spec(data, name))
@@ -93,7 +93,7 @@ def test_arbitrary_bytes_write_nothing_outside_the_totals(name, data, parameter_
 
 
 @for_each_name
-@settings(max_examples=100, deadline=None)
+@settings(max_examples=100)
 @given(data=st.data(), seed=st.binary(), parameter_count=parameter_counts, norm_cap=norm_caps)
 def test_generated_payloads_are_valid(name, data, seed, parameter_count, norm_cap):
     codec = create_codec(draw_spec(data, name))

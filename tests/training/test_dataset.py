@@ -1,5 +1,5 @@
 import pytest
-from hypothesis import given, settings
+from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
@@ -9,7 +9,6 @@ from roundledger.training.dataset import PartialDataset, WholeDataset, verify_ch
 DATASET = WholeDataset(bytes(range(100)), chunk_bytes=16)
 
 
-@settings(deadline=None)
 @given(st.lists(st.integers(0, 100), min_size=2, max_size=2, unique=True).map(sorted))
 def test_whole_and_partial_datasets_read_the_text(bounds):
     byte_range = range(*bounds)

@@ -123,7 +123,7 @@ def test_edited_tensor_is_rejected(checkpoint_path, tmp_path, edit_tensor, expec
         load_checkpoint(tmp_path, None)
 
 
-@settings(max_examples=150, deadline=None)
+@settings(max_examples=150)
 @given(data=st.data())
 def test_flipped_bit_in_a_checkpoint_is_rejected(finished_run, checkpoint_path, data):
     original = checkpoint_path.read_bytes()

@@ -69,7 +69,7 @@ def normalize_evidence(evidence):
 
 
 @pytest.mark.parametrize("kind", STATEMENTS)
-@settings(max_examples=250, deadline=None)
+@settings(max_examples=250)
 @given(data=st.data())
 def test_mutated_proof_is_rejected(finished_run, evidence_by_kind, kind, data):
     original = evidence_by_kind[kind]
@@ -101,7 +101,7 @@ def list_true_statements():
     return claims, witnesses
 
 
-@settings(max_examples=60, deadline=None)
+@settings(max_examples=60)
 @given(data=st.data())
 def test_no_combination_of_true_claims_is_a_fraud_proof(data):
     fixture, (claims, witnesses) = get_decoder_fixture(), list_true_statements()

@@ -1,0 +1,38 @@
+"""Hypothesis draws fixed examples. `--hypothesis-profile explore` draws new ones on each run."""
+
+import gc
+import importlib
+import pkgutil
+import signal
+
+import pytest
+from hypothesis import HealthCheck, settings
+
+import roundledger
+
+settings.register_profile("explore", deadline=None, suppress_health_check=[HealthCheck.too_slow])
+settings.register_profile("fixed", settings.get_profile("explore"), derandomize=True)
+settings.load_profile("fixed")
+
+
+def import_all_modules():
+    """Hypothesis draws the constants of imported modules, which earlier tests must not change."""
+    for module in pkgutil.walk_packages(roundledger.__path__, "roundledger."):
+        if not module.name.endswith("__main__"):
+            importlib.import_module(module.name)
+
+
+def pytest_collection_finish(session):
+    # A background job inherits an ignored SIGINT, and would pass that on to the commands it starts.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    if any(item.get_closest_marker("hypothesis") for item in session.items):
+        import_all_modules()
+    # A full collection would otherwise scan every imported module, and stall a test's sockets.
+    gc.freeze()
+
+
+@pytest.fixture
+def caplog(caplog):
+    """asyncio logs the abandoned tasks of earlier tests whenever they are collected."""
+    gc.collect()
+    return caplog
