@@ -62,13 +62,16 @@ class Session:
         # Called with each failed attempt that will be retried.
         self.on_retry: Callable[[Exception], None] | None = None
         self._affinity = random.getrandbits(32) if affinity is None else affinity
+        self._replica_rotation = _compute_replica_rotation(self._affinity, len(replica_names) or 1)
         self._suspect_until_ms: dict[str, float] = {}
         self._latencies_ms: defaultdict[str, deque[float]] = defaultdict(
             lambda: deque(maxlen=LATENCY_SAMPLE_COUNT)
         )
 
     async def call_replica(self, endpoint: Endpoint[RequestT, ReplyT], request: RequestT) -> ReplyT:
-        return await self.call(self.replica_names, endpoint, request)
+        return await self.call(
+            self.replica_names, endpoint, request, rotation=self._replica_rotation
+        )
 
     async def call(
         self,
@@ -121,6 +124,12 @@ class Session:
             now_ms = get_monotonic_ms()
             ordered.sort(key=lambda name: max(now_ms, self._suspect_until_ms.get(name, 0)))
         return ordered
+
+
+def _compute_replica_rotation(affinity: int, replica_count: int) -> int:
+    """Spread one aggregator's clients over all replicas, so that a late replica cannot idle it."""
+    block_index, node_index = divmod(affinity, replica_count)
+    return (node_index + block_index) % replica_count - node_index
 
 
 class _Call(Generic[RequestT, ReplyT]):
