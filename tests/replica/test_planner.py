@@ -11,7 +11,7 @@ from roundledger.protocol.orders import Pause, ReplaceBeacon
 from roundledger.server.replica.clock import MAX_STEP_MS
 from roundledger.server.replica.duty_versions import DutyVersions
 from roundledger.server.replica.pending_headers import PendingHeaders
-from roundledger.server.replica.planner import LIVENESS_TIMEOUT_MS, Planner
+from roundledger.server.replica.planner import LIVENESS_TIMEOUT_MS, MAX_COMMIT_WAIT_MS, Planner
 from roundledger.server.replica.settings import ReplicaSettings
 from roundledger.training.registry import build_recipe
 from tests.ledger.script import AUDITORS, ROUND_MS, LedgerScript
@@ -114,6 +114,14 @@ def test_round_seals_at_its_deadline_and_the_beacon_follows_in_a_later_plan():
     assert entries.Seal not in leader.advance_time(ROUND_MS - STEP_MS)
     assert leader.planner.compute_delay_ms(leader.now_ms) == STEP_MS
     assert leader.advance_time(STEP_MS) == [entries.Seal]
+    assert leader.advance_time(MAX_COMMIT_WAIT_MS) == [entries.RevealBeacon]
+
+
+def test_prompt_commit_precedes_the_beacon():
+    leader = create_leader_of_open_round()
+    leader.add_reports()
+    assert leader.advance_time(ROUND_MS)[-1] is entries.Seal
+    assert leader.advance_time(STEP_MS, result=1) == [entries.Commit, entries.OpenRound]
     assert leader.apply_plan() == [entries.RevealBeacon]
 
 

@@ -36,6 +36,9 @@ RECONNECT_TIMEOUT_MS = 4_000
 PARTICIPANTS_PER_SCHEDULING_MS = 100
 # A gap of this length between two schedulings means that the leader was not serving.
 MAX_SCHEDULING_GAP_MS = 1_000
+# Every host idles from a seal to its commit, and draws, assignments and finalizations would occupy
+# the nodes meanwhile. Scheduling therefore waits for the commit, for at most this long.
+MAX_COMMIT_WAIT_MS = 200
 
 
 class Planner:
@@ -67,6 +70,7 @@ class Planner:
         self._last_scheduling_ms = -MAX_SCHEDULING_GAP_MS
         self._last_scheduling_time_ms = state.time_ms
         self._needs_scheduling = True
+        self._commit_wait_end_ms = 0
 
     def add_report(self, report: AggregatorReport, now_ms: int) -> None:
         for stripe in report.stripes:
@@ -136,7 +140,8 @@ class Planner:
         due_ms = [self._compute_scheduling_due_ms(), self._grace_end_ms or 0]
         if round_ := self._state.open_round:
             due_ms.append(now_ms + round_.deadline_ms - self.clock.time_ms)
-        return min((time_ms - now_ms for time_ms in due_ms if time_ms > now_ms), default=1)
+        delay_ms = min((time_ms - now_ms for time_ms in due_ms if time_ms > now_ms), default=1)
+        return min(delay_ms, CLOCK_INTERVAL_MS)
 
     def _check_group_quorums(self, now_ms: int) -> Blocker | None:
         self.reports.expire_reports(now_ms)
@@ -154,7 +159,9 @@ class Planner:
             timeout_end_ms = round_.opened_ms + self._state.policy.substitute_timeout_ms
             if (remaining_ms := timeout_end_ms - self._last_scheduling_time_ms) > 0:
                 interval_ms = min(interval_ms, remaining_ms)
-        return self._last_scheduling_ms + min(interval_ms, CLOCK_INTERVAL_MS)
+        due_ms = self._last_scheduling_ms + min(interval_ms, CLOCK_INTERVAL_MS)
+        awaits_commit = self._state.current_round is not round_
+        return max(due_ms, self._commit_wait_end_ms) if awaits_commit else due_ms
 
     def _plan_round(self, now_ms: int, accepted: Sequence[SignedHeader]) -> Iterator[Command]:
         """`accepted` holds the headers of the `Accept` entry that precedes these commands."""
@@ -169,6 +176,7 @@ class Planner:
                 conditions.find_seal_blocker(state, _predict_round(round_, accepted), time_ms)
                 is None
             ):
+                self._commit_wait_end_ms = now_ms + MAX_COMMIT_WAIT_MS
                 yield entries.Seal(round_.open_index)
         elif results := self.reports.find_results(round_.seal_index):
             yield entries.Commit(round_.seal_index, results)
