@@ -8,10 +8,10 @@ import asyncio
 from contextlib import suppress
 
 from roundledger.concurrency import TaskScope, run_concurrently
-from roundledger.protocol.api.stripes import GET_DELTA, ObjectRead
+from roundledger.protocol.api.stripes import GET_DELTA, ByteRange, ObjectRead
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.history import CommittedRound
-from roundledger.protocol.replies import Assignment, RequestError
+from roundledger.protocol.replies import Assignment, RequestError, UnavailableError
 from roundledger.server.node import NodeContext
 
 # No codec takes much more than one byte per parameter.
@@ -40,7 +40,7 @@ class AttachedDeltas:
 
     async def fetch_deltas(self, commit: CommittedRound) -> None:
         digests = tuple(result.delta for result in commit.results)
-        with suppress(TimeoutError):
+        with suppress(TimeoutError, UnavailableError):
             async with asyncio.timeout(FETCH_TIMEOUT_MS / 1000):
                 deltas = await run_concurrently(
                     self._fetch_delta(ObjectRead(stripe_index, commit.round_number, digest))
@@ -50,16 +50,21 @@ class AttachedDeltas:
 
     async def _fetch_delta(self, read: ObjectRead) -> memoryview:
         """Ask the whole group, because any minority may be down or still computing the delta."""
-        deltas: asyncio.Queue[memoryview] = asyncio.Queue()
+        names = self._manifest.list_group_names(read.stripe_index)
+        replies: asyncio.Queue[ByteRange | None] = asyncio.Queue()
 
         async def fetch_from_member(name: str) -> None:
+            reply = None
             with suppress(RequestError):
                 reply = await self._transport.call(
                     name, GET_DELTA, read, timeout_ms=FETCH_TIMEOUT_MS
                 )
-                deltas.put_nowait(reply.data)
+            replies.put_nowait(reply)
 
         async with TaskScope() as scope:
-            for name in self._manifest.list_group_names(read.stripe_index):
+            for name in names:
                 scope.create_task(fetch_from_member(name))
-            return await deltas.get()
+            for _ in names:
+                if reply := await replies.get():
+                    return reply.data
+        raise UnavailableError(f"no aggregator served the delta of stripe {read.stripe_index}")
