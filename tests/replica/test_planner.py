@@ -11,7 +11,12 @@ from roundledger.protocol.orders import Pause, ReplaceBeacon
 from roundledger.server.replica.clock import MAX_STEP_MS
 from roundledger.server.replica.duty_versions import DutyVersions
 from roundledger.server.replica.pending_headers import PendingHeaders
-from roundledger.server.replica.planner import LIVENESS_TIMEOUT_MS, MAX_COMMIT_WAIT_MS, Planner
+from roundledger.server.replica.planner import (
+    LIVENESS_TIMEOUT_MS,
+    MAX_ACCEPT_INTERVAL_MS,
+    MAX_COMMIT_WAIT_MS,
+    Planner,
+)
 from roundledger.server.replica.settings import ReplicaSettings
 from roundledger.training.registry import build_recipe
 from tests.ledger.script import AUDITORS, ROUND_MS, LedgerScript
@@ -94,6 +99,34 @@ def test_repeated_reports_log_a_header_once():
     leader.add_reports([2], headers)
     assert leader.apply_plan() == []
     assert sorted(leader.script.state.open_round.contributions) == [0, 1, 2]
+
+
+def create_leader_with_waiting_header(**policy):
+    leader = create_leader_of_open_round(**policy)
+    for host_index, expected in ((1, [entries.Accept]), (2, [])):
+        leader.add_reports(headers=[leader.script.build_header(host_index)])
+        assert leader.apply_plan() == expected
+    return leader
+
+
+def test_header_waits_for_the_accept_interval():
+    leader = create_leader_with_waiting_header()
+    delay_ms = leader.planner.compute_delay_ms(leader.now_ms)
+    assert delay_ms <= MAX_ACCEPT_INTERVAL_MS
+    leader.now_ms += delay_ms
+    assert leader.apply_plan() == [entries.Accept]
+
+
+def test_last_header_ends_the_accept_interval():
+    leader = create_leader_with_waiting_header(seal_when_complete=True)
+    leader.add_reports(headers=[leader.script.build_header(3)])
+    assert leader.apply_plan() == [entries.Accept, entries.Seal]
+
+
+def test_deadline_ends_the_accept_interval():
+    leader = create_leader_with_waiting_header()
+    leader.planner.clock.time_ms = leader.script.state.open_round.deadline_ms
+    assert leader.apply_plan() == [entries.Accept]
 
 
 def test_conflicting_headers_convict_before_anything_else_is_logged():

@@ -45,6 +45,9 @@ class PendingHeaders:
         if not pending.missing_stripes:
             self._unjudged[key] = pending
 
+    def count_unjudged(self) -> int:
+        return len(self._unjudged)
+
     def take_admissible(self) -> tuple[SignedHeader, ...]:
         unjudged, self._unjudged = self._unjudged, {}
         return tuple(

@@ -39,6 +39,10 @@ MAX_SCHEDULING_GAP_MS = 1_000
 # Every host idles from a seal to its commit, and draws, assignments and finalizations would occupy
 # the nodes meanwhile. Scheduling therefore waits for the commit, for at most this long.
 MAX_COMMIT_WAIT_MS = 200
+# An entry costs each replica an fsync and wakes every node, so `Accept` entries are spaced by this
+# fraction of the time to the deadline, which is well below an upload's hedge delay.
+ACCEPT_INTERVAL_FRACTION = 1 / 32
+MAX_ACCEPT_INTERVAL_MS = 50
 
 
 class Planner:
@@ -71,6 +75,7 @@ class Planner:
         self._last_scheduling_time_ms = state.time_ms
         self._needs_scheduling = True
         self._commit_wait_end_ms = 0
+        self._next_accept_ms = 0
 
     def add_report(self, report: AggregatorReport, now_ms: int) -> None:
         for stripe in report.stripes:
@@ -129,7 +134,7 @@ class Planner:
             self._last_scheduling_ms, self._needs_scheduling = now_ms, False
             self._last_scheduling_time_ms = self.clock.time_ms
             commands += [*self._plan_finality(), *self._plan_assignments(now_ms)]
-        if signed_headers := self._headers.take_admissible():
+        if signed_headers := self._take_due_headers(now_ms):
             commands.append(entries.Accept(signed_headers))
         if self.round_blocker is None:
             commands += self._plan_round(now_ms, signed_headers)
@@ -137,7 +142,7 @@ class Planner:
 
     def compute_delay_ms(self, now_ms: int) -> int:
         """Return how long after an empty plan the next one is due, unless something arrives."""
-        due_ms = [self._compute_scheduling_due_ms(), self._grace_end_ms or 0]
+        due_ms = [self._compute_scheduling_due_ms(), self._grace_end_ms or 0, self._next_accept_ms]
         if round_ := self._state.open_round:
             due_ms.append(now_ms + round_.deadline_ms - self.clock.time_ms)
         delay_ms = min((time_ms - now_ms for time_ms in due_ms if time_ms > now_ms), default=1)
@@ -162,6 +167,20 @@ class Planner:
         due_ms = self._last_scheduling_ms + min(interval_ms, CLOCK_INTERVAL_MS)
         awaits_commit = self._state.current_round is not round_
         return max(due_ms, self._commit_wait_end_ms) if awaits_commit else due_ms
+
+    def _take_due_headers(self, now_ms: int) -> tuple[SignedHeader, ...]:
+        """Headers wait for others only while the round could not seal, with or without them."""
+        state, round_, interval_ms = self._state, self._state.open_round, 0
+        if round_ and not round_.has_roster:
+            header_count = len(round_.contributions) + self._headers.count_unjudged()
+            if header_count < len(state.active_hosts):
+                remaining_ms = round_.deadline_ms - self.clock.time_ms
+                interval_ms = int(remaining_ms * ACCEPT_INTERVAL_FRACTION)
+        if interval_ms > 0 and now_ms < self._next_accept_ms:
+            return ()
+        if signed_headers := self._headers.take_admissible():
+            self._next_accept_ms = now_ms + min(interval_ms, MAX_ACCEPT_INTERVAL_MS)
+        return signed_headers
 
     def _plan_round(self, now_ms: int, accepted: Sequence[SignedHeader]) -> Iterator[Command]:
         """`accepted` holds the headers of the `Accept` entry that precedes these commands."""
