@@ -151,6 +151,7 @@ def test_orders_key_rotation_and_continuation(tmp_path):
             head_round = run_json("status", url, "--owner-key", owner_key.upper())["head_round"]
             wait_for_status(path, lambda status: status["final_round"] > head_round + 1)
             run_json("end", path)
+            assert "cannot be resumed" in run_failing("resume", path)
             status = wait_for_status(path, lambda status: status["is_run_complete"])
         run_json("fetch", url, "--owner-key", owner_key, "--output", tmp_path / "checkpoint")
 

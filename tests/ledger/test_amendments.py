@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from roundledger.ledger.planning import needs_beacon
 from roundledger.protocol.entries import ApplyOrder
 from roundledger.protocol.manifest import Coverage
-from roundledger.protocol.orders import AmendAuditPolicy, Order, ReplaceBeacon
+from roundledger.protocol.orders import AmendAuditPolicy, EndRun, Order, ReplaceBeacon, Resume
 from roundledger.protocol.signatures import Signed
 from tests.ledger.script import SIGNATURE, LedgerScript
 
@@ -25,3 +25,10 @@ def test_order_that_is_signed_again_does_not_rewind_the_beacon():
     for commitment in (bytes(32), script.state.manifest.beacon_commitment):
         order = Signed(Order(2, ReplaceBeacon(commitment)), SIGNATURE)
         script.expect_rejection(ApplyOrder(order), "already used")
+
+
+def test_resume_after_the_end_is_rejected():
+    script = LedgerScript()
+    script.run_rounds()
+    script.apply_order(EndRun())
+    script.expect_rejection(ApplyOrder(Signed(Order(2, Resume()), SIGNATURE)), "cannot be resumed")

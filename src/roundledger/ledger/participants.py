@@ -66,6 +66,10 @@ def check_order(state: LedgerState, signed_order: Signed[Order]) -> None:
             raise RejectedCommandError(f"the run has no replica_index={action.replica_index}")
         if action.public_key in state.replica_keys:
             raise RejectedCommandError(f"key {action.public_key.hex()} is already a replica key")
+    if isinstance(action, Resume) and state.is_ending:
+        raise RejectedCommandError(
+            f"the run was ended with round {state.last_round} and cannot be resumed"
+        )
     if isinstance(action, ReplaceBeacon) and (
         action.commitment == state.manifest.beacon_commitment
         or any(earlier.body.action == action for earlier in state.orders)

@@ -41,8 +41,10 @@ def apply_order(terms: RunTerms, order: orders.Order, last_opened_round: int) ->
         case orders.Reinstate(indexes):
             kept = terms.revocations.keys() - indexes
             return replace(terms, revocations={index: terms.revocations[index] for index in kept})
-        case orders.Pause() | orders.Resume():
-            return replace(terms, is_paused=isinstance(order.action, orders.Pause))
+        case orders.Pause():
+            return replace(terms, is_paused=True)
+        case orders.Resume() if not terms.is_ended:
+            return replace(terms, is_paused=False)
         case orders.EndRun():
             return replace(terms, last_round=last_opened_round, is_ended=True)
         case orders.AmendAuditPolicy(policy):
