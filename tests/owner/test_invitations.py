@@ -1,4 +1,5 @@
 import textwrap
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from hypothesis import given
@@ -10,6 +11,7 @@ from roundledger.owner.signing import Owner
 from roundledger.protocol.enrollment import build_enrollment, verify_enrollment
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.signatures import SigningKey
+from roundledger.storage.disk import lock_directory
 from tests.support.commands import create_small_run
 from tests.support.runs import derive_key
 
@@ -69,3 +71,12 @@ def test_other_version_and_altered_role_are_refused(invitation):
 def test_arbitrary_text_is_refused(text):
     with pytest.raises(ConfigurationError):
         parse_invitation("rl1_" + text)
+
+
+def test_concurrent_invitations_wait_for_the_lock_and_get_distinct_indexes(tmp_path):
+    owner = create_small_run(tmp_path)
+    with ThreadPoolExecutor(4) as pool, lock_directory(owner.directory.owner_path):
+        futures = [pool.submit(Owner(tmp_path).create_invitations, 2) for _ in range(4)]
+        assert not wait(futures, timeout=0.2).done
+    indexes = [item.invite.body.participant_index for future in futures for item in future.result()]
+    assert sorted(indexes) == list(range(8))

@@ -121,7 +121,7 @@ class Owner:
 
     def _advance_counters(self, *, invite_count: int = 0, order_count: int = 0) -> _Counters:
         """Return the previous counters. The new ones are durable first, so no number repeats."""
-        with lock_directory(self.directory.owner_path):
+        with lock_directory(self.directory.owner_path, is_blocking=True):
             old = self._read_counters()
             new = _Counters(old.invite_count + invite_count, old.order_count + order_count)
             write_record_file(self._counters_path, "counters", new)

@@ -238,14 +238,14 @@ class FileDisk:
 
 
 @contextmanager
-def lock_directory(directory: Path) -> Iterator[None]:
+def lock_directory(directory: Path, *, is_blocking: bool = False) -> Iterator[None]:
     """Create `directory` and hold it exclusively. The kernel releases a dead process's lock."""
     with _translate_errors("lock", directory):
         _create_directory(directory.absolute())
         lock_file = (directory / "lock").open("ab")
     with lock_file:
         try:
-            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            fcntl.flock(lock_file, fcntl.LOCK_EX | (0 if is_blocking else fcntl.LOCK_NB))
         except BlockingIOError as error:
             raise ConfigurationError(f"another process is using {directory}") from error
         yield
