@@ -28,7 +28,7 @@ With 400 loopback connections, in three alternating runs at a load average near 
 
 The CPU differences are within the noise. The worst case found is now the long hello, which OpenSSL
 buffers whole. A connection is therefore budgeted at 256 KiB, and connections get a quarter of the machine's
-memory: at most 16 GiB instead of about 70 GiB. A container's limit is not read.
+memory: at most 16 GiB instead of about 70 GiB. A lower cgroup limit replaces the machine's memory.
 
 Two more amounts were uncounted. Bodies of 2 to 64 KiB now have a share of their own, because in the
 bulk shares a poll would wait behind 20 MB updates. A download segment was charged 4 MiB, but was a view

@@ -6,8 +6,13 @@ import os
 import platform
 import resource
 import sys
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
 
 MAX_OPEN_FILES = 1_048_576
+CGROUP_LIST_PATH = Path("/proc/self/cgroup")
+CGROUP_MOUNT_PATH = Path("/sys/fs/cgroup")
 # Just below the ceiling of glibc's dynamic mmap threshold; see mallopt(3).
 _MALLOC_THRESHOLD_BYTES = 31 * 1024 * 1024
 _M_ARENA_MAX = -8
@@ -35,8 +40,22 @@ def count_usable_cores() -> int:
     return len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
 
 
-def get_physical_memory_bytes() -> int:
-    return os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+def read_memory_limit_bytes() -> int:
+    """Return the physical memory, or the lower limit of a container or a systemd unit."""
+    physical_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    return min([physical_bytes, *_iterate_cgroup_memory_limits()])
+
+
+def _iterate_cgroup_memory_limits() -> Iterator[int]:
+    """Yield the limits of this process's cgroup and of its ancestors, in either cgroup version."""
+    for line in CGROUP_LIST_PATH.read_text().splitlines() if CGROUP_LIST_PATH.exists() else ():
+        _, controller, name = line.split(":", 2)
+        file_name = "memory.limit_in_bytes" if controller else "memory.max"
+        cgroup = Path(name.lstrip("/"))
+        for directory in (cgroup, *cgroup.parents):
+            # A container sees only a subtree, and an unlimited cgroup has the value "max".
+            with suppress(OSError, ValueError):
+                yield int((CGROUP_MOUNT_PATH / controller / directory / file_name).read_text())
 
 
 def raise_file_limit() -> int:

@@ -106,10 +106,10 @@ def _bind_listener(address: str) -> socket.socket:
 
 def _limit_connections(settings: _Settings, descriptor_fraction: float) -> _Settings:
     descriptor_count = int(runtime.raise_file_limit() * descriptor_fraction)
-    memory_bytes = int(runtime.get_physical_memory_bytes() * CONNECTION_MEMORY_FRACTION)
+    memory_bytes = int(runtime.read_memory_limit_bytes() * CONNECTION_MEMORY_FRACTION)
     max_count, cause = min(
         (descriptor_count, "the limit on open files"),
-        (memory_bytes // MAX_CONNECTION_BYTES, "the machine's memory"),
+        (memory_bytes // MAX_CONNECTION_BYTES, "the memory limit"),
     )
     if max_count >= settings.max_connections:
         return settings
