@@ -1,3 +1,5 @@
+import dataclasses
+
 import numpy as np
 import pytest
 from hypothesis import given, settings
@@ -17,9 +19,11 @@ from roundledger.verify.checkpoint_files import load_checkpoint
 from roundledger.verify.fetch import CheckpointRefusedError, Selection, fetch_checkpoint
 from roundledger.verify.findings import verify_file
 from roundledger.verify.generation import generate_text
+from roundledger.verify.model_card import format_model_card
 from tests.client.scenarios import create_cluster, start_auditors
 from tests.support.commands import run_command
 from tests.support.mutation import flip_bit
+from tests.support.runs import derive_key
 from tests.verify.conftest import FAKE_ROUND, ROUND_COUNT
 
 
@@ -143,3 +147,11 @@ def test_generation_follows_the_logits_and_the_seed(checkpoint_path):
     assert samples[0] == samples[1] != samples[2]
     with pytest.raises(ConfigurationError, match="temperature=nan"):
         generate_text(loaded, b"", 1, temperature=float("nan"), seed=0)
+
+
+def test_model_card_escapes_only_invisible_characters_and_markup(checkpoint_path):
+    loaded = load_checkpoint(checkpoint_path, None)
+    manifest = replace(loaded.run.manifest, name="Modèle 模型 `|\n\u202e\x9b")
+    run = sign_manifest(manifest, derive_key("owner"))
+    card = format_model_card(dataclasses.replace(loaded, run=run))
+    assert r'| Run name | `"Modèle 模型 \u0060\u007c\n\u202e\u009b"` |' in card

@@ -31,8 +31,12 @@ def describe_audits(finalization: Finalization) -> list[str]:
 
 
 def _format_code(value: object) -> str:
-    """Return `value` as a code span that its own characters cannot end."""
-    text = json.dumps(value).replace("`", r"\u0060").replace("|", r"\u007c")
+    """Return `value` as a code span that its own characters cannot end or disguise."""
+    text = "".join(
+        character if character.isprintable() else json.dumps(character)[1:-1]
+        for character in json.dumps(value, ensure_ascii=False)
+    )
+    text = text.replace("`", r"\u0060").replace("|", r"\u007c")
     return f"`{text}`"
 
 
