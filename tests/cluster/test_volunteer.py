@@ -58,9 +58,13 @@ def create_run_without_source_text(path):
 
 
 async def take_part_through_api(invitation, state_directory):
-    async with roundledger.join_run(invitation, state_directory) as participant:
+    async with roundledger.join_run(
+        format_invitation(invitation), str(state_directory)
+    ) as participant:
         assert await participant.run() is roundledger.Departure.RUN_COMPLETE
-    async with roundledger.connect_run(invitation.replica_urls, invitation.owner_key) as connection:
+    async with roundledger.connect_run(
+        invitation.replica_urls, invitation.owner_key.hex()
+    ) as connection:
         certificate = await connection.fetch_certificate()
     return roundledger.verify_certificate(certificate, invitation.owner_key).finalization
 

@@ -1,6 +1,5 @@
 """Arguments and options that several commands share."""
 
-import re
 from pathlib import Path
 from typing import Annotated
 
@@ -18,10 +17,9 @@ RunDirectoryArgument = Annotated[Path, typer.Argument(help="The run directory.")
 
 def parse_owner_key(text: str) -> bytes:
     """Return the public key of an `--owner-key` option."""
-    digits = text.strip().strip("\"'")
-    if not re.fullmatch(r"[0-9a-fA-F]{64}", digits):
-        raise ConfigurationError(f"--owner-key must be 64 hexadecimal digits, not {text!r:.80}")
-    return bytes.fromhex(digits)
+    from roundledger.protocol.signatures import parse_public_key
+
+    return parse_public_key(text, "--owner-key")
 
 
 def check_new_file(path: Path | None) -> None:

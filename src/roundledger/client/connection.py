@@ -11,7 +11,7 @@ from roundledger.network.tls import ServerTrust
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.replies import NotFoundError
-from roundledger.protocol.signatures import PublicKey
+from roundledger.protocol.signatures import PublicKey, parse_public_key
 
 DEFAULT_RETRY_TIMEOUT_MS = 15_000
 
@@ -28,7 +28,7 @@ class Connection(Reader):
 @asynccontextmanager
 async def connect_run(
     replica_urls: str | Sequence[str],
-    owner_key: PublicKey,
+    owner_key: PublicKey | str,
     *,
     system_roots: bool = False,
     retry_timeout_ms: int | None = DEFAULT_RETRY_TIMEOUT_MS,
@@ -39,6 +39,7 @@ async def connect_run(
     Reads also fail over to the replicas that the run lists. `system_roots` accepts TLS
     certificates of public authorities besides those that the owner signed.
     """
+    owner_key = parse_public_key(owner_key)
     urls = [replica_urls] if isinstance(replica_urls, str) else replica_urls
     given_urls = {f"url-{index}": url for index, url in enumerate(urls)}
     async with HttpTransport(given_urls, ServerTrust(owner_key, system_roots)) as transport:

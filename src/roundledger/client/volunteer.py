@@ -13,7 +13,7 @@ from roundledger.client.connection import DEFAULT_RETRY_TIMEOUT_MS, connect_run
 from roundledger.client.context import ParticipantSettings, RunResources
 from roundledger.client.events import ParticipantEvent, RequestFailed
 from roundledger.client.executor import ComputePool, ProgramExecutor
-from roundledger.client.invitation import Invitation
+from roundledger.client.invitation import Invitation, parse_invitation
 from roundledger.client.participant import Participant
 from roundledger.client.weights_cache import DEFAULT_CACHE_BYTES, WeightsCache
 from roundledger.client.weights_files import WeightsFiles
@@ -70,14 +70,16 @@ def get_key_path(state_directory: Path, invitation: Invitation) -> Path:
 
 @asynccontextmanager
 async def join_run(
-    invitation: Invitation,
-    state_directory: Path,
+    invitation: Invitation | str,
+    state_directory: Path | str,
     *,
     settings: ParticipantSettings | None = None,
     limits: ResourceLimits | None = None,
     on_event: Callable[[ParticipantEvent], None] = lambda event: None,
 ) -> AsyncIterator[Participant]:
     """Lock `state_directory`, verify the run and this machine, and yield a participant to `run`."""
+    invitation = parse_invitation(invitation) if isinstance(invitation, str) else invitation
+    state_directory = Path(state_directory)
     limits = limits or ResourceLimits()
     key_path = get_key_path(state_directory, invitation)
     with lock_directory(state_directory):

@@ -1,5 +1,6 @@
 """Ed25519 signatures, domain-separated and bound to a run id."""
 
+import re
 from typing import Annotated, ClassVar, Generic, TypeVar
 
 import msgspec
@@ -8,12 +9,20 @@ import nacl.exceptions
 
 from roundledger.protocol.digests import Digest, get_domain_prefix
 from roundledger.protocol.encoding import Record, encode
-from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.errors import ConfigurationError, VerificationError
 
 KEY_SEED_BYTES = 32
 KeySeed = Annotated[bytes, msgspec.Meta(min_length=KEY_SEED_BYTES, max_length=KEY_SEED_BYTES)]
 PublicKey = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
 Signature = Annotated[bytes, msgspec.Meta(min_length=64, max_length=64)]
+
+
+def parse_public_key(key: PublicKey | str, parameter_name: str = "owner_key") -> PublicKey:
+    """Return a key that a user passed as its 32 bytes, or pasted as hexadecimal digits."""
+    digits = key.hex() if isinstance(key, bytes) else str(key).strip().strip("\"'")
+    if not re.fullmatch(r"[0-9a-fA-F]{64}", digits):
+        raise ConfigurationError(f"{parameter_name} must be 64 hexadecimal digits, not {key!r:.80}")
+    return bytes.fromhex(digits)
 
 
 class Statement(Record, frozen=True):

@@ -9,7 +9,7 @@ from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.manifest import Run, compute_majority, verify_manifest
 from roundledger.protocol.merkle import verify_merkle_proof
 from roundledger.protocol.orders import Order, ReplaceReplicaKey
-from roundledger.protocol.signatures import PublicKey, Signed, verify_signature
+from roundledger.protocol.signatures import PublicKey, Signed, parse_public_key, verify_signature
 
 
 @dataclass(frozen=True)
@@ -44,8 +44,9 @@ def _derive_replica_keys(run: Run, key_replacements: Sequence[Signed[Order]]) ->
     return replica_keys
 
 
-def verify_certificate(certificate: Certificate, owner_key: PublicKey) -> VerifiedCertificate:
+def verify_certificate(certificate: Certificate, owner_key: PublicKey | str) -> VerifiedCertificate:
     """Raise unless every cosignature is valid and a majority of the replicas signed."""
+    owner_key = parse_public_key(owner_key)
     run = verify_manifest(certificate.manifest, owner_key)
     finalization = certificate.finalization
     replica_keys = _derive_replica_keys(run, finalization.key_replacements)
@@ -64,7 +65,9 @@ def verify_certificate(certificate: Certificate, owner_key: PublicKey) -> Verifi
     return VerifiedCertificate(run, certificate)
 
 
-def verify_inclusion_proof(proof: InclusionProof, owner_key: PublicKey) -> VerifiedCertificate:
+def verify_inclusion_proof(
+    proof: InclusionProof, owner_key: PublicKey | str
+) -> VerifiedCertificate:
     """Raise unless the certified round holds the header. Its executor's key is not known here."""
     verified = verify_certificate(proof.certificate, owner_key)
     header_digest = hash_header(verified.run.run_id, proof.header.body)

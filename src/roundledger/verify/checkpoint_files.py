@@ -18,7 +18,7 @@ from roundledger.protocol.checkpoints import Checkpoint
 from roundledger.protocol.encoding import Positive, Record, decode_canonical, encode
 from roundledger.protocol.errors import ConfigurationError, DecodingError, VerificationError
 from roundledger.protocol.manifest import Manifest, Run, verify_manifest
-from roundledger.protocol.signatures import PublicKey, Signed
+from roundledger.protocol.signatures import PublicKey, Signed, parse_public_key
 from roundledger.protocol.versions import FormatVersionError, check_encoded_version
 from roundledger.storage.disk import StorageError
 from roundledger.storage.local_files import replace_file
@@ -98,11 +98,13 @@ def save_checkpoint(path: Path, loaded: LoadedCheckpoint) -> None:
         partial_path.chmod(mode)  # safetensors replaces the file with one of mode 0600.
 
 
-def load_checkpoint(path: Path, owner_key: PublicKey | None) -> LoadedCheckpoint:
+def load_checkpoint(path: Path | str, owner_key: PublicKey | str | None) -> LoadedCheckpoint:
     """Read and verify a checkpoint file, or the directory that `fetch` wrote.
 
     With `owner_key` None, the manifest is verified against the key that it names itself.
     """
+    path = Path(path)
+    owner_key = None if owner_key is None else parse_public_key(owner_key)
     path = path / WEIGHTS_NAME if path.is_dir() else path
     with label_errors(path):
         try:

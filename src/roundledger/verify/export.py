@@ -45,9 +45,13 @@ _Job = Callable[[], Awaitable[None]]
 
 
 async def export_run(
-    session: Session, run: Run, root: Path, report_progress: ProgressCallback = ignore_progress
+    session: Session,
+    run: Run,
+    root: Path | str,
+    report_progress: ProgressCallback = ignore_progress,
 ) -> VerifiedCertificate:
     """Export up to the latest final round, and return its certificate. Progress counts rounds."""
+    root = Path(root)
     directory = await asyncio.to_thread(_prepare_directory, root, run)
     with _suppress_damage():
         # A replica that lags must not replace an earlier export's certificate with an older one.

@@ -71,11 +71,12 @@ class _MeteredTransport:
 async def fetch_checkpoint(
     session: Session,
     run: Run,
-    output_directory: Path,
+    output_directory: Path | str,
     selection: Selection,
     report_progress: ProgressCallback = ignore_progress,
 ) -> LoadedCheckpoint:
     """Write the selected checkpoint to `output_directory`. Progress counts bytes."""
+    output_directory = Path(output_directory)
     for name in (WEIGHTS_NAME, MODEL_CARD_NAME, CERTIFICATE_NAME):
         if (output_directory / name).exists():
             raise ConfigurationError(f"{output_directory / name} exists; choose another directory")

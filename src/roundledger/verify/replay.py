@@ -25,7 +25,7 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.history import Advisory, CommittedRound, Conviction, FinalRound
-from roundledger.protocol.signatures import PublicKey
+from roundledger.protocol.signatures import PublicKey, parse_public_key
 from roundledger.verify.export_directory import open_export
 from roundledger.verify.job_runner import JobRunner, choose_process_count
 from roundledger.verify.jobs import (
@@ -69,8 +69,8 @@ class ReplayReport:
 
 
 def replay_export(
-    root: Path,
-    owner_key: PublicKey | None = None,
+    root: Path | str,
+    owner_key: PublicKey | str | None = None,
     *,
     reexecute: bool = False,
     thread_count: int = 1,
@@ -80,6 +80,8 @@ def replay_export(
 
     Without `owner_key`, the caller must compare the report's key with one that it trusts.
     """
+    root = Path(root)
+    owner_key = None if owner_key is None else parse_public_key(owner_key)
     directory = open_export(root, owner_key)
     certified = directory.read_certificate().finalization
     # This first pass also authenticates the whole chain before the transition sees an entry.
