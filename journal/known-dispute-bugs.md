@@ -59,7 +59,8 @@ Two more are in [audit-assignment.md](audit-assignment.md) and [coverage-rule.md
 ## Left as they are
 
 - If both parties lie and the executor lies earlier in the trace, only the executor is convicted.
-  Finding the other lie would cost a re-execution in every dispute.
+  Finding the other lie would cost a re-execution in every dispute, where the referee now does 1% to
+  2% of one. `test_challenger_that_lies_after_the_executor_clears_nothing` has the case.
 - `replay --reexecute` does not check the knowledge digests of passes on abandoned contributions.
   That would need every abandoned delta in the export, and it would add nothing about a checkpoint,
   whose contributions the same replay re-executes.

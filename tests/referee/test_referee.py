@@ -107,6 +107,20 @@ def test_silence_or_a_lying_challenger_leads_to_reexecution(
     assert scenario.verdicts[0].reexecution is not None
 
 
+def test_challenger_that_lies_after_the_executor_clears_nothing():
+    """Only a re-execution would find its lie, and nothing uses a challenger's result."""
+    scenario = Scenario(faulty_step=2)
+
+    async def play_scenario(cluster, auditor):
+        auditor.program = corrupt_operation(auditor.program, 3, 0)
+        auditor.start_responding(await auditor.open_challenge(1, 0))
+        return await wait_for_offences(cluster, 1)
+
+    assert scenario.run(play_scenario) == {0: Offence.FALSE_OPERATION}
+    assert scenario.verdicts[0].reexecution is None
+    assert 0 not in scenario.cluster.observer.state.rounds[1].host_indexes
+
+
 def test_lying_second_challenger_is_convicted_although_it_never_plays():
     async def play_scenario(cluster, auditor):
         liar = await ManualAuditor(cluster, CHALLENGER + 1).enroll()
