@@ -7,7 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager
 from pathlib import Path
 
-from benchmarks.reporting import count_cores
 from roundledger.client.context import ParticipantSettings
 from roundledger.harness.behaviors import AnyBehavior
 from roundledger.harness.fleet import Fleet
@@ -15,6 +14,7 @@ from roundledger.harness.fleet_messages import FleetEvent, FleetSettings
 from roundledger.harness.local_run import LocalRun, start_local_run
 from roundledger.harness.scripted import ParticipantSpec
 from roundledger.ledger.state import LedgerState
+from roundledger.network.runtime import count_usable_cores
 from roundledger.owner.creation import create_run
 from roundledger.owner.settings import RunSettings
 from roundledger.protocol.api.participation import MAX_AUDIT_CAPACITY
@@ -84,7 +84,7 @@ async def start_audited_run(
 def check_head_checkpoint(state: LedgerState, host_indexes: list[int]) -> None:
     """Exit unless the head equals a single-process run with `host_indexes` in every round."""
     dataset, rosters = WholeDataset(load_default_text()), [host_indexes] * state.head_round
-    with ThreadPoolExecutor(min(MAX_ORACLE_THREADS, count_cores())) as pool:
+    with ThreadPoolExecutor(min(MAX_ORACLE_THREADS, count_usable_cores())) as pool:
         expected = compute_checkpoints(state.manifest.recipe, dataset, rosters, pool.map)[-1]
     if state.build_checkpoint(state.head_commit) != expected:
         raise SystemExit(f"round {state.head_round} differs from the single-process run")

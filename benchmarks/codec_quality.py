@@ -8,7 +8,8 @@ from typing import NamedTuple
 
 from msgspec import structs
 
-from benchmarks.reporting import count_cores, create_parser, print_result
+from benchmarks.reporting import create_parser, print_result
+from roundledger.network.runtime import count_usable_cores
 from roundledger.protocol.recipe import (
     LARGE_MODEL_CODEC,
     LARGE_MODEL_OPTIMIZER,
@@ -85,7 +86,7 @@ def main() -> None:
         "budget_bytes": budget_bytes,
     }
     os.environ["OPENBLAS_NUM_THREADS"] = "1"  # Each spawned worker uses one core.
-    with ProcessPoolExecutor(count_cores(), multiprocessing.get_context("spawn")) as pool:
+    with ProcessPoolExecutor(count_usable_cores(), multiprocessing.get_context("spawn")) as pool:
         futures = {}
         for name in options.pairings:
             pairing = PAIRINGS[name]

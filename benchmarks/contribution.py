@@ -10,12 +10,12 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from benchmarks.reporting import (
-    count_cores,
     create_parser,
     measure_seconds,
     print_result,
     summarize_samples,
 )
+from roundledger.network.runtime import count_usable_cores
 from roundledger.protocol.contributions import Slot, compute_trace_commitment
 from roundledger.protocol.digests import DIGEST_BYTES, Digest
 from roundledger.training.dataset import WholeDataset, load_default_text
@@ -76,7 +76,9 @@ def main() -> None:
     parser.add_argument("--local-steps", type=int, default=4, help="SGD steps per contribution")
     parser.add_argument("--hosts", type=int, default=32, help="contributions per repeat")
     parser.add_argument("--repeats", type=int, default=5, help="alternations of the two paths")
-    parser.add_argument("--threads", type=int, default=min(8, count_cores()), help="pool size")
+    parser.add_argument(
+        "--threads", type=int, default=min(8, count_usable_cores()), help="pool size"
+    )
     options = parser.parse_args()
     result = measure_contributions(
         options.local_steps, options.hosts, options.repeats, options.threads

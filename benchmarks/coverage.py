@@ -8,7 +8,8 @@ from functools import partial
 
 from msgspec.structs import asdict
 
-from benchmarks.reporting import count_cores, create_parser, print_result
+from benchmarks.reporting import create_parser, print_result
+from roundledger.network.runtime import count_usable_cores
 from roundledger.owner.forecast.audits import forecast_audits
 from roundledger.owner.forecast.model import Workload
 from roundledger.protocol.manifest import MILLION, AuditPolicy, Coverage, Policy
@@ -69,7 +70,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=0, help="of the beacon and the dropouts")
     parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES), metavar="NAME")
     options = parser.parse_args()
-    with ProcessPoolExecutor(min(MAX_PROCESS_COUNT, count_cores())) as pool:
+    with ProcessPoolExecutor(min(MAX_PROCESS_COUNT, count_usable_cores())) as pool:
         results = pool.map(partial(run_case, options.rounds, options.seed), options.cases)
         print_result(dict(zip(options.cases, results, strict=True)), options.json)
 

@@ -12,12 +12,13 @@ from statistics import fmean
 from msgspec.structs import replace
 
 from benchmarks.audited_run import BEACON_LENGTH, start_audited_run
-from benchmarks.reporting import count_cores, create_parser, print_progress, print_result
+from benchmarks.reporting import create_parser, print_progress, print_result
 from roundledger.harness import behaviors
 from roundledger.harness.behaviors.base import FakeCreated
 from roundledger.harness.fleet import choose_process_count
 from roundledger.harness.observer import LedgerObserver
 from roundledger.ledger.transition import Outcome
+from roundledger.network.runtime import count_usable_cores
 from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
 from roundledger.protocol import entries
 from roundledger.protocol.manifest import Policy
@@ -195,7 +196,7 @@ def main() -> None:
     parser.add_argument("--subtle", action="store_true", help="add inconspicuous one-time cheats")
     parser.add_argument("--round-seconds", type=float, help="None: by the number of cores")
     options = parser.parse_args()
-    compute_seconds = CORE_SECONDS_PER_SLOT * options.hosts / count_cores()
+    compute_seconds = CORE_SECONDS_PER_SLOT * options.hosts / count_usable_cores()
     options.round_seconds = options.round_seconds or max(MIN_ROUND_SECONDS, compute_seconds)
     print_result(asyncio.run(measure_detection(options)), options.json)
 

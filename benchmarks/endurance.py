@@ -22,7 +22,7 @@ import psutil
 import uvloop
 from prometheus_client.parser import text_string_to_metric_families
 
-from benchmarks.reporting import count_cores, create_parser, print_progress, print_result
+from benchmarks.reporting import create_parser, print_progress, print_result
 from roundledger.client.context import ParticipantSettings
 from roundledger.harness.behaviors import CorruptOperation
 from roundledger.harness.cluster import NODE_MODULE
@@ -30,6 +30,7 @@ from roundledger.harness.fleet_messages import FleetSettings
 from roundledger.harness.local_run import LocalRun, start_local_run
 from roundledger.harness.scripted import ParticipantSpec
 from roundledger.ledger.transition import Outcome
+from roundledger.network.runtime import count_usable_cores
 from roundledger.owner.creation import create_run
 from roundledger.owner.settings import (
     AuditSettings,
@@ -245,7 +246,9 @@ async def measure_endurance(options: argparse.Namespace, directory: Path) -> dic
     disk_bytes = {name: measure_disk_bytes(node.data_directory) for name, node in nodes.items()}
     print_progress(f"replaying the export; the disks hold {disk_bytes} bytes")
     replay_start_seconds = time.monotonic()
-    report = replay_export(export_path, owner.run.manifest.owner_key, thread_count=count_cores())
+    report = replay_export(
+        export_path, owner.run.manifest.owner_key, thread_count=count_usable_cores()
+    )
     convicted = [conviction.participant_index for conviction in report.convictions]
     if convicted != endurance_run.cheater_indexes:
         raise SystemExit(f"{convicted} were convicted, expected {endurance_run.cheater_indexes}")
@@ -287,7 +290,10 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=10_000, help="least number of final rounds")
     parser.add_argument("--restarts", type=int, default=5, help="per node and measurement")
     parser.add_argument(
-        "--client-processes", type=int, default=max(1, count_cores() // 4), help="for participants"
+        "--client-processes",
+        type=int,
+        default=max(1, count_usable_cores() // 4),
+        help="for participants",
     )
     options = parser.parse_args()
     # `TMPDIR` selects the disk. The full run needs 12 GB, which a failure leaves for diagnosis.

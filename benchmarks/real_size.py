@@ -23,11 +23,12 @@ from benchmarks.large_run.hosts import run_hosts
 from benchmarks.large_run.records import MachineRecord
 from benchmarks.large_run.report import Report
 from benchmarks.large_run.workload import create_large_run, read_workload, write_workload
-from benchmarks.reporting import count_cores, create_parser, print_result
+from benchmarks.reporting import create_parser, print_result
 from roundledger.harness.cluster import NODE_MODULE, LocalCluster
 from roundledger.harness.fleet import choose_process_count
 from roundledger.harness.processes import start_child
 from roundledger.network.http_transport import HttpTransport
+from roundledger.network.runtime import count_usable_cores
 from roundledger.owner.directory import RunDirectory
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.api.health import GET_READINESS
@@ -66,7 +67,7 @@ def parse_options() -> argparse.Namespace:
     if options.step and not (options.directory and getattr(options, required[options.step])):
         parser.error(f"step {options.step} needs --directory and --{required[options.step]}")
     options.host_processes = options.host_processes or max(
-        1, min(count_cores() // CORES_PER_HOST_PROCESS, choose_process_count(options.hosts))
+        1, min(count_usable_cores() // CORES_PER_HOST_PROCESS, choose_process_count(options.hosts))
     )
     return options
 

@@ -22,13 +22,13 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from benchmarks.reporting import (
-    count_cores,
     create_parser,
     measure_seconds,
     print_result,
     summarize_samples,
 )
 from roundledger.ledger.authentication import verify_command_signatures
+from roundledger.network.runtime import count_usable_cores
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import hash_object
 from roundledger.training.aggregation import StripeSum
@@ -138,7 +138,9 @@ def main() -> None:
     parser.add_argument("--export", type=Path, help="the directory of an existing export")
     parser.add_argument("--hosts", type=int, default=600, help="hosts of a new export")
     parser.add_argument("--rounds", type=int, default=100, help="rounds of a new export")
-    parser.add_argument("--threads", type=int, default=count_cores(), help="cores of the replay")
+    parser.add_argument(
+        "--threads", type=int, default=count_usable_cores(), help="cores of the replay"
+    )
     parser.add_argument("--repeats", type=int, default=3, help="runs of the default mode")
     parser.add_argument("--skip-reexecute", action="store_true", help="time the default mode only")
     options = parser.parse_args()

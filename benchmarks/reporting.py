@@ -2,11 +2,12 @@
 
 import argparse
 import json
-import os
 import statistics
 import sys
 import time
 from collections.abc import Callable, Mapping, Sequence
+
+from roundledger.network.runtime import count_usable_cores
 
 
 def create_parser(description: str | None) -> argparse.ArgumentParser:
@@ -18,11 +19,6 @@ def create_parser(description: str | None) -> argparse.ArgumentParser:
     return parser
 
 
-def count_cores() -> int:
-    """Return the number of cores that this process may run on."""
-    return len(os.sched_getaffinity(0))
-
-
 def print_progress(message: str) -> None:
     """Print to standard error, so that standard output holds only the result."""
     print(message, file=sys.stderr, flush=True)
@@ -30,7 +26,7 @@ def print_progress(message: str) -> None:
 
 def print_result(result: Mapping[str, object], as_json: bool) -> None:
     """Print `result` and the core count, as one JSON object or as one line per field."""
-    fields = {**result, "core_count": count_cores()}
+    fields = {**result, "core_count": count_usable_cores()}
     if as_json:
         print(json.dumps(fields))
         return

@@ -24,12 +24,13 @@ from benchmarks.audited_run import (
     check_head_checkpoint,
     start_audited_run,
 )
-from benchmarks.reporting import count_cores, create_parser, measure_seconds, print_result
+from benchmarks.reporting import create_parser, measure_seconds, print_result
 from roundledger.client.host import build_header
 from roundledger.harness.fleet import choose_process_count
 from roundledger.harness.local_run import LocalRun
 from roundledger.harness.scripted import ParticipantSpec
 from roundledger.ledger.state import LedgerState
+from roundledger.network.runtime import count_usable_cores
 from roundledger.owner.settings import (
     AuditSettings,
     ClusterSettings,
@@ -129,7 +130,9 @@ def execute_slot(host_index: int) -> None:
 
 def measure_floor_seconds(contribution_count: int) -> float:
     """Return the best time in which all cores execute that many contributions."""
-    with multiprocessing.get_context("spawn").Pool(count_cores(), execute_slot, (0,)) as pool:
+    with multiprocessing.get_context("spawn").Pool(
+        count_usable_cores(), execute_slot, (0,)
+    ) as pool:
         return min(
             measure_seconds(lambda: pool.map(execute_slot, range(contribution_count), chunksize=4))
             for _ in range(FLOOR_REPEAT_COUNT)

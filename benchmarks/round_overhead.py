@@ -17,11 +17,12 @@ import psutil
 import uvloop
 
 from benchmarks.audited_run import BEACON_LENGTH, check_head_checkpoint, start_audited_run
-from benchmarks.reporting import count_cores, create_parser, print_progress, print_result
+from benchmarks.reporting import create_parser, print_progress, print_result
 from roundledger.client.events import RequestFailed, WeightsLoaded
 from roundledger.harness.fleet_messages import FleetEvent
 from roundledger.ledger.state import LedgerState
 from roundledger.ledger.transition import Outcome
+from roundledger.network.runtime import count_usable_cores
 from roundledger.owner.settings import (
     AuditSettings,
     ClusterSettings,
@@ -180,7 +181,10 @@ def main() -> None:
     )
     parser.add_argument("--tls", action="store_true", help="use TLS on every connection")
     parser.add_argument(
-        "--client-processes", type=int, default=max(1, count_cores() // 2), help="for the hosts"
+        "--client-processes",
+        type=int,
+        default=max(1, count_usable_cores() // 2),
+        help="for the hosts",
     )
     options = parser.parse_args()
     fitting_rounds = DEFAULT_MEASURED_UPDATE_BYTES // (options.hosts * options.parameters)

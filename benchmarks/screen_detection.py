@@ -11,7 +11,8 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 from benchmarks.codec_quality import PAIRINGS, create_run
-from benchmarks.reporting import count_cores, create_parser, print_result
+from benchmarks.reporting import create_parser, print_result
+from roundledger.network.runtime import count_usable_cores
 from roundledger.protocol.recipe import Recipe
 from roundledger.training.aggregation import StripeSum
 from roundledger.training.codecs import create_codec
@@ -98,7 +99,7 @@ def main() -> None:
     run = create_run(PAIRINGS[options.pairing], options.seed, options.hosts)
     fake_counts, detected_counts = Counter[str](), Counter[str]()
     honest_selection_sizes = []
-    with ThreadPoolExecutor(count_cores()) as pool:
+    with ThreadPoolExecutor(count_usable_cores()) as pool:
         trials = iterate_trials(run, pool, options.hosts, options.rounds, options.fakes)
         for kind, cheaters, statistics, previous_statistics in trials:
             selected = select_outliers(statistics, previous_statistics, OUTLIER_COUNT)

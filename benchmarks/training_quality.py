@@ -6,7 +6,8 @@ import statistics
 from concurrent.futures import ProcessPoolExecutor
 
 from benchmarks.float_decoder import train_in_float
-from benchmarks.reporting import count_cores, create_parser, print_result
+from benchmarks.reporting import create_parser, print_result
+from roundledger.network.runtime import count_usable_cores
 from roundledger.protocol.recipe import Recipe
 from roundledger.training.dataset import WholeDataset, load_default_text
 from roundledger.training.decoder.program import DecoderProgram
@@ -40,7 +41,7 @@ def main() -> None:
     options = parser.parse_args()
 
     os.environ["OPENBLAS_NUM_THREADS"] = "1"  # Each spawned worker uses one core.
-    with ProcessPoolExecutor(count_cores(), multiprocessing.get_context("spawn")) as pool:
+    with ProcessPoolExecutor(count_usable_cores(), multiprocessing.get_context("spawn")) as pool:
         futures = [
             [pool.submit(measure, seed, options.hosts, options.rounds) for seed in options.seeds]
             for measure in (measure_float_loss, measure_fixed_point_loss)

@@ -11,13 +11,14 @@ import msgspec
 from benchmarks.large_run import worker
 from benchmarks.large_run.records import LedgerRecord, MachineRecord, SlotTimes
 from benchmarks.large_run.workload import Workload, read_workload
-from benchmarks.reporting import count_cores, print_progress
+from benchmarks.reporting import print_progress
 from roundledger.client.connection import connect_run
 from roundledger.concurrency import TaskScope
 from roundledger.harness.fleet import Fleet
 from roundledger.harness.fleet_messages import FleetSettings
 from roundledger.harness.observer import LedgerObserver
 from roundledger.ledger.transition import Outcome
+from roundledger.network.runtime import count_usable_cores
 from roundledger.owner.directory import RunDirectory
 from roundledger.protocol import entries
 from roundledger.protocol.contributions import Slot
@@ -73,7 +74,7 @@ async def run_hosts(path: Path, share: slice, process_count: int) -> MachineReco
     stripe_indexes = range(run.manifest.recipe.stripe_count)[share]
     print_progress(f"recomputing stripes {list(stripe_indexes)}")
     check = partial(_list_wrong_rounds, load_program(run.manifest.recipe), ledger.final_rounds)
-    with ThreadPoolExecutor(count_cores()) as pool:
+    with ThreadPoolExecutor(count_usable_cores()) as pool:
         results = await asyncio.to_thread(list, pool.map(check, stripe_indexes))
     return MachineRecord(ledger, slots, dict(zip(stripe_indexes, results, strict=True)))
 
