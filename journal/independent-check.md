@@ -121,7 +121,7 @@ Clients under TLS also log `Future exception was never retrieved` for reset conn
 | Access control, request limits, key files, secrets in logs | `tests/network`, `tests/adversary`, `tests/fuzzing` |
 | `fetch`, `verify`, formats and versions, codecs and arithmetic | `tests/verify`, `tests/compatibility`, `tests/training` |
 | The archive, caches, the dashboard | `tests/integration`; the simulator has an archive in memory |
-| `end`, and replacing keys or the beacon | The checker knows these orders, but no load test sends them. Every simulator seed sends `end`. |
+| `end`, and replacing keys or the beacon | The checker knows these orders, but no load test sends them. Every simulator seed sends `end`, and `tests/cluster/test_key_replacement.py` sends the other two. |
 
 One hazard was seen by reading: a full disk delayed the rounds that coverage audits waited for.
 [Retention](aggregator-retention.md#a-disk-that-is-smaller-than-the-finality-lag) has its test and fix.

@@ -31,3 +31,11 @@ names confines a stolen one to its own host.
 The same keys sign a challenge on every connection, which authenticates plaintext loopback too. With
 five replicas, five aggregators, three referees and 1 s rounds on loopback addresses, a replica's
 keys were replaced and all 13 nodes restarted in turn. The final round went from 3 to 52 meanwhile.
+
+## Replacing a peer key
+
+The operations page first prescribed a rolling restart, with the leaked node last. A test with three
+replicas and training hosts hung at its first step: the leaked node was the leader, so the restarted
+replica refused it and never became ready, while the other two kept committing. Accepting both keys
+for a while would keep trusting the leaked one and need a second restart. The page now restarts all
+nodes together, which the ledger treats as any outage.

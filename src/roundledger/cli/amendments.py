@@ -14,8 +14,10 @@ app = typer.Typer()
 
 _NodeArgument = Annotated[str, typer.Argument(help="A node name, such as replica-2.")]
 _ORDER_FILE_HELP = "The file for the orders that activate the new keys."
-_DEPLOYMENT_STEPS = "Copy each directory of nodes/ to its server, and restart the nodes one by one."
-_ACTIVATION_STEPS = f"{_DEPLOYMENT_STEPS} Then pass the file to `roundledger submit`."
+_COPY_STEP = "Copy each directory of nodes/ to its server"
+# Nodes with the new peer certificate refuse the old one, so a rolling restart can lose its quorum.
+_KEY_STEPS = f"{_COPY_STEP}, and restart all nodes together."
+_SUBMIT_STEP = "Then pass the file to `roundledger submit`."
 
 
 @app.command("audit-policy")
@@ -49,9 +51,9 @@ def replace_node_keys(
         raise ConfigurationError(f"the keys of {node} need --output FILE for their orders")
     actions = rotate_node_keys(owner, node)
     if actions and output:
-        save_orders(owner, actions, output, _ACTIVATION_STEPS, as_json)
+        save_orders(owner, actions, output, f"{_KEY_STEPS} {_SUBMIT_STEP}", as_json)
     else:
-        print_report({"orders": []}, _DEPLOYMENT_STEPS, as_json=as_json)
+        print_report({"orders": []}, _KEY_STEPS, as_json=as_json)
 
 
 @app.command("beacon")
@@ -66,7 +68,8 @@ def replace_beacon(
 
     check_new_file(output)
     owner = Owner(directory)
-    save_orders(owner, [rotate_beacon(owner)], output, _ACTIVATION_STEPS, as_json)
+    next_steps = f"{_COPY_STEP}, and restart the replicas one by one. {_SUBMIT_STEP}"
+    save_orders(owner, [rotate_beacon(owner)], output, next_steps, as_json)
 
 
 @app.command("certificate")
