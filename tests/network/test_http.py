@@ -5,11 +5,13 @@ import json
 import socket
 import sys
 from contextlib import asynccontextmanager, closing
+from unittest.mock import Mock
 
 import pytest
 import uvloop
 
 from roundledger.client.session import STALL_TIMEOUT_MS
+from roundledger.network import http_pages
 from roundledger.network.http_client import ConnectionPool
 from roundledger.network.http_transport import HttpTransport
 from roundledger.protocol.api.stripes import GET_DATASET_CHUNK, DatasetRead
@@ -18,10 +20,12 @@ from roundledger.protocol.replies import TooLargeError, UnavailableError
 from tests.network.support import (
     DIGEST,
     ECHO,
+    GET_ITEM,
     MAX_ECHO_BYTES,
     TIMEOUT_MS,
     TRUST,
     Echo,
+    ItemRead,
     build_request,
     read_response,
     send_raw_request,
@@ -53,6 +57,20 @@ def test_get_answers_json_unless_the_client_accepts_messagepack():
         "min_log_index": 0,
         "epoch": 3,
     }
+
+
+def test_only_an_equal_reply_in_the_same_format_shares_an_encoding(monkeypatch):
+    async def scenario():
+        async with start_http() as fixture:
+            for index in (1, 1, 2, 2, 1):
+                assert await fixture.call(GET_ITEM, ItemRead(index)) == ItemRead(index)
+                request = build_request("GET", f"/items/{index}")
+                response = await send_raw_request(fixture.port, request)
+                assert json.loads(response.body)["item_index"] == index
+
+    monkeypatch.setattr(http_pages, "encode", encoder := Mock(wraps=encode))
+    uvloop.run(scenario())
+    assert [call.args[0].item_index for call in encoder.call_args_list] == [1, 2, 1]
 
 
 BAD_REQUESTS = {

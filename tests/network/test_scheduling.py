@@ -12,7 +12,7 @@ import pytest
 import uvloop
 
 from roundledger.concurrency import TaskScope
-from roundledger.network import http_connections, http_server
+from roundledger.network import http_connections, http_pages
 from roundledger.network.certificates import RunAuthority
 from roundledger.network.scheduler import FairScheduler
 from roundledger.network.tls import get_client_context
@@ -105,7 +105,7 @@ def test_immediate_turns_keep_the_batch_size_and_the_order_of_arrival():
 @pytest.mark.parametrize("is_long_poll", [False, True])
 def test_expensive_replies_are_encoded_in_separate_iterations(monkeypatch, is_long_poll):
     async def scenario():
-        counter, encode = IterationCounter(), http_server.encode
+        counter, encode = IterationCounter(), http_pages.encode
 
         def encode_slowly(reply):
             counter.record_event()
@@ -118,7 +118,7 @@ def test_expensive_replies_are_encoded_in_separate_iterations(monkeypatch, is_lo
                 await service.gate.wait()
             return request
 
-        monkeypatch.setattr(http_server, "encode", encode_slowly)
+        monkeypatch.setattr(http_pages, "encode", encode_slowly)
         monkeypatch.setattr(EchoService, "return_request", handle_read)
         async with start_http() as fixture:
             requests = [ItemRead(index) for index in range(20)]

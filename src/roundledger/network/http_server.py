@@ -5,11 +5,8 @@ import logging
 import math
 import socket
 import ssl
-import time
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
 from functools import lru_cache, partial
-from http import HTTPStatus
 from typing import Any
 from urllib.parse import parse_qsl, unquote
 
@@ -23,13 +20,13 @@ from roundledger.network.http_connections import (
     ClientLimits,
     TrafficClass,
 )
-from roundledger.network.http_mapping import MESSAGEPACK_TYPE, Router, parse_parameters
+from roundledger.network.http_mapping import Router, parse_parameters
 from roundledger.network.http_objects import ObjectReply
-from roundledger.network.http_stream import format_headers
+from roundledger.network.http_pages import Page, ReplyEncoder, encode_reply, send_page
 from roundledger.network.listener import Listener
 from roundledger.network.settings import HttpSettings
 from roundledger.protocol.api.stripes import ByteRange
-from roundledger.protocol.encoding import convert_to_json, decode, encode
+from roundledger.protocol.encoding import decode
 from roundledger.protocol.errors import DecodingError
 from roundledger.protocol.replies import (
     InvalidRequestError,
@@ -39,17 +36,6 @@ from roundledger.protocol.replies import (
     UnavailableError,
 )
 from roundledger.protocol.rpc import Binding, Endpoint, Route, Service, caller_address
-
-_MESSAGEPACK_HEADERS = format_headers(
-    {"Content-Type": MESSAGEPACK_TYPE, "Cache-Control": "no-store"}
-)
-_JSON_HEADERS = format_headers(
-    {
-        "Content-Type": "application/json",
-        "Cache-Control": "no-store",
-        "X-Content-Type-Options": "nosniff",
-    }
-)
 
 # Most readers ask for the same few objects. An entry takes at most twice `MAX_HEAD_BYTES`.
 CACHED_TARGET_COUNT = 512
@@ -61,13 +47,6 @@ _HandlerFactory = Callable[[dict[str, str]], _Handler]
 logger = logging.getLogger(__name__)
 
 
-@dataclass(slots=True)
-class Page:
-    body: bytes
-    # From `format_headers`.
-    header_lines: bytes
-
-
 class HttpServer:
     def __init__(self, service: Service, settings: HttpSettings) -> None:
         self._service = service
@@ -77,6 +56,7 @@ class HttpServer:
             settings.max_connections,
             settings.stall_timeout_ms,
         )
+        self._encoder = ReplyEncoder()
         self._router: Router[_HandlerFactory] = Router()
         self._round_routes: Router[Route] = Router()
         self._get_handler = lru_cache(CACHED_TARGET_COUNT)(self._parse_target)
@@ -90,7 +70,7 @@ class HttpServer:
     def add_page(self, path: str, build_page: Callable[[], Page]) -> None:
         """Serve GET and HEAD for a path that is not an endpoint, under the same limits."""
         self._router.add_route(
-            "GET", path, lambda _: lambda connection: _send_page(connection, build_page())
+            "GET", path, lambda _: lambda connection: send_page(connection, build_page())
         )
 
     async def serve(self, listener: socket.socket, tls_context: ssl.SSLContext | None) -> None:
@@ -168,7 +148,7 @@ class HttpServer:
         if connection.has_sent_head:
             connection.abort()  # A short body tells clients and caches to discard the response.
             return
-        page = _encode_reply(connection, error.build_reply(self._service.get_position()))
+        page = encode_reply(connection, error.build_reply(self._service.get_position()))
         if isinstance(error, UnavailableError):
             retry_after_ms = error.retry_after_ms or DEFAULT_RETRY_AFTER_MS
             page.header_lines += b"Retry-After: %d\r\n" % math.ceil(retry_after_ms / 1000)
@@ -183,9 +163,9 @@ class HttpServer:
         if scheduler.batch_number != batch_number:
             # One entry or one load can end thousands of waits, and each reply needs encoding.
             await scheduler.wait_for_turn(connection.address, is_continuation=True)
-        page = _encode_read_reply(connection, reply)
+        page = self._encoder.encode_read(connection, endpoint.name, reply)
         del reply
-        await _send_page(connection, page)
+        await send_page(connection, page)
 
     async def _handle_object(
         self, endpoint: Endpoint[Any, Any], request: Any, connection: ClientConnection
@@ -219,50 +199,11 @@ class HttpServer:
             if binding.wait_for_capacity:
                 await binding.wait_for_capacity()
             request = decode(await connection.read_body(body_bytes), endpoint.request_type)
-            page = _encode_reply(connection, await self._service.dispatch(endpoint, request))
+            page = encode_reply(connection, await self._service.dispatch(endpoint, request))
             del request  # A client that does not read its reply must not keep the body in memory.
         except DecodingError as error:
             raise InvalidRequestError(str(error)) from error
         finally:
             if is_counted:
                 share.release(connection.address, body_bytes)
-        await _send_page(connection, page)
-
-
-def _accepts_messagepack(connection: ClientConnection) -> bool:
-    return MESSAGEPACK_TYPE in connection.get_header(b"accept")
-
-
-def _encode_read_reply(connection: ClientConnection, reply: object) -> Page:
-    """JSON costs 40 times as much as MessagePack, so a request count does not bound its time."""
-    if _accepts_messagepack(connection):
-        return _encode_reply(connection, reply)
-    limits, address = connection.limits, connection.address
-    if not limits.json_share.has_capacity(address):
-        raise limits.build_limit_error(address, "max_json_ms_per_second")
-    start_seconds = time.thread_time()
-    page = _encode_reply(connection, reply)
-    limits.json_share.charge_units(address, int(1000 * (time.thread_time() - start_seconds)))
-    return page
-
-
-def _encode_reply(connection: ClientConnection, reply: object) -> Page:
-    if _accepts_messagepack(connection):
-        return Page(encode(reply), _MESSAGEPACK_HEADERS)
-    return Page(msgspec.json.encode(convert_to_json(reply)) + b"\n", _JSON_HEADERS)
-
-
-async def _send_page(connection: ClientConnection, page: Page) -> None:
-    limits, address, body_bytes = connection.limits, connection.address, len(page.body)
-    share, limit_name = connection.traffic_class.download_share, "max_download_bytes"
-    if body_bytes <= SMALL_BODY_BYTES:
-        share, limit_name = limits.small_body_share, "max_small_body_bytes"
-    # The page is already in memory, so waiting for room would not bound anything.
-    is_counted = body_bytes > BUFFER_BYTES
-    if is_counted and not share.try_acquire(address, body_bytes):
-        raise limits.build_limit_error(address, limit_name)
-    try:
-        await connection.send_response(HTTPStatus.OK, page.header_lines, page.body)
-    finally:
-        if is_counted:
-            share.release(address, body_bytes)
+        await send_page(connection, page)

@@ -16,7 +16,7 @@ import msgspec
 from msgspec import inspect
 
 from roundledger.network.http_mapping import MESSAGEPACK_TYPE, PATH_PARAMETER, RANGE_FIELDS
-from roundledger.network.http_server import Page
+from roundledger.network.http_pages import Page
 from roundledger.network.http_stream import format_headers
 from roundledger.protocol import api
 from roundledger.protocol.replies import ERROR_TYPES, ErrorReply

@@ -14,7 +14,7 @@ from prometheus_client import (
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from roundledger.network.http_server import Page
+from roundledger.network.http_pages import Page
 from roundledger.network.http_stream import format_headers
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.api.health import GET_HEALTH, GET_READINESS, Health

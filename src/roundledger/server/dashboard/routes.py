@@ -4,7 +4,8 @@ from functools import partial
 from importlib.resources import files
 from pathlib import PurePath
 
-from roundledger.network.http_server import HttpServer, Page
+from roundledger.network.http_pages import Page
+from roundledger.network.http_server import HttpServer
 from roundledger.network.http_stream import format_headers
 
 CONTENT_TYPES = {
