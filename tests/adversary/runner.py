@@ -45,6 +45,8 @@ class Attack:
     round_settings: dict = field(default_factory=dict)
     training: TrainingSettings = field(default_factory=lambda: SYNTHETIC_TRAINING)
     allows_final_fakes: bool = False
+    # The parties that accept substitution. None: all.
+    substitute_indexes: tuple | None = None
 
     def count_hosts(self):
         return sum(_get_roles(party)["is_host"] for party in self.parties.values())
@@ -101,9 +103,11 @@ class _Director:
                 if item.role != "host" and not item.start_condition
             }
             await self._cluster.wait_for_state(lambda state: auditors <= state.active_auditors)
-        await self._start_party(
-            index, party, ParticipantSettings(is_auditor=party.role != "challenger")
+        settings = ParticipantSettings(
+            is_auditor=party.role != "challenger",
+            accepts_substitution=index in (self._attack.substitute_indexes or self._parties),
         )
+        await self._start_party(index, party, settings)
 
     async def _revoke_leavers(self):
         """A round would otherwise wait for them until its deadline."""

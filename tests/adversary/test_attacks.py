@@ -174,9 +174,11 @@ FORGED_MESSAGES = Attack(
         8: Party((CorruptOperation(timing="as_substitute"),), "challenger", offences=FALSE_RESULT),
         9: build_auditor(lambda state: state.revocations),
         10: build_auditor(lambda state: state.revocations),
+        11: build_auditor(lambda state: 8 in state.convictions),
     },
     SPARSE_AUDITS,
     SHORT_MOVES,
+    substitute_indexes=(8, 11),
 )
 
 TIMED_FAKES = Attack(
