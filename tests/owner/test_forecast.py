@@ -47,10 +47,15 @@ def test_with_every_contribution_audited_only_unrepeated_passes_of_colluders_esc
 
 
 def test_forecast_matches_a_simulated_cluster_whose_auditors_limit_the_pace():
-    host_count, audits_per_round = 12, 3
+    # With 3, an audit lasts exactly one round, and the model's audits lock to its seals.
+    host_count, audits_per_round = 12, 2.6
     audit_policy = AuditPolicy(screen_count=0, coverage_rounds=3)
     cluster = create_cluster(
-        round_ms=1_000, start_host_count=host_count, history_bound=5, audit=audit_policy
+        replica_count=1,
+        round_ms=1_000,
+        start_host_count=host_count,
+        history_bound=5,
+        audit=audit_policy,
     )
     settings = ParticipantSettings(max_audits_per_round=audits_per_round / 3)
 
@@ -60,12 +65,12 @@ def test_forecast_matches_a_simulated_cluster_whose_auditors_limit_the_pace():
             cluster.start_participant(index, is_host=False, is_auditor=True, settings=settings)
         for index in range(host_count):
             cluster.start_participant(index)
-        return await measure_steady_state(cluster.observer, warm_up_count=5, round_count=25)
+        return await measure_steady_state(cluster.observer, warm_up_count=10, round_count=60)
 
     measured = cluster.loop.run(run_scenario())
     workload = Workload(host_count, audits_per_round, 3, dropout_rate=0)
     forecast = asdict(forecast_audits(cluster.run.manifest.policy, workload, 200))
-    assert {name: forecast[name] for name in measured} == pytest.approx(measured, rel=0.2)
+    assert {name: forecast[name] for name in measured} == pytest.approx(measured, rel=0.15)
 
 
 def test_plan_sizes_a_large_run_from_its_run_file(tmp_path):
