@@ -1,4 +1,5 @@
 import asyncio
+import socket
 from contextlib import asynccontextmanager, closing, suppress
 
 import pytest
@@ -32,7 +33,7 @@ async def start_proxied_peer(**settings):
     async with start_peer() as fixture:
         proxy = LinkProxy(fixture.port)
         proxy.apply_conditions(OPEN, OPEN)
-        with closing(await asyncio.start_server(proxy.handle_connection, "127.0.0.1", 0)) as server:
+        with closing(await proxy.start_server(socket.create_server(("127.0.0.1", 0)))) as server:
             fixture.transport = connect_peer(server.sockets[0].getsockname()[1], **settings)
             with closing(fixture.transport):
                 assert await fixture.call(INTERNAL, Empty()) == Empty()

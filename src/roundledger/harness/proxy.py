@@ -8,14 +8,15 @@ what TCP shows its endpoints while a network drops packets.
 import asyncio
 import socket
 import sys
-from contextlib import suppress
+from collections import deque
+from contextlib import closing, suppress
+from typing import cast
 
 import msgspec
 import uvloop
 
 from roundledger.network.bandwidth import PACED_CHUNK_BYTES, BandwidthLimit
 
-_CHUNK_BYTES = 256 * 1024
 _RECEIVE_BUFFER_BYTES = 128 * 1024
 # Bounds the bytes in flight on a delayed link, as a TCP window does.
 _MAX_QUEUED_CHUNKS = 64
@@ -27,6 +28,9 @@ class LinkConditions(msgspec.Struct, frozen=True):
     is_blocked: bool = False
     delay_ms: float = 0
     bytes_per_second: float | None = None
+
+
+_UNIMPAIRED = LinkConditions()
 
 
 class ProxyRoute(msgspec.Struct, frozen=True):
@@ -49,79 +53,144 @@ class _Direction:
         else:
             self.unblocked.set()
 
-    async def forward_stream(
-        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
-    ) -> None:
-        queue: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue(_MAX_QUEUED_CHUNKS)
-        receiver = asyncio.create_task(self._receive_chunks(reader, queue))
-        try:
-            with suppress(OSError):
-                await self._deliver_chunks(queue, writer)
-        finally:
-            receiver.cancel()
-            writer.close()
 
-    async def _receive_chunks(
-        self, reader: asyncio.StreamReader, queue: asyncio.Queue[tuple[float, bytes]]
-    ) -> None:
-        """Queue each chunk with its delivery time, and an empty one at the end of the stream."""
-        loop, limit = asyncio.get_running_loop(), BandwidthLimit(1)
+class _Forwarder(asyncio.Protocol):
+    """One socket of a proxied connection. What it receives travels in `direction` to its peer.
+
+    On an unimpaired link, data bypasses the queue and its task, because the proxies compete for
+    cores with the system under test. See journal/goodput.md.
+    """
+
+    transport: asyncio.Transport
+
+    def __init__(self, direction: _Direction) -> None:
+        self.connected = asyncio.Event()
+        self._direction = direction
+        self._peer: _Forwarder | None = None
+        # Each chunk with its delivery time. An empty one is the end of the stream.
+        self._chunks: deque[tuple[float, bytes]] = deque()
+        self._has_chunks = asyncio.Event()
+        self._limit = BandwidthLimit(1)
+        self._is_paced = self._is_write_buffer_full = False
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+        self.connected.set()
+        # An autotuned buffer grows to megabytes: seconds of queueing on a capped link.
         with suppress(OSError):
-            while data := await reader.read(_CHUNK_BYTES):
-                rate = self.conditions.bytes_per_second
-                chunk_bytes = PACED_CHUNK_BYTES if rate else _CHUNK_BYTES
-                for offset in range(0, len(data), chunk_bytes):
-                    chunk = data[offset : offset + chunk_bytes]
-                    if rate:
-                        limit.bytes_per_second = rate
-                        await asyncio.sleep(limit.reserve_delay(len(chunk)))
-                    await queue.put((loop.time() + self.conditions.delay_ms / 1000, chunk))
-        await queue.put((loop.time() + self.conditions.delay_ms / 1000, b""))
+            transport.get_extra_info("socket").setsockopt(
+                socket.SOL_SOCKET, socket.SO_RCVBUF, _RECEIVE_BUFFER_BYTES
+            )
 
-    async def _deliver_chunks(
-        self, queue: asyncio.Queue[tuple[float, bytes]], writer: asyncio.StreamWriter
-    ) -> None:
-        loop = asyncio.get_running_loop()
-        while True:
-            delivery_time, chunk = await queue.get()
-            if delivery_time > loop.time():
-                await asyncio.sleep(delivery_time - loop.time())
-            await self.unblocked.wait()
-            if not chunk or writer.is_closing():
-                return
-            writer.write(chunk)
-            await writer.drain()
+    def data_received(self, data: bytes) -> None:
+        conditions = self._direction.conditions
+        if self._peer and not self._chunks and conditions == _UNIMPAIRED:
+            self._peer._write_chunk(data)
+        elif conditions.bytes_per_second:
+            self._limit.bytes_per_second = conditions.bytes_per_second
+            for offset in range(0, len(data), PACED_CHUNK_BYTES):
+                chunk = data[offset : offset + PACED_CHUNK_BYTES]
+                pacing_seconds = self._limit.reserve_delay(len(chunk))
+                self._queue_chunk(chunk, pacing_seconds)
+            self._set_paced(True)
+            asyncio.get_running_loop().call_later(pacing_seconds, self._set_paced, False)
+        else:
+            self._queue_chunk(data)
+
+    def eof_received(self) -> bool:
+        self._queue_chunk(b"")
+        return True  # The peer closes this socket after its own last chunk.
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._queue_chunk(b"")
+
+    def pause_writing(self) -> None:
+        self._set_write_buffer_full(True)
+
+    def resume_writing(self) -> None:
+        self._set_write_buffer_full(False)
+
+    async def deliver_chunks(self, peer: "_Forwarder") -> None:
+        """Forward to `peer` until the end of the stream, and close it."""
+        self._peer, loop = peer, asyncio.get_running_loop()
+        with closing(peer.transport):
+            while await self._has_chunks.wait():
+                delivery_time, chunk = self._chunks[0]
+                if delivery_time > loop.time():
+                    await asyncio.sleep(delivery_time - loop.time())
+                await self._direction.unblocked.wait()
+                if not chunk:
+                    return
+                peer._write_chunk(chunk)
+                self._chunks.popleft()
+                if not self._chunks:
+                    self._has_chunks.clear()
+                self._apply_backpressure()
+
+    def _queue_chunk(self, chunk: bytes, pacing_seconds: float = 0) -> None:
+        delay_seconds = pacing_seconds + self._direction.conditions.delay_ms / 1000
+        self._chunks.append((asyncio.get_running_loop().time() + delay_seconds, chunk))
+        self._has_chunks.set()
+        self._apply_backpressure()
+
+    def _write_chunk(self, chunk: bytes) -> None:
+        if not self.transport.is_closing():
+            self.transport.write(chunk)
+
+    def _set_paced(self, is_paced: bool) -> None:
+        self._is_paced = is_paced
+        self._apply_backpressure()
+
+    def _set_write_buffer_full(self, is_full: bool) -> None:
+        self._is_write_buffer_full = is_full
+        if self._peer:
+            self._peer._apply_backpressure()
+
+    def _apply_backpressure(self) -> None:
+        has_ended = bool(self._chunks) and not self._chunks[-1][1]
+        if has_ended or self.transport.is_closing():
+            return
+        is_peer_full = self._peer is not None and self._peer._is_write_buffer_full
+        if self._is_paced or is_peer_full or len(self._chunks) >= _MAX_QUEUED_CHUNKS:
+            self.transport.pause_reading()
+        else:
+            self.transport.resume_reading()
 
 
 class LinkProxy:
     def __init__(self, target_port: int) -> None:
         self._target_port = target_port
         self._to_target, self._from_target = _Direction(), _Direction()
+        self._tasks: set[asyncio.Task[None]] = set()
 
     def apply_conditions(self, to_target: LinkConditions, from_target: LinkConditions) -> None:
         self._to_target.apply_conditions(to_target)
         self._from_target.apply_conditions(from_target)
 
-    async def handle_connection(
-        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
-    ) -> None:
+    async def start_server(self, listener: socket.socket) -> asyncio.Server:
+        return await asyncio.get_running_loop().create_server(
+            self._accept_connection, sock=listener, backlog=socket.SOMAXCONN
+        )
+
+    def _accept_connection(self) -> _Forwarder:
+        source = _Forwarder(self._to_target)
+        task = asyncio.create_task(self._forward_connection(source))
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+        return source
+
+    async def _forward_connection(self, source: _Forwarder) -> None:
+        await source.connected.wait()
         await self._to_target.unblocked.wait()
         try:
-            target = await asyncio.open_connection("127.0.0.1", self._target_port)
+            _, target = await asyncio.get_running_loop().create_connection(
+                lambda: _Forwarder(self._from_target), "127.0.0.1", self._target_port
+            )
         except OSError:
             await self._from_target.unblocked.wait()
-            writer.transport.abort()
+            source.transport.abort()
             return
-        for stream in (writer, target[1]):
-            # An autotuned buffer grows to megabytes: seconds of queueing on a capped link.
-            with suppress(OSError):
-                stream.get_extra_info("socket").setsockopt(
-                    socket.SOL_SOCKET, socket.SO_RCVBUF, _RECEIVE_BUFFER_BYTES
-                )
-        await asyncio.gather(
-            self._to_target.forward_stream(reader, target[1]),
-            self._from_target.forward_stream(target[0], writer),
-        )
+        await asyncio.gather(source.deliver_chunks(target), target.deliver_chunks(source))
 
 
 async def _serve_routes() -> None:
@@ -131,12 +200,7 @@ async def _serve_routes() -> None:
         for route in msgspec.json.decode(line, type=list[ProxyRoute]):
             if route.descriptor not in proxies:
                 proxy = proxies[route.descriptor] = LinkProxy(route.target_port)
-                listener = socket.socket(fileno=route.descriptor)
-                servers.append(
-                    await asyncio.start_server(
-                        proxy.handle_connection, sock=listener, backlog=socket.SOMAXCONN
-                    )
-                )
+                servers.append(await proxy.start_server(socket.socket(fileno=route.descriptor)))
             proxies[route.descriptor].apply_conditions(route.to_target, route.from_target)
         print(flush=True)
 
