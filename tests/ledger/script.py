@@ -5,8 +5,9 @@ from functools import cache
 from msgspec.structs import replace
 
 from roundledger.ledger.conditions import find_finality_blocker
-from roundledger.ledger.planning import needs_beacon, plan_audits, plan_substitutes
+from roundledger.ledger.planning import needs_beacon, plan_audits
 from roundledger.ledger.state import create_state, decode_state, encode_state
+from roundledger.ledger.substitutes import plan_substitutes
 from roundledger.ledger.transition import apply_entry
 from roundledger.protocol import entries
 from roundledger.protocol.audits import AuditPass, Challenge, SlotResult

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from roundledger.harness.behaviors import CorruptOperation, DelayMoves
+from roundledger.harness.behaviors import CorruptOperation, DelayMoves, SkipRounds
 from roundledger.harness.faulty_program import corrupt_operation
 from roundledger.protocol.api import disputes
 from roundledger.protocol.api.nodes import REEXECUTE_STRIPE, ReexecuteRequest
@@ -29,14 +29,15 @@ MOVE_TIMEOUT_SECONDS = 10
 
 
 class Scenario:
-    """One round of two hosts, with a window that outlasts the test."""
+    """A run of two hosts, with a window that outlasts the test."""
 
-    def __init__(self, faulty_step=None, referee_count=1):
+    def __init__(self, faulty_step=None, referee_count=1, last_round=1, **policy_fields):
         policy = Policy(
             round_ms=1_000,
             start_host_count=2,
-            last_round=1,
+            last_round=last_round,
             move_timeout_ms=1000 * MOVE_TIMEOUT_SECONDS,
+            **policy_fields,
         )
         self.loop = SimulatedLoop()
         self.cluster = SimulatedCluster(self.loop, build_test_run(policy), referee_count)
@@ -247,3 +248,27 @@ def test_referee_audits_a_run_without_auditors_and_records_its_loss():
         oracle.advance_round([1])
         expected = oracle.program.compute_loss(oracle.weights, dataset)
         assert final_round.loss_micronats == round(1e6 * expected)
+
+
+@pytest.mark.parametrize(
+    ("substitute_timeout_ms", "skips_round", "is_sealed_first"),
+    [(100, False, True), (1_000, False, False), (100, True, False)],
+    ids=["fast recomputation", "slow recomputation", "no seal"],
+)
+def test_verdict_awaits_the_seal_of_a_round_that_is_faster_to_rederive_than_to_repeat(
+    substitute_timeout_ms, skips_round, is_sealed_first
+):
+    scenario = Scenario(
+        2, last_round=2, min_contributions=2, substitute_timeout_ms=substitute_timeout_ms
+    )
+    if skips_round:
+        scenario.behaviors.append(SkipRounds(first_round=2))
+
+    async def play_scenario(cluster, auditor):
+        await cluster.wait_for_state(lambda state: state.last_opened_round == 2)
+        await asyncio.sleep(0.5)
+        auditor.start_responding(await auditor.open_challenge(1, 0))
+        state = await cluster.wait_for_state(lambda state: state.convictions)
+        return state.rounds[2].has_roster
+
+    assert scenario.run(play_scenario) == is_sealed_first

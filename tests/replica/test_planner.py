@@ -1,5 +1,6 @@
 """The leader's decisions, against a hand-written ledger and without any event loop."""
 
+import pytest
 from msgspec.structs import replace
 
 from roundledger.protocol import entries
@@ -15,6 +16,7 @@ from roundledger.server.replica.planner import (
     LIVENESS_TIMEOUT_MS,
     MAX_ACCEPT_INTERVAL_MS,
     MAX_COMMIT_WAIT_MS,
+    RECONNECT_TIMEOUT_MS,
     Planner,
 )
 from roundledger.server.replica.settings import ReplicaSettings
@@ -276,6 +278,66 @@ def test_substitutes_are_appointed_when_their_timeout_ends_and_not_at_the_next_i
             break
         leader.now_ms += leader.planner.compute_delay_ms(leader.now_ms)
     assert script.time_ms - opened_ms == 130
+
+
+def reopen_second_round(leader, live_hosts):
+    """Convict host 0 after two rounds, and return round 2 once it is open again."""
+    script = leader.script
+    script.convict_participant(0)
+    script.run_rounds()
+    leader.planner.add_presences([Presence(host, 0, True) for host in live_hosts], leader.now_ms)
+    return script.open_round()
+
+
+def fill_slots(leader, hosts):
+    """Return each slot's substitutes after the leader has accepted the headers of `hosts`."""
+    leader.add_reports(headers=[leader.script.build_header(host) for host in hosts])
+    while leader.apply_plan():
+        pass
+    substitutions = leader.script.state.open_round.substitutions
+    return {host: item.executor_indexes for host, item in substitutions.items()}
+
+
+def test_slowest_slots_of_the_first_attempt_go_to_the_first_idle_hosts():
+    script = LedgerScript(15)
+    script.run_rounds()
+    script.open_round()
+    leader = ScriptedLeader(script)
+    fill_slots(leader, [*range(8), *range(11, 15)])
+    leader.advance_time(2 * script.state.policy.substitute_timeout_ms)
+    for late_host in (10, 8, 9):
+        fill_slots(leader, [late_host])
+    leader.advance_time(ROUND_MS)
+    script.apply(script.build_commit())
+    reopen_second_round(leader, range(1, 15))
+
+    assert fill_slots(leader, []) == {}
+    assert fill_slots(leader, [5]) == {9: [5]}
+    # MAX_LATE_SLOT_PERCENT allows two slots, so host 10 keeps its timeout.
+    assert fill_slots(leader, [2, 3, 4]) == {9: [5], 8: [2]}
+
+
+def test_host_that_needed_a_substitute_gets_an_early_one_in_the_next_round():
+    script = LedgerScript(8)
+    script.run_rounds(3)
+    leader = ScriptedLeader(script)
+    reopen_second_round(leader, range(1, 8))
+    fill_slots(leader, range(1, 7))
+    leader.advance_time(script.state.policy.substitute_timeout_ms)
+    script.apply(entries.Accept((script.build_header(7, executor_index=1),)))
+    script.close_round()
+    leader.advance_time(0)
+    assert fill_slots(leader, [3, 4]) == {7: [3]}
+
+
+@pytest.mark.parametrize(("term_ms", "expected"), [(0, {}), (RECONNECT_TIMEOUT_MS, {3: [2]})])
+def test_offline_host_is_substituted_early_once_hosts_had_time_to_reconnect(term_ms, expected):
+    script = LedgerScript(last_round=2)
+    script.run_rounds(2)
+    leader = ScriptedLeader(script)
+    leader.advance_time(term_ms)
+    reopen_second_round(leader, [1, 2])
+    assert fill_slots(leader, [2]) == expected
 
 
 def test_deadline_does_not_approach_while_no_majority_of_aggregators_reports():

@@ -135,9 +135,8 @@ def find_finality_blocker(state: LedgerState, round_: Round, time_ms: int) -> Bl
     if round_.commit is None or round_.window_start_ms is None:
         return Blocker("commit", f"round {number} is {round_.phase}, not committed")
     for dispute in state.disputes:
-        accused = dispute.header.executor_index
-        takes_part = accused in round_.host_indexes or accused in round_.substitute_indexes
-        if takes_part and number <= dispute.last_held_round:
+        if dispute.holds_round(round_):
+            accused = dispute.header.executor_index
             return Blocker("dispute", f"a challenge of participant {accused} holds round {number}")
     if not round_.is_sample_drawn:
         return Blocker("sample", f"the sample of round {number} is not drawn")

@@ -1,21 +1,18 @@
-"""The leader's scheduling of beacon reveals, audits and substitutes.
+"""The leader's scheduling of beacon reveals and audits.
 
 These are heuristics: the entries name their results, so replay does not depend on this module.
 """
 
-from collections import Counter, deque
-from collections.abc import Iterable, Iterator, Mapping, Set
+from collections import Counter
+from collections.abc import Iterator, Mapping, Set
 from itertools import islice
 
 from roundledger.ledger.assignment import count_free_capacities, list_due_audits
 from roundledger.ledger.audits import needs_referee
 from roundledger.ledger.conditions import find_finality_blocker, is_coverage_due, iterate_uncovered
-from roundledger.ledger.rounds import can_substitute, is_substitute_due
 from roundledger.ledger.selection import list_undrawn_rounds
 from roundledger.ledger.state import Contribution, LedgerState, Round
 from roundledger.protocol.entries import (
-    Appointment,
-    AppointSubstitutes,
     AssignAudits,
     AuditCapacity,
     AuditTarget,
@@ -24,11 +21,6 @@ from roundledger.protocol.manifest import Coverage
 
 # The queue length of the referee while the run has no auditor.
 REFEREE_AUDIT_CAPACITY = 64
-# While more slots than both of these are unfilled, appointments wait, for at most that many
-# substitute timeouts from the round's opening. See journal/goodput.md.
-CONGESTED_SLOT_PERCENT = 25
-MIN_CONGESTED_SLOT_COUNT = 32
-MAX_CONGESTED_TIMEOUTS = 3
 
 
 def needs_beacon(state: LedgerState, time_ms: int) -> bool:
@@ -146,58 +138,3 @@ def plan_audits(
     ):
         return None
     return AssignAudits(_list_capacity_changes(state, capacities), coverage, best_effort)
-
-
-def _is_recomputation_congested(state: LedgerState, round_: Round, time_ms: int) -> bool:
-    """When many hosts are late, the cause is a shared one, and duplicate work would add to it."""
-    slot_count = len(round_.host_indexes)
-    max_late_count = max(MIN_CONGESTED_SLOT_COUNT, slot_count * CONGESTED_SLOT_PERCENT // 100)
-    return (
-        slot_count - len(round_.contributions) > max_late_count
-        and time_ms < round_.opened_ms + MAX_CONGESTED_TIMEOUTS * state.policy.substitute_timeout_ms
-    )
-
-
-def _rank_substitutes(state: LedgerState, round_: Round, candidates: Iterable[int]) -> list[int]:
-    """Prefer whoever filled a slot first, since the round waits for its slowest substitute.
-
-    Dedicated auditors follow. Last are hosts that missed the round, because they were slow or gone.
-    """
-    first_ids: dict[int, int] = {}
-    for contribution in round_.contributions.values():
-        first_ids.setdefault(contribution.header.executor_index, contribution.contribution_id)
-    unused_id = state.next_contribution_id
-    return sorted(
-        candidates,
-        key=lambda index: (first_ids.get(index, unused_id), index in state.active_hosts, index),
-    )
-
-
-def plan_substitutes(
-    state: LedgerState, time_ms: int, candidates: Iterable[int]
-) -> AppointSubstitutes | None:
-    """Spread the overdue slots of the open round over the live `candidates` that are idle."""
-    round_ = state.open_round
-    if round_ is None or len(round_.contributions) == len(round_.host_indexes):
-        return None
-    unfilled_hosts = round_.list_unfilled_hosts()
-    due_hosts = [host for host in unfilled_hosts if is_substitute_due(state, round_, host, time_ms)]
-    if _is_recomputation_congested(state, round_, time_ms):
-        due_hosts = [host for host in due_hosts if host in state.revocations]
-    if not due_hosts:
-        return None
-    workloads = Counter(unfilled_hosts)
-    for host_index in unfilled_hosts:
-        if substitution := round_.substitutions.get(host_index):
-            workloads.update(substitution.executor_indexes)
-    idle_candidates = deque(
-        _rank_substitutes(state, round_, {index for index in candidates if not workloads[index]})
-    )
-    appointments = []
-    for host_index in due_hosts:
-        for _ in range(len(idle_candidates)):
-            idle_candidates.rotate(-1)
-            if can_substitute(state, round_, host_index, idle_candidates[-1]):
-                appointments.append(Appointment(host_index, idle_candidates[-1]))
-                break
-    return AppointSubstitutes(round_.open_index, tuple(appointments)) if appointments else None

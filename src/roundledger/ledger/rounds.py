@@ -74,14 +74,6 @@ def accept_headers(state: LedgerState, headers: Sequence[SignedHeader]) -> None:
         round_.window_start_ms = None
 
 
-def is_substitute_due(state: LedgerState, round_: Round, host_index: int, time_ms: int) -> bool:
-    """Return whether the unfilled slot of `host_index` should get one more eligible executor."""
-    if substitution := round_.substitutions.get(host_index):
-        return time_ms >= substitution.next_due_ms
-    timeout_ms = 0 if host_index in state.revocations else state.policy.substitute_timeout_ms
-    return time_ms >= round_.opened_ms + timeout_ms
-
-
 def can_substitute(state: LedgerState, round_: Round, host_index: int, candidate: int) -> bool:
     substitution = round_.substitutions.get(host_index)
     return (
@@ -98,10 +90,8 @@ def appoint_substitutes(
     unfilled_hosts = set(round_.list_unfilled_hosts())
     for appointment in appointments:
         host_index, substitute_index = appointment.host_index, appointment.substitute_index
-        if (
-            host_index in unfilled_hosts
-            and is_substitute_due(state, round_, host_index, state.time_ms)
-            and can_substitute(state, round_, host_index, substitute_index)
+        if host_index in unfilled_hosts and can_substitute(
+            state, round_, host_index, substitute_index
         ):
             substitution = round_.substitutions.setdefault(host_index, Substitution([], 0))
             substitution.executor_indexes.append(substitute_index)

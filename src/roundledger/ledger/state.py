@@ -103,6 +103,11 @@ class Dispute(Struct):
     def header(self) -> Header:
         return self.challenge.body.header.body
 
+    def holds_round(self, round_: "Round") -> bool:
+        accused = self.header.executor_index
+        takes_part = accused in round_.host_indexes or accused in round_.substitute_indexes
+        return takes_part and round_.round_number <= self.last_held_round
+
 
 class Substitution(Struct):
     executor_indexes: list[int]

@@ -4,12 +4,14 @@ import asyncio
 import logging
 from collections import Counter
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from functools import partial
 
 from roundledger.dispute.game import Game
 from roundledger.ledger.authentication import get_public_key
 from roundledger.ledger.disputes import needs_reexecution
 from roundledger.ledger.duties import list_referee_audits
+from roundledger.ledger.rollback import find_round_to_complete
 from roundledger.ledger.state import Dispute
 from roundledger.protocol.api.disputes import GET_QUESTION, MAX_MOVE_BYTES, SUBMIT_MOVE
 from roundledger.protocol.api.nodes import REEXECUTE_STRIPE, ReexecuteReply, ReexecuteRequest
@@ -31,6 +33,8 @@ from roundledger.server.referee.settings import RefereeSettings
 
 # Listing jobs reads every pending audit, so a burst of entries shares one pass.
 MIN_SCHEDULING_INTERVAL_MS = 20
+# A deferred verdict waits for a seal until this long after the round's deadline.
+MAX_SEAL_DELAY_MS = 500
 
 Job = Callable[[], Awaitable[None]]
 
@@ -127,9 +131,22 @@ class Referee:
         is_proved = any(proof.party_index == header.executor_index for proof in game.fraud_proofs)
         if not is_proved or needs_reexecution(self._follower.state, header):
             result = await self._compute_result(header.slot, dispute.stripe_weights)
+        if result != get_claimed_result(header):
+            await self._defer_rollback(dispute)
         await self._propose_verdict(
             Verdict(dispute.challenge.body.header, game.fraud_proofs, result, game.exchange_count)
         )
+
+    async def _defer_rollback(self, dispute: Dispute) -> None:
+        """Wait for the open round's seal if that saves time. The dispute holds finality."""
+        follower = self._follower
+        if round_ := find_round_to_complete(follower.state, dispute):
+            open_index = round_.open_index
+            timeout_ms = round_.deadline_ms + MAX_SEAL_DELAY_MS - follower.state.time_ms
+            with suppress(TimeoutError):
+                async with asyncio.timeout(timeout_ms / 1000):
+                    while (round_ := follower.state.open_round) and round_.open_index == open_index:
+                        await follower.wait_for_change()
 
     async def _complete_audit(self, audit: AuditTask) -> None:
         result = await self._compute_result(audit.header.body.slot, audit.stripe_weights)

@@ -11,6 +11,7 @@ import msgspec
 
 from roundledger.ledger import conditions, planning
 from roundledger.ledger.state import Contribution, LedgerState, Round
+from roundledger.ledger.substitutes import LateSlots, plan_substitutes
 from roundledger.ledger.throughput import AuditThroughput
 from roundledger.ledger.transition import Outcome
 from roundledger.protocol import entries
@@ -68,6 +69,8 @@ class Planner:
         # In order of expiry.
         self._presence_expiry_ms: dict[Presence, int] = {}
         self._throughput = AuditThroughput(state.policy.round_ms)
+        self._late_slots = LateSlots(state)
+        self._suspected_hosts: list[int] = []
         self._reconnect_end_ms = 0
         # None until a majority of each group has reported, and again after any outage.
         self._grace_end_ms: int | None = None
@@ -95,6 +98,9 @@ class Planner:
         match outcome.command:
             case entries.Accept(signed_headers):
                 self._headers.forget_accepted(signed_headers)
+                self._late_slots.record_headers(signed_headers)
+                # Their executors are now idle, and can substitute.
+                self._needs_scheduling |= bool(self._suspected_hosts)
             case entries.OpenRound() | entries.AppointSubstitutes() | entries.ApplyOrder():
                 self._headers.reconsider_headers()
                 self._needs_scheduling = True
@@ -251,8 +257,22 @@ class Planner:
         candidates = (item.participant_index for item in expiries_ms if item.accepts_substitution)
         if audits := planning.plan_audits(self._state, self.clock.time_ms, capacities):
             yield audits
-        if appointments := planning.plan_substitutes(self._state, self.clock.time_ms, candidates):
+        self._suspected_hosts = self._list_suspected_hosts(now_ms)
+        if appointments := plan_substitutes(
+            self._state, self.clock.time_ms, candidates, self._suspected_hosts
+        ):
             yield appointments
+
+    def _list_suspected_hosts(self, now_ms: int) -> list[int]:
+        """Return the hosts of the open round's roster that are offline, then the slow ones."""
+        round_ = self._state.open_round
+        if round_ is None or not round_.has_roster:
+            return []
+        offline_hosts: list[int] = []
+        if now_ms >= self._reconnect_end_ms:
+            live_indexes = (presence.participant_index for presence in self._presence_expiry_ms)
+            offline_hosts = sorted(round_.host_indexes.difference(live_indexes))
+        return offline_hosts + self._late_slots.predict_late_hosts(round_)
 
     def _needs_tick(self) -> bool:
         state = self._state
