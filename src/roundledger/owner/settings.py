@@ -120,6 +120,7 @@ class RoundSettings(Struct, frozen=True, forbid_unknown_fields=True):
     backlog_bound: Positive = _POLICY.backlog_bound
     # After a rollback, others may recompute a host's slot after this long. Default: 1 round.
     # While over a quarter of a large round is late, the leader waits up to three times as long.
+    # It does not wait for hosts that are offline or were late before.
     substitute_timeout_seconds: Seconds | None = None
     # An unanswered audit is reassigned after this long. Default: 2 rounds.
     audit_timeout_seconds: Seconds | None = None
