@@ -11,6 +11,7 @@ from roundledger.harness.behaviors import CorruptOperation, Equivocate
 from roundledger.harness.faulty_program import corrupt_operation
 from roundledger.protocol.history import Offence
 from roundledger.protocol.manifest import AuditPolicy, Coverage
+from roundledger.verify import export as export_module
 from roundledger.verify.export import export_run
 from tests.client.scenarios import (
     build_decoder_recipe,
@@ -109,3 +110,11 @@ def finished_run(tmp_path_factory):
 @pytest.fixture
 def export_copy(finished_run, tmp_path):
     return shutil.copytree(finished_run.export, tmp_path / "export")
+
+
+@pytest.fixture
+def split_export(finished_run, tmp_path, monkeypatch):
+    """An export whose ledger segments are short enough to have snapshots between them."""
+    monkeypatch.setattr(export_module, "SEGMENT_BYTES", 2000)
+    finished_run.query_cluster(export_run, tmp_path / "split")
+    return tmp_path / "split"

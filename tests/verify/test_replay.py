@@ -1,6 +1,6 @@
 import re
 import shutil
-from functools import partial, reduce
+from functools import reduce
 from random import Random
 
 import pytest
@@ -15,11 +15,11 @@ from roundledger.protocol.errors import ConfigurationError, RoundledgerError, Ve
 from roundledger.protocol.history import ChainLink
 from roundledger.protocol.signatures import SigningKey
 from roundledger.verify import export as export_module
-from roundledger.verify import replay as replay_module
 from roundledger.verify.export import export_run
 from roundledger.verify.export_directory import ExportDirectory, open_export
 from roundledger.verify.proof_files import CertificateEvidence, write_proof_file
 from roundledger.verify.replay import ReexecutionMismatchError, replay_export
+from roundledger.verify.snapshots import delete_other_snapshots
 from tests.support.runs import build_test_run, derive_key, derive_seed
 from tests.verify.conftest import FAKE_ROUND, LATE_CHEATER, OFFENCES, ROUND_COUNT
 
@@ -95,6 +95,7 @@ def forge_export(keyed_run, root, edit_command=lambda command: command, **finali
             entry = decode(encoded_entry, entries.Entry)
             ledger[index] = encode(replace(entry, command=edit_command(entry.command)))
     directory.write_segment(1, ledger)
+    delete_other_snapshots(directory, retained=set())
     link = ChainLink(len(ledger), reduce(entries.extend_chain, ledger, run_id))
     finalization = replace(certificate.finalization, **{"as_of": link, **finalization_fields})
     cosignatures = tuple(
@@ -245,13 +246,3 @@ def test_export_keeps_no_wrong_bytes_from_an_aggregator(finished_run, tmp_path, 
         with pytest.raises(VerificationError, match="no aggregator sent the committed updates"):
             finished_run.query_cluster(export_through_faulty_links)
         assert not list_files(tmp_path / "updates")
-
-
-def test_worker_processes_report_fakes_and_errors(finished_run, export_copy, monkeypatch):
-    monkeypatch.setattr(replay_module, "choose_process_count", lambda *_: 2)
-    with pytest.raises(ReexecutionMismatchError, match=f"host {LATE_CHEATER}: executor 2"):
-        replay_export(finished_run.early_export, reexecute=True, thread_count=2)
-    keyed_run = finished_run.cluster.keyed_run
-    forge_export(keyed_run, export_copy, partial(forge_command, "header signature"))
-    with pytest.raises(VerificationError, match=r"ledger entry \d+: header signature"):
-        replay_export(export_copy, thread_count=2)

@@ -48,8 +48,15 @@ def show_progress(description: str, *, counts_bytes: bool = False) -> Iterator[P
     console = Console(stderr=True)
     count_column = DownloadColumn() if counts_bytes else MofNCompleteColumn()
     columns = (*Progress.get_default_columns(), count_column)
+    # Rounds are drawn without a thread, because `replay` forks only a single-threaded process.
     with Progress(
-        *columns, console=console, transient=True, disable=not console.is_terminal
+        *columns,
+        console=console,
+        transient=True,
+        auto_refresh=counts_bytes,
+        disable=not console.is_terminal,
     ) as bar:
         task_id = bar.add_task(description, total=None)
-        yield lambda completed, total: bar.update(task_id, completed=completed, total=total)
+        yield lambda completed, total: bar.update(
+            task_id, completed=completed, total=total, refresh=not counts_bytes
+        )

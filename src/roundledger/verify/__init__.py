@@ -2,8 +2,8 @@
 
 By command:
 
-    export    export, export_directory, ledger_scan
-    replay    replay, recomputation, jobs, job_runner, task_window
+    export    export, export_directory, ledger_scan, snapshots
+    replay    replay, spans, recomputation, jobs, job_runner, task_window
     fetch     fetch, checkpoint_files, model_card
     verify    findings, certificates, proof_files
     proof     downloads

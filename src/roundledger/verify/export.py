@@ -6,6 +6,7 @@ from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
+from roundledger.client.lineage import Lineage
 from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
@@ -13,6 +14,7 @@ from roundledger.concurrency import run_concurrently
 from roundledger.protocol.api.stripes import GET_UPDATES, UpdatesRead
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Buffer
+from roundledger.protocol.entries import Commit, Finalize, RecordVerdict
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.manifest import Run
@@ -30,14 +32,15 @@ from roundledger.verify.export_directory import (
     open_export,
     sum_update_file,
 )
-from roundledger.verify.ledger_scan import scan_ledger
+from roundledger.verify.ledger_scan import BasePath, find_base_path
 from roundledger.verify.proof_files import CertificateEvidence, write_proof_file
 from roundledger.verify.reporting import ProgressCallback, ignore_progress
+from roundledger.verify.snapshots import Snapshot, SnapshotFile, delete_other_snapshots, scan_export
 
 MAX_PARALLEL_FILES = 8
 UPDATES_RANGE_BYTES = 4 * 1024 * 1024
-# A ledger segment ends with the entry that reaches this size.
-SEGMENT_BYTES = 4 * 1024 * 1024
+# A ledger segment ends with the entry that reaches this size. A snapshot can follow each segment.
+SEGMENT_BYTES = 128 * 1024
 
 # What reading a missing or damaged file of the export raises.
 _FILE_ERRORS = (ConfigurationError, VerificationError)
@@ -60,13 +63,16 @@ async def export_run(
     certificate = await fetch_verified_certificate(session, run)
     await _download_ledger(session, directory, certificate.finalization.as_of.log_index)
 
-    jobs = _Exporter(session, directory).iterate_jobs(certificate, report_progress)
+    exporter = _Exporter(session, directory)
+    jobs = exporter.iterate_jobs(certificate, report_progress)
 
     async def run_jobs() -> None:
         for job in jobs:
             await job()
 
     await run_concurrently(run_jobs() for _ in range(MAX_PARALLEL_FILES))
+    # A repaired ledger can have other segment boundaries.
+    await asyncio.to_thread(delete_other_snapshots, directory, exporter.snapshots)
     evidence = CertificateEvidence(certificate.certificate)
     await asyncio.to_thread(write_proof_file, directory.certificate_path, evidence)
     return certificate
@@ -125,6 +131,8 @@ async def _ensure_file(
 
 class _Exporter:
     def __init__(self, session: Session, directory: ExportDirectory) -> None:
+        self.snapshots: set[Snapshot] = set()
+        self._delta_digests: set[Digest] = set()
         self._session = session
         self._directory = directory
         self._manifest = directory.run.manifest
@@ -142,17 +150,37 @@ class _Exporter:
         if self._manifest.parent:
             yield from (partial(self._ensure_initial_weights, index) for index in stripe_indexes)
         reads_weights = load_program(recipe).reads_weights
-        delta_digests: set[Digest] = set()
-        for entry in scan_ledger(directory.run, directory.iterate_entries(finalization.as_of)):
-            if final_round := entry.outcome.final_round:
-                for index in stripe_indexes:
-                    yield partial(self._ensure_updates, final_round.commit, index)
-                report_progress(final_round.commit.round_number, finalization.round_number)
-            for step in entry.base_path.steps if entry.base_path and reads_weights else ():
-                for index, digest in enumerate(step.stripe_deltas):
-                    if digest not in delta_digests:
-                        delta_digests.add(digest)
-                        yield partial(self._ensure_delta, index, step.round_number, digest)
+        lineage = Lineage()
+        for item in scan_export(directory, finalization.as_of):
+            if isinstance(item, SnapshotFile):
+                self.snapshots.add(item.snapshot)
+                yield partial(asyncio.to_thread, self._ensure_snapshot, item)
+                continue
+            state = item.state
+            match item.effective_command:
+                case Commit() if state.head_commit:
+                    lineage.add_commit(state.head_commit)
+                case Finalize() if state.final_commit:
+                    for index in stripe_indexes:
+                        yield partial(self._ensure_updates, state.final_commit, index)
+                    report_progress(state.final_round, finalization.round_number)
+                case RecordVerdict(verdict) if verdict.reexecution and reads_weights:
+                    slot = verdict.header.body.slot
+                    path = find_base_path(self._manifest, lineage, state.final_commit, slot)
+                    yield from self._iterate_delta_jobs(path)
+
+    def _iterate_delta_jobs(self, path: BasePath) -> Iterator[_Job]:
+        for step in path.steps:
+            for index, digest in enumerate(step.stripe_deltas):
+                if digest not in self._delta_digests:
+                    self._delta_digests.add(digest)
+                    yield partial(self._ensure_delta, index, step.round_number, digest)
+
+    def _ensure_snapshot(self, file: SnapshotFile) -> None:
+        try:
+            file.snapshot.read_state(self._directory)
+        except _FILE_ERRORS:
+            write_file(file.snapshot.get_path(self._directory), file.data)
 
     async def _fetch_dataset(self) -> bytes:
         dataset = PartialDataset(self._manifest.recipe.dataset)

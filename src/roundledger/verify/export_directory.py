@@ -5,6 +5,7 @@ docs/checkpoints.md describes the layout.
 
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from functools import reduce
 from pathlib import Path
 from typing import Annotated
 
@@ -30,9 +31,9 @@ from roundledger.verify.reporting import label_errors
 
 MANIFEST_NAME = "manifest.bin"
 # Updates are read, hashed, validated and summed in batches that stay in the cache.
-UPDATE_BATCH_BYTES = 2 * 1024 * 1024
-# Each batch passes over all totals once, which dominates for a few large, sparse updates.
-MIN_UPDATE_BATCH_COUNT = 16
+UPDATE_BATCH_BYTES = 512 * 1024
+# Each batch passes over all totals once, which dominates if those do not fit in the cache.
+LARGE_STRIPE_BATCH_COUNT = 16
 
 
 class _ManifestFile(Record, frozen=True):
@@ -52,8 +53,9 @@ def sum_update_file(
     if update_count == 0:
         return stripe_sum, digests
     codec, size = create_codec(recipe.update_codec), get_update_bytes(recipe, stripe_index)
-    batch_count = min(update_count, max(MIN_UPDATE_BATCH_COUNT, UPDATE_BATCH_BYTES // size))
-    buffer = memoryview(bytearray(batch_count * size))
+    is_large = stripe_sum.totals.nbytes > UPDATE_BATCH_BYTES
+    batch_count = max(LARGE_STRIPE_BATCH_COUNT if is_large else 1, UPDATE_BATCH_BYTES // size)
+    buffer = memoryview(bytearray(min(update_count, batch_count) * size))
     with label_errors(path), path.open("rb") as file:
         if (file_bytes := path.stat().st_size) != update_count * size:
             raise VerificationError(f"it has {file_bytes} bytes, expected {update_count * size}")
@@ -66,7 +68,7 @@ def sum_update_file(
     return stripe_sum, digests
 
 
-def _read_object(path: Path, digest: Digest, byte_count: int) -> bytes:
+def read_object(path: Path, digest: Digest, byte_count: int) -> bytes:
     with label_errors(path):
         data = read_file(path, byte_count)
         if hash_object(data) != digest:
@@ -86,6 +88,10 @@ class ExportDirectory:
     @property
     def dataset_path(self) -> Path:
         return self.root / "dataset.bin"
+
+    @property
+    def snapshots_path(self) -> Path:
+        return self.root / "snapshots"
 
     def _get_segment_path(self, first_index: int) -> Path:
         return self.root / "ledger" / f"{first_index:012}.bin"
@@ -127,21 +133,30 @@ class ExportDirectory:
 
     def read_delta(self, stripe_index: int, digest: Digest) -> bytes:
         byte_count = get_delta_bytes(self.run.manifest.recipe, stripe_index)
-        return _read_object(self.get_delta_path(digest), digest, byte_count)
+        return read_object(self.get_delta_path(digest), digest, byte_count)
 
     def read_initial_weights(self, stripe_index: int) -> Int32Array:
         manifest, path = self.run.manifest, self.get_initial_weights_path(stripe_index)
         digest = manifest.initial_checkpoint.stripe_weights[stripe_index]
         byte_count = get_weights_bytes(manifest.recipe, stripe_index)
-        return deserialize_weights(_read_object(path, digest, byte_count))
+        return deserialize_weights(read_object(path, digest, byte_count))
+
+    def iterate_segments(self, first_index: int, last_index: int) -> Iterator[Sequence[bytes]]:
+        """The caller must extend the hash chain over these entries, and verify its end."""
+        while first_index <= last_index:
+            entries = self.read_segment(first_index)[: last_index - first_index + 1]
+            first_index += len(entries)
+            yield entries
 
     def iterate_entries(self, as_of: ChainLink) -> Iterator[bytes]:
         """Yield the ledger's entries. After the last, raise unless the chain ends at `as_of`."""
-        log_index, chain_digest = 0, self.run.run_id
-        while log_index < as_of.log_index:
-            for entry in self.read_segment(log_index + 1)[: as_of.log_index - log_index]:
-                log_index, chain_digest = log_index + 1, extend_chain(chain_digest, entry)
-                yield entry
+        chain_digest = self.run.run_id
+        for entries in self.iterate_segments(1, as_of.log_index):
+            chain_digest = reduce(extend_chain, entries, chain_digest)
+            yield from entries
+        self.verify_chain_end(chain_digest, as_of)
+
+    def verify_chain_end(self, chain_digest: Digest, as_of: ChainLink) -> None:
         if chain_digest != as_of.chain_digest:
             raise VerificationError(
                 f"{self.root / 'ledger'}: the hash chain does not end at the certified digest "

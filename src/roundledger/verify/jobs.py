@@ -1,25 +1,33 @@
 """The bulk of a replay's work, as encodable jobs that any process can run on the export."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import groupby
+from operator import itemgetter
 from typing import Any
 
 import numpy as np
 from msgspec import Struct, field
 
 from roundledger.protocol.audits import AuditPass, compute_knowledge_digest, get_claimed_result
-from roundledger.protocol.contributions import Header
+from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.enrollment import Enrollment, verify_enrollment
+from roundledger.protocol.merkle import compute_merkle_root
 from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.signatures import PublicKey, Signed, verify_signature
 from roundledger.training.aggregation import StripeSum, deserialize_weights
 from roundledger.training.dataset import Dataset
 from roundledger.training.execution import execute_contribution
 from roundledger.training.program import Program
-from roundledger.training.registry import load_program
+from roundledger.training.registry import build_initial_weights, load_program
+from roundledger.training.warmup import load_aggregation_kernels
 from roundledger.training.weights import Weights
 from roundledger.verify.export_directory import ExportDirectory, sum_update_file
+from roundledger.verify.reporting import label_errors
+
+SIGNATURES_PER_ENROLLMENT = 3
 
 
 @dataclass(frozen=True)
@@ -34,26 +42,35 @@ class JobContext:
     def dataset(self) -> Dataset:
         return self.directory.read_dataset()
 
-
-def verify_logged_signature(
-    run_id: Digest, log_index: int, signed: Signed[Any], public_key: PublicKey
-) -> None:
-    try:
-        verify_signature(run_id, signed, public_key)
-    except VerificationError as error:
-        raise VerificationError(f"ledger entry {log_index}: {error}") from error
+    def load_kernels(self, reexecute: bool) -> None:
+        """Load what the jobs need once, so that forked workers inherit it."""
+        load_aggregation_kernels(self.program.recipe)
+        if reexecute:
+            weights = build_initial_weights(self.program)
+            execute_contribution(self.program, Slot(1, weights.digest, 0), weights, self.dataset)
 
 
 class SignatureJob(Struct, tag=True):
-    """The two frequent kinds of statement, each with its log index and its signer's key."""
+    """The frequent kinds of statement, each with its log index and any signer's enrolled key."""
 
+    enrollments: list[tuple[int, Enrollment]] = field(default_factory=list)
     headers: list[tuple[int, Signed[Header], PublicKey]] = field(default_factory=list)
     passes: list[tuple[int, Signed[AuditPass], PublicKey]] = field(default_factory=list)
 
+    def count_signatures(self) -> int:
+        enrollment_count = SIGNATURES_PER_ENROLLMENT * len(self.enrollments)
+        return enrollment_count + len(self.headers) + len(self.passes)
+
     def run(self, context: JobContext) -> None:
-        for items in (self.headers, self.passes):
-            for log_index, signed, public_key in items:
-                verify_logged_signature(context.directory.run.run_id, log_index, signed, public_key)
+        run = context.directory.run
+        for log_index, enrollment in self.enrollments:
+            with label_errors(f"ledger entry {log_index}"):
+                verify_enrollment(run, enrollment)
+        statements: list[tuple[int, Signed[Any], PublicKey]] = [*self.headers, *self.passes]
+        for log_index, group in groupby(statements, itemgetter(0)):
+            with label_errors(f"ledger entry {log_index}"):
+                for _, signed, public_key in group:
+                    verify_signature(run.run_id, signed, public_key)
 
 
 class SumResult(Struct, frozen=True):
@@ -79,6 +96,14 @@ class SumJob(Struct, frozen=True, tag=True):
         path = context.directory.get_updates_path(self.round_number, self.stripe_index)
         stripe_sum, digests = sum_update_file(path, recipe, self.stripe_index, self.update_count)
         return SumResult(stripe_sum.totals.tobytes(), stripe_sum.totals.dtype.name, digests)
+
+
+class UpdateDigestJob(Struct, frozen=True, tag=True):
+    # By stripe index, then in order of host index.
+    payload_digests: list[Sequence[Digest]]
+
+    def run(self, context: JobContext) -> list[Digest]:
+        return list(map(compute_merkle_root, zip(*self.payload_digests, strict=True)))
 
 
 class AuditedHeader(Struct, frozen=True):
@@ -119,6 +144,3 @@ class ReexecutionJob(Struct, frozen=True, tag=True):
                 Mismatch(slot.round_number, slot.host_index, text) for text in descriptions
             ]
         return mismatches
-
-
-AnyJob = SignatureJob | SumJob | ReexecutionJob

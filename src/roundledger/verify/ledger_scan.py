@@ -1,19 +1,21 @@
 """Runs the production transition over an exported ledger, and says which bytes each entry needs.
 
-The exporter downloads exactly what this scan names, and replay reads exactly the same.
+The exporter downloads exactly what this module names, and replay reads exactly the same.
 """
 
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 from roundledger.client.lineage import DeltaStep, Lineage, Version
-from roundledger.ledger.state import Contribution, LedgerState, Round, create_state
+from roundledger.ledger.state import Contribution, LedgerState, Round
 from roundledger.ledger.transition import Outcome, apply_entry
+from roundledger.protocol.checkpoints import build_checkpoint
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.entries import Commit, RecordVerdict
+from roundledger.protocol.entries import Command
 from roundledger.protocol.errors import VerificationError
-from roundledger.protocol.manifest import Run
+from roundledger.protocol.history import CommittedRound
+from roundledger.protocol.manifest import Manifest
 from roundledger.verify.reporting import label_errors
 
 
@@ -32,36 +34,36 @@ class ScannedEntry:
     outcome: Outcome
     # The contributions of `outcome.final_round`, in order of host index.
     final_contributions: list[Contribution]
-    # Present for a verdict that took effect and holds a re-execution.
-    base_path: BasePath | None
+
+    @property
+    def effective_command(self) -> Command | None:
+        return self.outcome.command if self.outcome.rejection is None else None
 
 
-def scan_ledger(run: Run, entries: Iterable[bytes]) -> Iterator[ScannedEntry]:
-    state, lineage = create_state(run), Lineage()
+def scan_ledger(state: LedgerState, entries: Iterable[bytes]) -> Iterator[ScannedEntry]:
+    """Apply `entries` to `state`."""
     for entry in entries:
         # Finalization removes the round from the state.
         oldest_round = state.oldest_round
-        base_path = None
         with label_errors(f"ledger entry {state.log_index + 1}"):
             outcome = apply_entry(state, entry)
-            match outcome.command if outcome.rejection is None else None:
-                case Commit() if state.head_commit:
-                    lineage.add_commit(state.head_commit)
-                case RecordVerdict(verdict) if verdict.reexecution:
-                    base_path = _find_base_path(state, lineage, verdict.header.body.slot)
         finalized_round = oldest_round if outcome.final_round else None
-        yield ScannedEntry(state, outcome, _sort_contributions(finalized_round), base_path)
+        yield ScannedEntry(state, outcome, _sort_contributions(finalized_round))
 
 
 def _sort_contributions(round_: Round | None) -> list[Contribution]:
     return [round_.contributions[host] for host in sorted(round_.contributions)] if round_ else []
 
 
-def _find_base_path(state: LedgerState, lineage: Lineage, slot: Slot) -> BasePath:
-    final_digest = state.build_checkpoint(state.final_commit).compute_weights_digest()
+def find_base_path(
+    manifest: Manifest, lineage: Lineage, final_commit: CommittedRound | None, slot: Slot
+) -> BasePath:
+    """`lineage` holds every commit before the verdict on `slot`, abandoned ones included."""
+    final = build_checkpoint(final_commit.results) if final_commit else manifest.initial_checkpoint
+    final_round = final_commit.round_number if final_commit else 0
     base = Version(slot.round_number - 1, slot.base_digest)
-    path = lineage.find_path([Version(state.final_round, final_digest)], base)
+    path = lineage.find_path([Version(final_round, final.compute_weights_digest())], base)
     if path is None:
         raise VerificationError(f"no commit produced the verdict's base {slot.base_digest.hex()}")
-    source = lineage.links.get(base) or state.manifest.initial_checkpoint
+    source = lineage.links.get(base) or manifest.initial_checkpoint
     return BasePath(source.stripe_weights, path[1])

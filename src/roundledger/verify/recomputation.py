@@ -9,19 +9,24 @@ from concurrent.futures import Future
 from dataclasses import dataclass
 
 from roundledger.protocol.checkpoints import StripeResult
-from roundledger.protocol.contributions import Header
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.evidence import Verdict
 from roundledger.protocol.history import CommittedRound
-from roundledger.protocol.merkle import compute_merkle_root
 from roundledger.training.aggregation import StripeState, advance_stripe, serialize_weights
 from roundledger.training.codecs import create_codec
 from roundledger.training.execution import execute_contribution
 from roundledger.training.program import create_initial_stripe
 from roundledger.training.weights import Weights
 from roundledger.verify.job_runner import JobRunner
-from roundledger.verify.jobs import AuditedHeader, Mismatch, ReexecutionJob, SumJob, SumResult
+from roundledger.verify.jobs import (
+    AuditedHeader,
+    Mismatch,
+    ReexecutionJob,
+    SumJob,
+    SumResult,
+    UpdateDigestJob,
+)
 from roundledger.verify.ledger_scan import BasePath
 from roundledger.verify.task_window import TaskWindow
 
@@ -64,7 +69,10 @@ class Recomputation:
         ]
 
     def submit_round(
-        self, commit: CommittedRound, headers: Sequence[Header], reexecuted: Sequence[AuditedHeader]
+        self,
+        commit: CommittedRound,
+        update_digests: dict[int, Digest],
+        reexecuted: Sequence[AuditedHeader],
     ) -> None:
         """Derive the round's checkpoint, and execute the slots of `reexecuted` on its base."""
         base = self._checkpoint
@@ -75,7 +83,7 @@ class Recomputation:
         for start in range(0, len(reexecuted), REEXECUTIONS_PER_TASK):
             batch = reexecuted[start : start + REEXECUTIONS_PER_TASK]
             self._window.submit_task(self._reexecute_headers, batch, base)
-        self._window.submit_task(self._verify_round, commit, headers, self._checkpoint)
+        self._window.submit_task(self._verify_round, commit, update_digests, self._checkpoint)
 
     def submit_verdict(self, log_index: int, verdict: Verdict, path: BasePath) -> None:
         self._window.submit_task(self._verify_verdict, log_index, verdict, path, self._checkpoint)
@@ -107,15 +115,12 @@ class Recomputation:
         return _DerivedStripe(state, result, digests)
 
     def _verify_round(
-        self, commit: CommittedRound, headers: Sequence[Header], checkpoint: _Checkpoint
+        self, commit: CommittedRound, update_digests: dict[int, Digest], checkpoint: _Checkpoint
     ) -> None:
         stripes = [stripe.result() for stripe in checkpoint]
-        digests_by_host = zip(*(stripe.payload_digests for stripe in stripes), strict=True)
-        wrong_hosts = [
-            header.slot.host_index
-            for header, digests in zip(headers, digests_by_host, strict=True)
-            if compute_merkle_root(digests) != header.update_digest
-        ]
+        job = UpdateDigestJob([stripe.payload_digests for stripe in stripes])
+        stored = zip(update_digests, self._runner.run_job(job, list[bytes]), strict=True)
+        wrong_hosts = [index for index, digest in stored if digest != update_digests[index]]
         wrong_stripes = [
             index for index, stripe in enumerate(stripes) if stripe.result != commit.results[index]
         ]

@@ -1,46 +1,43 @@
 """Offline replay: derives every final checkpoint from an export and checks every claim in it."""
 
-from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+from collections import Counter, deque
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Future
 from dataclasses import dataclass
 from functools import partial
+from itertools import pairwise
 from pathlib import Path
 
+from roundledger.client.lineage import Lineage
 from roundledger.dispute.proofs import verify_fraud_proof
-from roundledger.ledger.authentication import (
-    get_public_key,
-    iterate_signed_statements,
-    verify_command_signatures,
-)
 from roundledger.ledger.certification import (
-    add_unaudited_counts,
     build_final_slot,
     build_finalization,
 )
-from roundledger.ledger.state import Contribution, LedgerState
+from roundledger.ledger.state import LedgerState, create_state, decode_state
 from roundledger.protocol import entries
 from roundledger.protocol.certificates import Finalization
 from roundledger.protocol.contributions import Header, build_contribution_tree
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.encoding import decode
 from roundledger.protocol.errors import VerificationError
-from roundledger.protocol.history import Advisory, CommittedRound, Conviction, FinalRound
+from roundledger.protocol.evidence import Verdict
+from roundledger.protocol.history import (
+    Advisory,
+    CommittedRound,
+    Conviction,
+    FinalContribution,
+    FinalRound,
+)
 from roundledger.protocol.signatures import PublicKey, parse_public_key
+from roundledger.verify import spans
 from roundledger.verify.export_directory import open_export
 from roundledger.verify.job_runner import JobRunner, choose_process_count
-from roundledger.verify.jobs import (
-    AuditedHeader,
-    JobContext,
-    Mismatch,
-    SignatureJob,
-    verify_logged_signature,
-)
-from roundledger.verify.ledger_scan import ScannedEntry, scan_ledger
+from roundledger.verify.jobs import AuditedHeader, JobContext, Mismatch
+from roundledger.verify.ledger_scan import find_base_path
 from roundledger.verify.recomputation import Recomputation
 from roundledger.verify.reporting import ProgressCallback, ignore_progress, label_errors
+from roundledger.verify.snapshots import list_snapshots
 from roundledger.verify.task_window import TaskWindow
-
-SIGNATURES_PER_TASK = 512
 
 
 class ReexecutionMismatchError(VerificationError):
@@ -84,23 +81,24 @@ def replay_export(
     owner_key = None if owner_key is None else parse_public_key(owner_key)
     directory = open_export(root, owner_key)
     certified = directory.read_certificate().finalization
-    # This first pass also authenticates the whole chain before the transition sees an entry.
-    disputed_headers = _collect_final_disputes(directory.iterate_entries(certified.as_of))
     process_count = choose_process_count(
-        directory, certified.lineage_contribution_count, reexecute, thread_count
+        directory.run.manifest.recipe, certified.lineage_contribution_count, reexecute, thread_count
     )
+    as_of = certified.as_of
+    # An interrupted export can leave snapshots beyond its certificate.
+    snapshots = [item for item in list_snapshots(directory) if item.log_index < as_of.log_index]
+    jobs = (spans.SpanJob(*ends, as_of, reexecute) for ends in pairwise([None, *snapshots, None]))
     with (
-        JobRunner(JobContext(directory), process_count) as runner,
+        JobRunner(JobContext(directory), process_count, reexecute) as runner,
         # The further threads keep the workers busy while tasks wait for each other.
         TaskWindow(thread_count + process_count) as window,
     ):
-        replay = _Replay(runner, certified, disputed_headers, window, reexecute)
-        for entry in scan_ledger(directory.run, directory.iterate_entries(certified.as_of)):
-            replay.check_entry(entry)
-            if entry.outcome.final_round:
-                report_progress(entry.state.final_round, certified.round_number)
-        replay.submit_signatures()
-    state = entry.state
+        replay = _Replay(runner, certified, window, reexecute)
+        for job, future in _submit_spans(runner, window, jobs, thread_count):
+            result = future.result()
+            replay.check_span(job, result)
+            report_progress(replay.final_round_count, certified.round_number)
+    state = decode_state(result.last_state)
     with label_errors(directory.certificate_path):
         replay.verify_finalization(state)
     if replay.recomputation.mismatches:
@@ -117,19 +115,16 @@ def replay_export(
     )
 
 
-def _collect_final_disputes(encoded_entries: Iterable[bytes]) -> set[Header]:
-    """Return the headers challenged after finality, so that replay need remember only those."""
-    commands = (decode(entry, entries.Entry).command for entry in encoded_entries if entry)
-    return {claim[0] for claim in map(_find_final_claim, commands) if claim}
-
-
-def _find_final_claim(command: entries.Command) -> tuple[Header, entries.FinalSlot] | None:
-    match command:
-        case entries.OpenDispute(challenge, final_slot) if final_slot:
-            return challenge.body.header.body, final_slot
-        case entries.RecordVerdict(verdict, final_slot) if final_slot:
-            return verdict.header.body, final_slot
-    return None
+def _submit_spans(
+    runner: JobRunner, window: TaskWindow, jobs: Iterable[spans.SpanJob], lookahead_count: int
+) -> Iterator[tuple[spans.SpanJob, Future[spans.SpanResult]]]:
+    """Yield `jobs` in order, each when the next `lookahead_count` are submitted too."""
+    submitted: deque[tuple[spans.SpanJob, Future[spans.SpanResult]]] = deque()
+    for job in jobs:
+        submitted.append((job, window.submit_task(runner.run_job, job, spans.SpanResult)))
+        if len(submitted) > lookahead_count:
+            yield submitted.popleft()
+    yield from submitted
 
 
 def _run_entry_check(log_index: int, check: Callable[[], object]) -> None:
@@ -144,7 +139,6 @@ class _Replay:
         self,
         runner: JobRunner,
         certified: Finalization,
-        disputed_headers: set[Header],
         window: TaskWindow,
         reexecute: bool,
     ) -> None:
@@ -163,51 +157,45 @@ class _Replay:
         self._certified = certified
         self._window = window
         self._reexecute = reexecute
-        self._signatures = SignatureJob()
+        self._lineage = Lineage()
         # By contribution id, then by auditor index.
         self._knowledge_digests: dict[int, dict[int, list[Digest]]] = {}
-        self._disputed_headers = disputed_headers
-        self._final_slots: dict[Header, entries.FinalSlot] = {}
-        self._parent_commit: CommittedRound | None = None
-        self._unaudited_counts: dict[int, int] = {}
+        # By round number: the commit of each final round, and the span that finalized it.
+        self._final_commits: dict[int, CommittedRound] = {}
+        self._finalizing_spans: dict[int, spans.SpanJob] = {}
+        self._unaudited_counts: Counter[int] = Counter()
         # The certified round and its contribution root.
         self._certified_round: tuple[FinalRound, Digest] | None = None
 
-    def check_entry(self, entry: ScannedEntry) -> None:
-        state, command = entry.state, entry.outcome.command
-        if command is None:
-            return
-        self._check_signatures(state, command)
-        if entry.outcome.rejection is not None:
-            return
-        if (claim := _find_final_claim(command)) and claim not in self._final_slots.items():
-            raise VerificationError(
-                f"ledger entry {state.log_index}: final_slot does not describe a "
-                "contribution of a final round"
-            )
-        match command:
-            case entries.RecordPasses(passes) if self._reexecute:
-                for body in (signed.body for signed in passes):
-                    by_auditor = self._knowledge_digests.setdefault(body.contribution_id, {})
-                    by_auditor.setdefault(body.auditor_index, []).append(body.knowledge_digest)
-            case entries.RecordVerdict(verdict):
-                for proof in verdict.fraud_proofs:
-                    key = get_public_key(state, proof.party_index)
-                    check = partial(verify_fraud_proof, state.run_id, self._program, proof, key)
-                    self._window.submit_task(_run_entry_check, state.log_index, check)
-                    self.counts["fraud_proofs"] += 1
-                if entry.base_path:
-                    self.recomputation.submit_verdict(state.log_index, verdict, entry.base_path)
-                    self.counts["referee_reexecutions"] += 1
-            case entries.RecordEquivocation():
-                # The transition has checked that the two signed headers conflict.
-                self.counts["equivocation_proofs"] += 1
-            case entries.Finalize() if entry.outcome.final_round:
-                self._check_final_round(state, entry.outcome.final_round, entry.final_contributions)
+    @property
+    def final_round_count(self) -> int:
+        return len(self._final_commits)
 
-    def submit_signatures(self) -> None:
-        self._window.submit_task(self._runner.run_job, self._signatures, type(None))
-        self._signatures = SignatureJob()
+    def check_span(self, job: spans.SpanJob, result: spans.SpanResult) -> None:
+        self.counts["participant_signatures"] += result.signature_count
+        for event in result.events:
+            match event:
+                case spans.RoundCommitted(commit):
+                    self._lineage.add_commit(commit)
+                case spans.RoundFinalized(commit):
+                    self._finalizing_spans[commit.round_number] = job
+                    self._check_final_round(event)
+                case spans.PassesLogged(passes):
+                    for item in passes:
+                        by_auditor = self._knowledge_digests.setdefault(item.contribution_id, {})
+                        by_auditor.setdefault(item.auditor_index, []).append(item.knowledge_digest)
+                case spans.VerdictLogged(log_index, verdict, party_keys):
+                    self._check_verdict(log_index, verdict, party_keys)
+                case spans.EquivocationLogged():
+                    self.counts["equivocation_proofs"] += 1
+                case spans.FinalSlotClaimed(log_index, header, final_slot):
+                    if final_slot != self._find_final_slot(header):
+                        raise VerificationError(
+                            f"ledger entry {log_index}: final_slot does not describe a "
+                            "contribution of a final round"
+                        )
+        for signature_job in result.signature_jobs:
+            self._window.submit_task(self._runner.run_job, signature_job, type(None))
 
     def verify_finalization(self, state: LedgerState) -> None:
         if self._certified_round is None:
@@ -221,42 +209,53 @@ class _Replay:
         if wrong_fields:
             raise VerificationError(f"the ledger contradicts the fields {', '.join(wrong_fields)}")
 
-    def _check_signatures(self, state: LedgerState, command: entries.Command) -> None:
-        if isinstance(command, entries.Enroll | entries.ApplyOrder):
-            # These need only the owner's key, so the task never reads the changing state.
-            check = partial(verify_command_signatures, self._run, state, command)
-            self._window.submit_task(_run_entry_check, state.log_index, check)
-        for signed, signer_index in iterate_signed_statements(command):
-            self.counts["participant_signatures"] += 1
-            item = state.log_index, signed, get_public_key(state, signer_index)
-            if isinstance(command, entries.Accept):
-                self._signatures.headers.append(item)
-            elif isinstance(command, entries.RecordPasses):
-                self._signatures.passes.append(item)
-            else:
-                verify_logged_signature(state.run_id, *item)
-        if len(self._signatures.headers) + len(self._signatures.passes) >= SIGNATURES_PER_TASK:
-            self.submit_signatures()
+    def _check_verdict(self, log_index: int, verdict: Verdict, party_keys: list[PublicKey]) -> None:
+        for proof, key in zip(verdict.fraud_proofs, party_keys, strict=True):
+            check = partial(verify_fraud_proof, self._run.run_id, self._program, proof, key)
+            self._window.submit_task(_run_entry_check, log_index, check)
+            self.counts["fraud_proofs"] += 1
+        if verdict.reexecution:
+            commit, slot = self._final_commits.get(self.final_round_count), verdict.header.body.slot
+            with label_errors(f"ledger entry {log_index}"):
+                path = find_base_path(self._run.manifest, self._lineage, commit, slot)
+            self.recomputation.submit_verdict(log_index, verdict, path)
+            self.counts["referee_reexecutions"] += 1
 
-    def _check_final_round(
-        self, state: LedgerState, final_round: FinalRound, contributions: Sequence[Contribution]
-    ) -> None:
-        commit, headers = final_round.commit, [item.header for item in contributions]
-        audited_headers = list(map(self._attach_passes, contributions)) if self._reexecute else []
-        self.recomputation.submit_round(commit, headers, audited_headers)
-        self.counts["stored_updates"] += len(headers)
+    def _find_final_slot(self, header: Header) -> entries.FinalSlot | None:
+        """Challenges after finality are rare, so a span is run again instead of kept in memory."""
+        round_number = header.slot.round_number
+        job = self._finalizing_spans.get(round_number)
+        events = self._runner.run_job(job, spans.SpanResult).events if job else []
+        for details in (
+            item.decode_details() for item in events if isinstance(item, spans.RoundFinalized)
+        ):
+            if header in details.headers:
+                contribution = details.final_round.contributions[details.headers.index(header)]
+                parent_commit = self._final_commits.get(round_number - 1)
+                return build_final_slot(create_state(self._run), parent_commit, contribution)
+        return None
+
+    def _check_final_round(self, event: spans.RoundFinalized) -> None:
+        commit, audited_headers = event.commit, []
+        if self._reexecute:
+            details = event.decode_details()
+            columns = details.headers, details.contribution_ids, details.final_round.contributions
+            audited_headers = list(map(self._attach_passes, *columns))
+        self.recomputation.submit_round(commit, event.update_digests, audited_headers)
+        self.counts["stored_updates"] += len(event.update_digests)
         self.counts["reexecuted_contributions"] += len(audited_headers)
 
-        for header in self._disputed_headers.intersection(headers):
-            contribution = final_round.contributions[headers.index(header)]
-            self._final_slots[header] = build_final_slot(state, self._parent_commit, contribution)
-        self._parent_commit = commit
+        self._final_commits[commit.round_number] = commit
         if commit.round_number <= self._certified.round_number:
-            add_unaudited_counts(self._unaudited_counts, final_round)
+            self._unaudited_counts.update(event.unaudited_counts)
         if commit.round_number == self._certified.round_number:
-            self._certified_round = final_round, build_contribution_tree(state.run_id, headers).root
+            details = event.decode_details()
+            root = build_contribution_tree(self._run.run_id, details.headers).root
+            self._certified_round = details.final_round, root
 
-    def _attach_passes(self, contribution: Contribution) -> AuditedHeader:
-        by_auditor = self._knowledge_digests.pop(contribution.contribution_id, {})
+    def _attach_passes(
+        self, header: Header, contribution_id: int, contribution: FinalContribution
+    ) -> AuditedHeader:
+        by_auditor = self._knowledge_digests.pop(contribution_id, {})
         standing = {index: by_auditor[index] for index in contribution.auditor_indexes}
-        return AuditedHeader(contribution.header, standing)
+        return AuditedHeader(header, standing)

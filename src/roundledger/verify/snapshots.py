@@ -1,0 +1,90 @@
+"""Ledger states in an export, from which replay applies spans of the ledger in parallel.
+
+No snapshot is trusted: the span before it must produce the same bytes.
+"""
+
+import re
+from collections.abc import Iterator, Set
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TypeVar
+
+from msgspec import Raw, Struct, structs
+
+from roundledger.ledger.state import LedgerState, create_state, decode_state, encode_state
+from roundledger.protocol.digests import Digest, hash_object
+from roundledger.protocol.encoding import encode
+from roundledger.protocol.entries import Accept
+from roundledger.protocol.history import ChainLink
+from roundledger.training.layout import get_update_bytes
+from roundledger.verify.export_directory import ExportDirectory, read_object
+from roundledger.verify.ledger_scan import ScannedEntry, scan_ledger
+
+StructT = TypeVar("StructT", bound=Struct)
+
+MAX_SNAPSHOT_BYTES = 1024**3
+# All snapshots together take about the size of the ledger, plus this fraction of the updates.
+UPDATE_BYTES_DIVISOR = 256
+_NAME_PATTERN = re.compile(r"([0-9]{12})-([0-9a-f]{64})\.bin")
+
+
+class Snapshot(Struct, frozen=True, order=True):
+    """Names the state after the entry at `log_index`, which is the last of a ledger segment."""
+
+    log_index: int
+    digest: Digest
+
+    def get_path(self, directory: ExportDirectory) -> Path:
+        return directory.snapshots_path / f"{self.log_index:012}-{self.digest.hex()}.bin"
+
+    def read_state(self, directory: ExportDirectory) -> LedgerState:
+        return decode_state(read_object(self.get_path(directory), self.digest, MAX_SNAPSHOT_BYTES))
+
+
+@dataclass(frozen=True)
+class SnapshotFile:
+    snapshot: Snapshot
+    data: bytes
+
+
+def encode_snapshot(state: LedgerState) -> bytes:
+    """Return bytes that depend only on the ledger, not on the snapshot that `state` came from."""
+    rounds = {number: _sort_sets(round_) for number, round_ in state.rounds.items()}
+    manifest = Raw(encode(state.manifest))
+    return encode_state(structs.replace(_sort_sets(state), manifest=manifest, rounds=rounds))
+
+
+def _sort_sets(value: StructT) -> StructT:
+    fields = structs.asdict(value).items()
+    return structs.replace(
+        value, **{name: sorted(item) for name, item in fields if isinstance(item, set)}
+    )
+
+
+def list_snapshots(directory: ExportDirectory) -> list[Snapshot]:
+    matches = (_NAME_PATTERN.fullmatch(path.name) for path in directory.snapshots_path.glob("*"))
+    return sorted(Snapshot(int(match[1]), bytes.fromhex(match[2])) for match in matches if match)
+
+
+def delete_other_snapshots(directory: ExportDirectory, retained: Set[Snapshot]) -> None:
+    for snapshot in set(list_snapshots(directory)) - retained:
+        snapshot.get_path(directory).unlink()
+
+
+def scan_export(
+    directory: ExportDirectory, as_of: ChainLink
+) -> Iterator[ScannedEntry | SnapshotFile]:
+    """Yield each entry of the stored ledger, and between them the snapshots that it should have."""
+    state, recipe = create_state(directory.run), directory.run.manifest.recipe
+    update_bytes = sum(get_update_bytes(recipe, index) for index in range(recipe.stripe_count))
+    budget_bytes, data = 0, b""
+    for entries in directory.iterate_segments(1, as_of.log_index):
+        if state.log_index and budget_bytes >= len(data):
+            budget_bytes, data = 0, encode_snapshot(state)
+            yield SnapshotFile(Snapshot(state.log_index, hash_object(data)), data)
+        budget_bytes += sum(map(len, entries))
+        for entry in scan_ledger(state, entries):
+            if isinstance(command := entry.outcome.command, Accept):
+                budget_bytes += len(command.headers) * update_bytes // UPDATE_BYTES_DIVISOR
+            yield entry
+    directory.verify_chain_end(state.chain_digest, as_of)

@@ -1,0 +1,82 @@
+import re
+
+import pytest
+
+from roundledger.ledger.state import decode_state
+from roundledger.protocol.digests import hash_object
+from roundledger.protocol.errors import VerificationError
+from roundledger.verify.export import export_run
+from roundledger.verify.export_directory import open_export
+from roundledger.verify.replay import replay_export
+from roundledger.verify.snapshots import Snapshot, encode_snapshot, list_snapshots
+
+
+def forge_snapshot(root, edit_state):
+    """Replace the middle snapshot by a false one with a matching name, and return its path."""
+    directory = open_export(root, None)
+    snapshots = list_snapshots(directory)
+    snapshot = snapshots[len(snapshots) // 2]
+    state = snapshot.read_state(directory)
+    edit_state(state)
+    data = encode_snapshot(state)
+    snapshot.get_path(directory).unlink()
+    path = Snapshot(snapshot.log_index, hash_object(data)).get_path(directory)
+    path.write_bytes(data)
+    return path
+
+
+def add_credit(state):
+    state.participants[3].credited_round_count += 1
+
+
+def reverse_participants(state):
+    state.participants = dict(reversed(state.participants.items()))
+
+
+def remove_participants(state):
+    state.participants.clear()
+
+
+def test_report_does_not_depend_on_the_snapshots(finished_run, split_export):
+    directory, expected = open_export(split_export, None), replay_export(finished_run.export)
+    snapshots = list_snapshots(directory)
+    assert len(snapshots) >= 3
+    for snapshot in snapshots:
+        assert replay_export(split_export, thread_count=3) == expected
+        snapshot.get_path(directory).unlink()
+    assert replay_export(split_export) == expected
+
+
+@pytest.mark.parametrize("edit_state", [add_credit, reverse_participants, remove_participants])
+def test_false_snapshot_is_named(split_export, edit_state):
+    path = forge_snapshot(split_export, edit_state)
+    with pytest.raises(VerificationError, match=f"{re.escape(str(path))}: .* another state"):
+        replay_export(split_export, thread_count=4)
+
+
+def test_export_replaces_damaged_and_false_snapshots(finished_run, split_export):
+    directory = open_export(split_export, None)
+    expected_snapshots = list_snapshots(directory)
+    forge_snapshot(split_export, add_credit)
+    path = expected_snapshots[0].get_path(directory)
+    path.write_bytes(path.read_bytes()[:-1])
+    with pytest.raises(VerificationError, match=f"{re.escape(str(path))}: the content does not"):
+        replay_export(split_export)
+    finished_run.query_cluster(export_run, split_export)
+    assert list_snapshots(directory) == expected_snapshots
+    assert replay_export(split_export) == replay_export(finished_run.export)
+
+
+def test_snapshots_beyond_the_certificate_are_ignored(finished_run, split_export):
+    directory = open_export(split_export, None)
+    log_index = directory.read_certificate().finalization.as_of.log_index
+    Snapshot(log_index, bytes(32)).get_path(directory).touch()
+    assert replay_export(split_export) == replay_export(finished_run.export)
+
+
+def test_snapshot_does_not_depend_on_the_order_of_a_set(finished_run):
+    data = encode_snapshot(finished_run.cluster.observer.state)
+    first, second = decode_state(data), decode_state(data)
+    first.active_hosts, second.active_hosts = {0, 8}, {8, 0}
+    assert list(first.active_hosts) != list(second.active_hosts)
+    assert encode_snapshot(first) == encode_snapshot(second)
