@@ -23,8 +23,10 @@ $(COMPILED): $(INSTALLED) $(shell find $(TRAINING) -name '*.py')
 demo: install
 	$(BIN)/roundledger demo
 
+# Under PYTHONDONTWRITEBYTECODE, each process that a test starts would compile the sources again.
 # xdist's own count ignores the affinity mask.
 test: install
+	$(BIN)/python -m compileall -q src
 	$(BIN)/pytest --numprocesses $$($(BIN)/python -c '$(PRINT_CORE_COUNT)') --ignore tests/integration
 
 # The tests on real processes, with 600 hosts. They need about 10 GB in the temporary directory.
