@@ -1,0 +1,66 @@
+# Tests that hold on every schedule
+
+## The problem
+
+One test of 1,120 failed on an idle 32-core machine after it had passed on slower ones. It asserted
+that some killed volunteer had sent a slot twice. The scenario kills at a random instant of an
+upload, so a second send needs a kill before the bytes arrive and a restart before a 0.5 s round
+closes. Nothing forced either. The system was correct.
+
+Every test with processes, sockets, clocks or fresh randomness was then read with one question: can a
+fast machine, a slow one or an unlucky draw falsify this assertion?
+
+## Options
+
+| Option | Result |
+|---|---|
+| Longer rounds, higher rates, other seeds, reruns | Rejected: they lower a probability that stays unknown. |
+| Seal the small scenarios' rounds only when complete | Rejected: dropouts, late uploads and deadlines would no longer be tested. |
+| Block a participant until the ledger shows the required state | Chosen for real processes. |
+| Move the test to the simulator | Chosen where processes are not the subject: the checker's doctored histories. |
+
+## What was found
+
+| Test | Dependence | Evidence | Now |
+|---|---|---|---|
+| Resent upload | Kill and restart race the round | The original failure | `roundledger join` is killed with one of two stripes blocked |
+| Depth of a scenario's rollback | The cheater had to make one deadline | 4 rounds instead of 5 in the first run on busy cores | Other hosts wait for its contribution |
+| Forging substitute | Any idle host could take the slot | 5 of 12 simulated schedules never convicted it | It is the only candidate; 0 of 45 |
+| Ctrl-C | A background job inherits an ignored SIGINT | Hung in a background run | `conftest.py` restores the handler |
+| Forecast of the pace | See below | Failed after an unrelated commit | Another audit rate, tolerance 15% instead of 20% |
+| Colluding auditor | The challenged fake had to be one that it had passed | Reading | Honest auditors start once it has passed all |
+| Random forger | A reopened slot got a second fake, which is an equivocation | Reading | The behaviour repeats its fake |
+| Doctored histories | Cases needed particular calls of random readers | Reading | A simulated history |
+| Hypothesis | Fresh examples, a 200 ms deadline, constants of whichever modules were imported | Reading | One fixed profile, all modules imported first |
+| Empty-log assertions | asyncio logs an earlier test's task when it is collected | Reading | A collection before the test |
+| nginx and S3 servers | Ports were released before use | Reading | Ports stay reserved |
+| Status probes, shutdown | One attempt of 2 s; SIGKILL after 5 s | Reading | Waits on the condition |
+
+The cheapest detector was the simulator. Each attack also runs there, so varying the seed and the
+message delays (0.05 to 20 ms, and 1% of up to 1 s) samples schedules at about 2 s each.
+
+## The forecast
+
+The model's pace was 0.73, and the simulated cluster's 0.58 to 0.70. Wrong guesses: latency (4 s
+rounds left the gap unchanged) and best-effort audits (so did turning them off). The test's audits
+lasted exactly one round, and the model's pace per unit of capacity peaks there: 0.233 at 2.9 audits
+per round, 0.244 at 3 and 0.219 at 3.1. The likely reason is that audits without latency end exactly
+at seals. At 2.6, three seeds agree within 4% on every figure. The model is still about 15%
+optimistic at that one point.
+
+## What remains
+
+- A simulated test is a function of the code, so it cannot fail by chance, but an unrelated commit can
+  change its schedule. The lossy-network test of `tests/client/test_participant.py` expects an exact
+  lineage that 2 of 14 seeds do not give.
+- Some socket tests have timeouts of 1 to 4 s as their subject. A stall of the test's process for that
+  long can fail them.
+- `machine-loss` has 6 s for a suspension that takes 2 s.
+- Certificate serial numbers and handshake nonces in fuzzed inputs are fresh.
+
+## Time
+
+With `PYTHONDONTWRITEBYTECODE` set, each process that a test starts compiled the sources again.
+`make test` now compiles them once: a replica's imports take 0.46 to 0.68 s of CPU instead of 0.84 to
+1.12 s. The forecast test uses one replica instead of three. The two whole-suite times were not
+compared on equal cores.
