@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
 from typing import Generic, TypeVar
 
 from roundledger.protocol.replies import RequestError, UnavailableError
@@ -35,13 +34,29 @@ class ChangeNotifier:
         """Return whether `condition` holds within `timeout_ms`. None waits without a limit."""
         if condition():
             return True
-        with suppress(TimeoutError):
-            async with asyncio.timeout(None if timeout_ms is None else timeout_ms / 1000):
-                while True:
-                    await self.wait_for_change()
-                    if condition():
-                        return True
-        return bool(condition())
+        # `asyncio.timeout` costs several times as much as a timer, and every upload waits here.
+        loop = asyncio.get_running_loop()
+        is_expired = False
+
+        def expire_wait() -> None:
+            nonlocal is_expired
+            is_expired = True
+            if not waiter.done():
+                waiter.set_result(None)
+
+        timer = None if timeout_ms is None else loop.call_later(timeout_ms / 1000, expire_wait)
+        try:
+            while not is_expired:
+                waiter: asyncio.Future[None] = loop.create_future()
+                self._waiters[waiter] = None
+                await waiter
+                if condition():
+                    return True
+            return False
+        finally:
+            self._waiters.pop(waiter, None)
+            if timer:
+                timer.cancel()
 
 
 class Batcher(Generic[ItemT]):

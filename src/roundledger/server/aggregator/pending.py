@@ -77,12 +77,12 @@ class PendingUpdates:
         key = header.body.slot, header.body.executor_index
         pending = self.updates.get(key)
         if pending is None:
-            pending = self.updates[key] = PendingUpdate(header, log_index)
+            pending = self.updates[key] = self._unjudged[key] = PendingUpdate(header, log_index)
         elif pending.header.body != header.body:
             self._witness.add_headers([pending.header, header])
             return None
-        pending.log_index = max(pending.log_index, log_index)
-        self._unjudged[key] = pending
+        elif log_index > pending.log_index:
+            pending.log_index = log_index
         return pending
 
     async def replicate(self, pending: PendingUpdate, update: RelayedUpdate) -> None:
@@ -123,9 +123,7 @@ class PendingUpdates:
                 admission = judge_header(state, pending.header.body)
                 del self._unjudged[key]
                 if admission is not Admission.ADMISSIBLE:
-                    del self.updates[key]
-                    pending.is_resolved = True
-                    pending.changes.notify()
+                    self._resolve_update(key)
                     if admission is not Admission.ACCEPTED:
                         unaccepted.append(pending.header)
         self._witness.add_headers(unaccepted)
@@ -140,14 +138,27 @@ class PendingUpdates:
                 with suppress(StorageError):
                     await self._adopt_updates(batch)
 
+    def _resolve_update(self, key: tuple[Slot, int]) -> None:
+        self._unjudged.pop(key, None)
+        pending = self.updates.pop(key)
+        pending.is_resolved = True
+        pending.changes.notify()
+
     def _observe_entry(self, outcome: Outcome) -> None:
-        command, round_ = outcome.command, self._stripe.ledger.state.open_round
+        state = self._stripe.ledger.state
+        command, round_, log_index = outcome.command, state.open_round, state.log_index
         # Without substitutes, no other executor's header is admissible for an accepted slot.
         if isinstance(command, commands.Accept) and round_ and not round_.substitutions:
-            for header in command.headers:
-                key = header.body.slot, header.body.executor_index
+            for signed in command.headers:
+                header = signed.body
+                key = header.slot, header.executor_index
                 if pending := self.updates.get(key):
-                    self._unjudged[key] = pending
+                    filled = round_.contributions.get(header.slot.host_index)
+                    is_accepted = filled and filled.signed_header.body == pending.header.body
+                    if is_accepted and pending.log_index <= log_index:
+                        self._resolve_update(key)
+                    else:
+                        self._unjudged[key] = pending
         elif not isinstance(command, _NEUTRAL_COMMANDS):
             self._unjudged.update(self.updates)
 

@@ -10,7 +10,7 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
-from itertools import chain
+from itertools import chain, islice
 from typing import NamedTuple
 
 from roundledger.protocol.contributions import SignedHeader
@@ -288,8 +288,9 @@ class RoundStore:
             file.add_record(identity, Extent(offset, len(data)))
             if not isinstance(identity, bytes):
                 self._recent_payloads[identity.body.update_digest] = data
-        while len(self._recent_payloads) > self._max_recent_count:
-            del self._recent_payloads[next(iter(self._recent_payloads))]
+        excess_count = max(0, len(self._recent_payloads) - self._max_recent_count)
+        for digest in list(islice(self._recent_payloads, excess_count)):
+            del self._recent_payloads[digest]
 
 
 def _append_objects(file: _RoundFile, objects: Sequence[StoredObject]) -> list[int]:

@@ -43,6 +43,8 @@ class RunningSum:
     async def correct(self, sealed_digests: Sequence[Digest]) -> StripeSum:
         """Return the sum of exactly `sealed_digests`."""
         stripe, sealed = self._stripe, Counter(sealed_digests)
+        if sealed.items() == self._digests.items():  # Much faster than the differences below.
+            return self._sum
         try:
             for batch in stripe.split_batches(list((self._digests - sealed).elements())):
                 payloads = await stripe.rounds.read(self.round_number, batch)
