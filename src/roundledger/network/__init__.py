@@ -5,7 +5,7 @@ The servers serve a `protocol.rpc.Service`, and the transports implement its `Tr
     HTTP server  http_server, http_connections, http_objects, openapi
     HTTP client  http_transport, http_client, bandwidth
     Both         http_stream, http_mapping
-    Nodes        peer_server, peer_transport, peer_connection, peer_handshake
+    Nodes        peer_server, peer_transport, peer_connection, peer_bulk, peer_handshake
     TLS          tls, tls_stream, certificates
     Limits       settings, listener, fair_share, scheduler
 """

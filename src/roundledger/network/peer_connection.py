@@ -66,9 +66,9 @@ class _IncomingMessage:
         return self.data[self.received_bytes : self.received_bytes + max_bytes]
 
 
-def _take_fragment(buffers: deque[memoryview]) -> list[memoryview]:
-    """Remove and return the first `FRAGMENT_BYTES` of `buffers`."""
-    parts, free_bytes = [], FRAGMENT_BYTES
+def take_bytes(buffers: deque[memoryview], max_bytes: int) -> list[memoryview]:
+    """Remove and return the first `max_bytes` of `buffers`."""
+    parts, free_bytes = [], max_bytes
     while buffers and free_bytes:
         part = buffers.popleft()
         if len(part) > free_bytes:
@@ -253,7 +253,7 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
                 return
             self._last_send_time = self.loop.time()
             call_id, (kind, rest) = next(iter(self._outgoing.items()))
-            fragment = _take_fragment(rest)
+            fragment = take_bytes(rest, FRAGMENT_BYTES)
             written_bytes += sum(map(len, fragment))
             if rest:
                 self._write_frame(call_id, FrameKind.FRAGMENT, *fragment)

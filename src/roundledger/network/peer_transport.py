@@ -7,12 +7,13 @@ import ssl
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
+from roundledger.network.peer_bulk import MIN_BULK_REQUEST_BYTES, BulkConnection, BulkPool
 from roundledger.network.peer_connection import MAX_MESSAGE_BYTES, FrameKind, PeerConnection
 from roundledger.network.peer_handshake import Handshake, PeerIdentity
 from roundledger.network.settings import PeerSettings
 from roundledger.network.tls import is_loopback, parse_address
-from roundledger.protocol.encoding import Buffer, decode, encode_buffers
-from roundledger.protocol.errors import ConfigurationError, DecodingError
+from roundledger.protocol.encoding import Buffer, BulkMessage, decode, encode_buffers
+from roundledger.protocol.errors import ConfigurationError, DecodingError, VerificationError
 from roundledger.protocol.replies import ErrorReply, TooLargeError, UnavailableError, build_error
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT
 
@@ -32,8 +33,12 @@ class _PendingCall:
 
 
 class _CallerConnection(PeerConnection):
-    def __init__(self, node_name: str, identity: PeerIdentity, settings: PeerSettings) -> None:
+    def __init__(
+        self, node_name: str, identity: PeerIdentity, settings: PeerSettings, bulk_pool: BulkPool
+    ) -> None:
         super().__init__(Handshake(identity, node_name), settings)
+        # It ends with this connection, whose pings detect a lost or restarted peer for both.
+        self._bulk_pool = bulk_pool
         self._node_name = node_name
         self._call_ids = itertools.count(1)
         self._calls: dict[int, _PendingCall] = {}
@@ -54,6 +59,18 @@ class _CallerConnection(PeerConnection):
             del self._calls[call_id]
             self.discard_message(call_id)
 
+    async def exchange_bulk(
+        self, prefix: bytes, body: Sequence[Buffer], timeout_ms: int
+    ) -> tuple[int, Buffer]:
+        """Like `exchange`, on a thread if one is free. The answer must be a small message."""
+        if not self._bulk_pool.has_capacity():
+            return await self.exchange(prefix, body, timeout_ms)
+        try:
+            return await self._bulk_pool.exchange([prefix, *body], timeout_ms)
+        except (OSError, VerificationError) as error:
+            reason = self.close_reason or f"{error} ({timeout_ms=})"
+            raise UnavailableError(f"{self._node_name}: {reason}") from error
+
     def handle_message(self, call_id: int, kind: int, data: memoryview) -> None:
         if (call := self._calls.get(call_id)) and not call.answer.done():
             call.answer.set_result((kind, data))
@@ -63,6 +80,7 @@ class _CallerConnection(PeerConnection):
 
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)
+        self._bulk_pool.close()
         for call in self._calls.values():
             self._fail_call(call, str(self.close_reason))
 
@@ -120,7 +138,9 @@ class PeerTransport:
         body = encode_buffers(request)
         if (body_bytes := sum(map(len, body))) > MAX_MESSAGE_BYTES:
             raise TooLargeError(f"{body_bytes} bytes exceed MAX_MESSAGE_BYTES={MAX_MESSAGE_BYTES}")
-        kind, data = await connection.exchange(f"{endpoint.name}\0".encode(), body, timeout_ms)
+        is_bulk = isinstance(request, BulkMessage) and body_bytes >= MIN_BULK_REQUEST_BYTES
+        exchange = connection.exchange_bulk if is_bulk else connection.exchange
+        kind, data = await exchange(f"{endpoint.name}\0".encode(), body, timeout_ms)
         try:
             if kind == FrameKind.ERROR:
                 raise build_error(decode(data, ErrorReply))
@@ -167,8 +187,13 @@ class PeerTransport:
             peer.failure = None
 
     async def _open_connection(self, node_name: str, peer: _Peer) -> _CallerConnection:
+        def create_bulk_connection() -> BulkConnection:
+            address, handshake = (peer.host, peer.port), Handshake(self._identity, node_name)
+            return BulkConnection(address, handshake, self._settings, self._tls_context)
+
+        bulk_pool = BulkPool(create_bulk_connection)
         _, connection = await asyncio.get_running_loop().create_connection(
-            lambda: _CallerConnection(node_name, self._identity, self._settings),
+            lambda: _CallerConnection(node_name, self._identity, self._settings, bulk_pool),
             peer.host,
             peer.port,
             ssl=self._tls_context,

@@ -1,0 +1,172 @@
+"""Large requests to one peer, which threads send on blocking connections of their own.
+
+The kernel's copy and the encryption then run beside the event loop, without the interpreter lock.
+The peer sees ordinary connections. See journal/upload-path.md.
+"""
+
+import asyncio
+import socket
+import ssl
+import time
+from collections import deque
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from itertools import islice
+
+from roundledger.network.peer_connection import (
+    FRAME_HEADER,
+    SMALL_MESSAGE_BYTES,
+    FrameKind,
+    take_bytes,
+)
+from roundledger.network.peer_handshake import Handshake
+from roundledger.network.settings import PeerSettings
+from roundledger.protocol.encoding import MEBIBYTE, Buffer
+
+# A smaller request costs the event loop less than the switch to a thread.
+MIN_BULK_REQUEST_BYTES = MEBIBYTE // 2
+MAX_CONNECTIONS_PER_PEER = 4
+# Bytes in the kernel's buffer show no progress, so this many must pass within a call's timeout.
+_MAX_UNSENT_BYTES = MEBIBYTE
+_MAX_BUFFERS_PER_SEND = 256
+_MIN_TIMEOUT_SECONDS = 0.001
+_CALL_ID = 1
+
+
+class BulkConnection:
+    """Carries one call at a time, and connects at the first. Only `exchange` blocks."""
+
+    def __init__(
+        self,
+        address: tuple[str, int],
+        handshake: Handshake,
+        settings: PeerSettings,
+        tls_context: ssl.SSLContext | None,
+    ) -> None:
+        self._address = address
+        self._handshake = handshake
+        self._settings = settings
+        self._tls_context = tls_context
+        self._socket: socket.socket | None = None
+        self._is_aborted = False
+        self._last_send_time = 0.0
+
+    def exchange(self, message: Sequence[Buffer], timeout_ms: int) -> tuple[int, bytes]:
+        """Return the kind and the bytes of the answer, or raise `OSError`."""
+        connection = self._socket or self._connect()
+        message_bytes = sum(map(len, message))
+        kinds = FrameKind.ANNOUNCE, FrameKind.REQUEST
+        headers = [FRAME_HEADER.pack(message_bytes, _CALL_ID, kind) for kind in kinds]
+        connection.settimeout(timeout_ms / 1000)
+        self._send_buffers(connection, *headers, *message)
+        return self._receive_message(connection, timeout_ms)
+
+    def is_expired(self) -> bool:
+        """An idle connection sends no pings, so the peer closes it at its silence timeout."""
+        idle_ms = 1000 * (time.monotonic() - self._last_send_time)
+        return idle_ms > self._settings.silence_timeout_ms / 2
+
+    def abort(self) -> None:
+        """Make an `exchange` on another thread fail."""
+        self._is_aborted = True
+        if self._socket:
+            with suppress(OSError):
+                # After `SSLSocket.shutdown`, that thread would continue in plaintext.
+                socket.socket.shutdown(self._socket, socket.SHUT_RDWR)
+
+    def close(self) -> None:
+        if self._socket:
+            self._socket.close()
+
+    def _connect(self) -> socket.socket:
+        timeout_ms = self._settings.connect_timeout_ms
+        connection = socket.create_connection(self._address, timeout_ms / 1000)
+        if self._tls_context:
+            connection = self._tls_context.wrap_socket(connection)
+        self._socket = connection
+        if self._is_aborted:
+            raise ConnectionAbortedError("the call was aborted")
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _MAX_UNSENT_BYTES)
+        message: bytes | None = self._handshake.build_hello()
+        while message is not None:
+            header = FRAME_HEADER.pack(len(message), 0, FrameKind.HANDSHAKE)
+            self._send_buffers(connection, header, message)
+            _, answer = self._receive_message(connection, timeout_ms)
+            message = self._handshake.receive_message(answer)
+        return connection
+
+    def _send_buffers(self, connection: socket.socket, *buffers: Buffer) -> None:
+        unsent = deque(memoryview(buffer) for buffer in buffers if buffer)
+        while unsent:
+            if isinstance(connection, ssl.SSLSocket):  # It has no `sendmsg`.
+                connection.sendall(b"".join(take_bytes(unsent, _MAX_UNSENT_BYTES)))
+            else:
+                take_bytes(unsent, connection.sendmsg(islice(unsent, _MAX_BUFFERS_PER_SEND)))
+        self._last_send_time = time.monotonic()
+
+    def _receive_message(self, connection: socket.socket, timeout_ms: int) -> tuple[int, bytes]:
+        """Return the next message, which must be small. Pings do not count as progress."""
+        deadline = time.monotonic() + timeout_ms / 1000
+        while True:
+            header = _receive_bytes(connection, FRAME_HEADER.size, deadline)
+            size, _, kind = FRAME_HEADER.unpack(header)
+            if size > SMALL_MESSAGE_BYTES:
+                raise ConnectionError(f"an answer of {size} bytes exceeds {SMALL_MESSAGE_BYTES}")
+            if kind != FrameKind.PING:
+                return kind, _receive_bytes(connection, size, deadline)
+            self._send_buffers(connection, header)
+
+
+def _receive_bytes(connection: socket.socket, size: int, deadline: float) -> bytes:
+    data = b""
+    while len(data) < size:
+        # Bytes that arrived during a pause of this process still count after the deadline.
+        connection.settimeout(max(deadline - time.monotonic(), _MIN_TIMEOUT_SECONDS))
+        if not (part := connection.recv(size - len(data))):
+            raise ConnectionResetError("the connection was closed")
+        data += part
+    return data
+
+
+class BulkPool:
+    """The threads and the connections for one peer. Only the event loop calls its methods."""
+
+    def __init__(self, create_connection: Callable[[], BulkConnection]) -> None:
+        self._create_connection = create_connection
+        # A silent peer must not occupy the threads that sync files.
+        self._executor = ThreadPoolExecutor(MAX_CONNECTIONS_PER_PEER)
+        self._idle: list[BulkConnection] = []
+        self._busy: set[BulkConnection] = set()
+        self._is_closed = False
+
+    def has_capacity(self) -> bool:
+        return not self._is_closed and len(self._busy) < MAX_CONNECTIONS_PER_PEER
+
+    async def exchange(self, message: Sequence[Buffer], timeout_ms: int) -> tuple[int, bytes]:
+        while self._idle and self._idle[-1].is_expired():
+            self._idle.pop().close()
+        connection = self._idle.pop() if self._idle else self._create_connection()
+        self._busy.add(connection)
+        future = self._executor.submit(connection.exchange, message, timeout_ms)
+        is_reusable = False
+        try:
+            answer = await asyncio.wrap_future(future)
+            is_reusable = not self._is_closed
+            return answer
+        finally:
+            self._busy.remove(connection)
+            if is_reusable:
+                self._idle.append(connection)
+            else:
+                connection.abort()
+                future.add_done_callback(lambda _: connection.close())
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._executor.shutdown(wait=False)
+        for connection in self._busy:
+            connection.abort()
+        while self._idle:
+            self._idle.pop().close()
