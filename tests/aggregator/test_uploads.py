@@ -14,6 +14,7 @@ from roundledger.protocol.replies import (
     StaleBaseError,
     UnavailableError,
 )
+from roundledger.server.aggregator import backpressure
 from roundledger.training.aggregation import StripeSum
 from roundledger.training.codecs import create_codec
 from roundledger.training.dataset import DatasetChunk, verify_chunk
@@ -115,6 +116,44 @@ async def test_a_slow_disk_does_not_delay_the_acknowledgement(slow_index):
     async with asyncio.timeout(0.2):  # Virtual time.
         for host_index in range(4):
             await cluster.send_upload(0, cluster.build_uploads(host_index)[0])
+
+
+@pytest.mark.parametrize(
+    ("slow_indexes", "expected_ms"), [((1,), 0), ((1, 2), backpressure.MAX_DELAY_MS)]
+)
+@run_simulated
+async def test_only_a_slow_majority_delays_the_next_upload(slow_indexes, expected_ms, monkeypatch):
+    monkeypatch.setattr(backpressure, "MAX_BACKLOG_BYTES_PER_STRIPE", 1)
+    cluster = await Cluster().start()
+    cluster.replica.open_round()
+    for index in slow_indexes:
+        cluster.processes[index].thread_delay_ms = (10_000, 10_000)
+    upload = asyncio.create_task(cluster.send_upload(0, cluster.build_uploads(0)[0]))
+    await asyncio.sleep(0.5)
+    start_seconds = cluster.loop.time()  # Virtual time.
+    await cluster.nodes[0].service.bindings[stripes.UPLOAD_STRIPE.name].wait_for_capacity()
+    assert 1000 * (cluster.loop.time() - start_seconds) == pytest.approx(expected_ms, abs=5)
+    upload.cancel()
+
+
+@run_simulated
+async def test_each_payload_is_read_once_while_its_round_becomes_final():
+    cluster = await Cluster().start()
+    cluster.replica.open_round()
+    uploads = [cluster.build_uploads(host_index)[0] for host_index in range(4)]
+    for host_index in (3, 0, 2, 1):
+        await cluster.send_upload(0, uploads[host_index], wait_ms=1000)
+    await cluster.close_round(vote_count=3)
+    stripe = cluster.nodes[0].members[0].stripe
+    await stripe.ledger.synchronize()
+    stripe.batch_count = 2
+    pairs = []
+    async for indexes, payloads in stripe.iterate_payloads(await stripe.load_commit(1)):
+        if not pairs:
+            await cluster.finalize_rounds()
+            await wait_until(lambda: not stripe.rounds.list_rounds())
+        pairs += zip(indexes, payloads, strict=True)
+    assert pairs == [(index, uploads[index].payload) for index in (3, 0, 1, 2)]
 
 
 @run_simulated

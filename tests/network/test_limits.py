@@ -314,3 +314,23 @@ def test_slow_clients_are_disconnected_but_long_polls_are_not(open_connections):
             assert (await long_poll).is_gated
 
     uvloop.run(scenario())
+
+
+def test_binding_delays_a_request_until_it_has_capacity():
+    async def scenario():
+        service, is_waiting = EchoService(), asyncio.Event()
+
+        async def wait_for_capacity():
+            is_waiting.set()
+            await service.gate.wait()
+
+        service.bind(ECHO, service.return_request, wait_for_capacity=wait_for_capacity)
+        async with start_http(service=service) as fixture:
+            request = Echo(bytes(50_000))
+            call = asyncio.create_task(fixture.call(ECHO, request))
+            await is_waiting.wait()
+            assert service.request_count == 0
+            service.gate.set()
+            assert await call == request
+
+    uvloop.run(scenario())

@@ -114,3 +114,12 @@ def test_failed_snapshot_write_leaves_the_previous_content():
     disk.flip_bit("state")
     with pytest.raises(DamagedRecordError):
         read_snapshot(disk, "state")
+
+
+@pytest.mark.parametrize("order", [(0, 1, 2, 3), (3, 2, 0, 0)])
+def test_batched_read_isolates_a_damaged_record(order):
+    disk, segment, offsets = write_segment()
+    disk.flip_bit("file", offsets[2] + HEADER_BYTES)
+    ranges = [range(offsets[index], offsets[index] + 100) for index in order]
+    expected = [None if index == 2 else PAYLOADS[index] for index in order]
+    assert segment.read_records(ranges) == expected

@@ -1,0 +1,116 @@
+"""Large requests, which threads send on connections of their own."""
+
+import asyncio
+
+import pytest
+import uvloop
+
+from roundledger.network.peer_bulk import (
+    MAX_CONNECTIONS_PER_PEER,
+    MIN_BULK_REQUEST_BYTES,
+    BulkConnection,
+)
+from roundledger.protocol.digests import hash_values
+from roundledger.protocol.encoding import BulkMessage
+from roundledger.protocol.replies import NotFoundError, UnavailableError
+from roundledger.protocol.rpc import Endpoint
+from tests.network.support import OBJECTS, Echo, start_peer, wait_until
+
+
+class Batch(BulkMessage, frozen=True):
+    echo: Echo
+    payloads: tuple[memoryview | None, ...]
+
+
+HASH_BATCH = Endpoint("hash_batch", Batch, Echo, "The digest of the payloads.")
+
+
+def build_batch(sizes=(MIN_BULK_REQUEST_BYTES,), **echo_fields):
+    payloads = (memoryview(OBJECTS[0])[index : index + size] for index, size in enumerate(sizes))
+    return Batch(Echo(**echo_fields), (*payloads, None))
+
+
+def compute_reply(batch):
+    return Echo(hash_values("test", batch.payloads))
+
+
+@pytest.fixture(params=["plaintext", "tls"])
+def run_scenario(request, tmp_path):
+    async def run_with_server(scenario):
+        async with start_peer(tmp_path if request.param == "tls" else None) as fixture:
+
+            async def hash_batch(batch):
+                await fixture.service.handle_echo(batch.echo)
+                return compute_reply(batch)
+
+            fixture.service.bind(HASH_BATCH, hash_batch)
+            await scenario(fixture)
+            assert await fixture.call(HASH_BATCH, build_batch()) == compute_reply(build_batch())
+
+    return lambda scenario: uvloop.run(run_with_server(scenario))
+
+
+async def start_gated_call(fixture):
+    call = asyncio.create_task(fixture.call(HASH_BATCH, build_batch(is_gated=True)))
+    await wait_until(lambda: fixture.service.request_count == 1)
+    return call
+
+
+def test_calls_beyond_the_pool_share_the_multiplexed_connection(run_scenario):
+    async def scenario(fixture):
+        shapes = [[8_000_000], [300] * 2000, [100_000, 0] * 20] * 2
+        batches = [build_batch(sizes, is_gated=True) for sizes in shapes]
+        calls = asyncio.gather(*(fixture.call(HASH_BATCH, batch) for batch in batches))
+        await wait_until(lambda: fixture.service.request_count == len(batches))
+        assert len(fixture.server.connections) == 1 + MAX_CONNECTIONS_PER_PEER
+        fixture.service.gate.set()
+        assert await calls == list(map(compute_reply, batches))
+
+    run_scenario(scenario)
+
+
+def test_error_keeps_its_type(run_scenario):
+    async def scenario(fixture):
+        with pytest.raises(NotFoundError, match="as requested"):
+            await fixture.call(HASH_BATCH, build_batch(error_code=NotFoundError.code))
+
+    run_scenario(scenario)
+
+
+def test_pings_do_not_extend_the_timeout(run_scenario):
+    async def scenario(fixture):
+        with pytest.raises(UnavailableError, match="timeout_ms=800"):
+            await fixture.call(HASH_BATCH, build_batch(is_gated=True), timeout_ms=800)
+
+    run_scenario(scenario)
+
+
+def test_cancelled_call_closes_its_connection(run_scenario):
+    async def scenario(fixture):
+        (await start_gated_call(fixture)).cancel()
+        await wait_until(lambda: len(fixture.server.connections) == 1)
+
+    run_scenario(scenario)
+
+
+def test_closing_the_transport_ends_a_blocked_call(run_scenario):
+    async def scenario(fixture):
+        call = await start_gated_call(fixture)
+        fixture.transport.close()
+        with pytest.raises(UnavailableError, match="the transport was closed"):
+            await call
+
+    run_scenario(scenario)
+
+
+def test_expired_connection_is_replaced(run_scenario, monkeypatch):
+    monkeypatch.setattr(BulkConnection, "is_expired", lambda _: True)
+
+    async def scenario(fixture):
+        await fixture.call(HASH_BATCH, build_batch())
+        first_connections = set(fixture.server.connections)
+        await fixture.call(HASH_BATCH, build_batch())
+        assert fixture.server.connections - first_connections
+        await wait_until(lambda: first_connections - fixture.server.connections)
+
+    run_scenario(scenario)
