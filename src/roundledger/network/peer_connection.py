@@ -7,7 +7,7 @@ announced first, so that the kernel can copy each fragment to its final position
 """
 
 import asyncio
-import mmap
+import ctypes
 import socket
 import struct
 from abc import ABC, abstractmethod
@@ -28,10 +28,13 @@ FRAGMENT_BYTES = 256 * 1024
 MAX_HANDSHAKE_BYTES = 1024
 MAX_MESSAGE_BYTES = 2048 * MEBIBYTE
 _PINGS_PER_SILENCE_TIMEOUT = 8
-# A larger message is mapped, because zeroing all of it at once would stall the event loop.
-_MAX_HEAP_MESSAGE_BYTES = 16 * MEBIBYTE
 # A receiver that keeps up never pauses the sender, which would then occupy its event loop.
 _MAX_BYTES_PER_ITERATION = 8 * MEBIBYTE
+
+# Unlike `bytearray(size)`, this function of Python's C API does not fill the memory with zeros.
+_allocate_bytearray = ctypes.PYFUNCTYPE(ctypes.py_object, ctypes.c_char_p, ctypes.c_ssize_t)(
+    ("PyByteArray_FromStringAndSize", ctypes.pythonapi)
+)
 
 
 class FrameKind(IntEnum):
@@ -60,9 +63,7 @@ class _IncomingMessage:
 
     def view_free_space(self, max_bytes: int) -> memoryview:
         if not self.data:
-            size = self.total_bytes
-            is_mapped = size > _MAX_HEAP_MESSAGE_BYTES
-            self.data = memoryview(mmap.mmap(-1, size) if is_mapped else bytearray(size))
+            self.data = memoryview(_allocate_bytearray(None, self.total_bytes))
         return self.data[self.received_bytes : self.received_bytes + max_bytes]
 
 
@@ -225,10 +226,11 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
             self._last_fragment_time = self.loop.time()
         if not self._frame_remaining_bytes and self._frame_kind != FrameKind.FRAGMENT:
             del self._incoming[self._frame_call_id]
+            data = message.data[: message.received_bytes]
             if self._handshake:
-                self._continue_handshake(self._handshake, message.data)
+                self._continue_handshake(self._handshake, data)
             elif self._frame_kind < FrameKind.FRAGMENT:
-                self.handle_message(self._frame_call_id, self._frame_kind, message.data)
+                self.handle_message(self._frame_call_id, self._frame_kind, data)
 
     def _continue_handshake(self, handshake: Handshake, data: Buffer) -> None:
         if (message := handshake.receive_message(data)) is not None:
