@@ -204,10 +204,11 @@ class RoundStore:
         if file and (extent := file.extents.get(digest)):
             file.evictable_bytes = extent.offset
 
-    async def evict_round(self, round_number: int) -> None:
-        """Free the cached pages of a round's segment, for the writes of later rounds."""
+    async def evict_round(self, round_number: int, end_digest: Digest | None = None) -> None:
+        """Free a segment's cached pages, up to the record of `end_digest`, for later writes."""
         with suppress(StorageError):
-            await asyncio.to_thread(self._evict_file, self._format_name(round_number))
+            end = self.get_extents(round_number, [end_digest])[0].offset if end_digest else None
+            await asyncio.to_thread(self._evict_file, self._format_name(round_number), end)
 
     def discard(self, round_number: int, digests: Iterable[Digest]) -> None:
         """Treat objects as missing, so that repair appends new copies of them."""
@@ -259,9 +260,9 @@ class RoundStore:
             raise
         return file
 
-    def _evict_file(self, name: str) -> None:
+    def _evict_file(self, name: str, end_offset: int | None) -> None:
         with SegmentFile(self._disk, name) as segment:
-            segment.evict_pages(segment.get_size())
+            segment.evict_pages(segment.get_size() if end_offset is None else end_offset)
 
     def _read_extents(self, name: str, extents: Sequence[Extent]) -> list[memoryview | None]:
         with SegmentFile(self._disk, name) as segment:

@@ -64,8 +64,10 @@ class StatisticsProvider:
             total = latest[1] if latest and latest[0] == commit else await stripe.sum_round(commit)
             collector = StatisticsCollector(stripe.recipe, stripe.index, total, sketch_seed=seed)
             async for indexes, payloads in stripe.iterate_payloads(commit):
-                host_indexes = [content.headers[index].body.slot.host_index for index in indexes]
+                headers = [content.headers[index].body for index in indexes]
+                host_indexes = [header.slot.host_index for header in headers]
                 await asyncio.to_thread(collector.add_payloads, host_indexes, payloads)
+                await stripe.rounds.evict_round(commit.round_number, headers[-1].update_digest)
         await stripe.rounds.evict_round(commit.round_number)
         return self._replies.put(commit.seal_index, StatisticsReply(collector.build_statistics()))
 
