@@ -106,6 +106,9 @@ has each case as a short ledger.
 | 1022502 | It ignored a second pass after an amendment had raised `repeat_rate` from 0 for kept work | A pass under a rate of 0 stays undecided. A later selection or conviction applies the round's rate again |
 | 1089670 | It opened a round that the ledger had refused at the backlog bound | The backlog needs passes of the drawn slots, not only as many passes |
 
+Comparing the checker's passes and draws with the ledger's after every entry of 391 seeds found one more
+difference, which the second fix had introduced: it took a verdict without a conviction for one.
+
 Each mistake could also have hidden a violation. A late pass that is logged after both the repeat draw
 and the next `assign` entry is still counted; only repeating the assignments would tell it apart.
 

@@ -58,8 +58,7 @@ def test_late_pass_of_the_first_audit_is_no_repeat(is_repeated):
     check_finalization(script, int(is_repeated))
 
 
-@pytest.mark.parametrize("is_repeated", [False, True])
-def test_kept_pass_is_repeated_after_an_amendment_and_a_conviction(is_repeated):
+def raise_repeat_rate_of_kept_passes():
     script = LedgerScript(audit={"sample_ppm": MILLION})
     script.run_rounds()
     complete_audits(script, FIRST_AUDITOR)
@@ -67,6 +66,20 @@ def test_kept_pass_is_repeated_after_an_amendment_and_a_conviction(is_repeated):
     script.apply_order(AmendAuditPolicy(replace(SAMPLE_ONLY, repeat_ppm=MILLION)))
     script.open_round()
     script.close_round()
+    return script
+
+
+def test_verdict_without_a_conviction_draws_no_repeat_of_a_kept_pass():
+    script = raise_repeat_rate_of_kept_passes()
+    script.run_rounds()
+    [audit] = script.state.audits.values()
+    script.reexecute_header(audit.signed_header)
+    check_finalization(script, 1)
+
+
+@pytest.mark.parametrize("is_repeated", [False, True])
+def test_kept_pass_is_repeated_after_an_amendment_and_a_conviction(is_repeated):
+    script = raise_repeat_rate_of_kept_passes()
     script.convict_participant(THIRD_AUDITOR)
     script.time_ms += script.state.policy.window_ms
     script.reveal_beacon()

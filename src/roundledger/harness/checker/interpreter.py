@@ -283,7 +283,8 @@ class LedgerInterpreter:
 
     def _convict_offenders(self, offenders: set[int]) -> None:
         timeline = self._timeline
-        offenders = offenders - timeline.conviction_indexes.keys()
+        if not (offenders := offenders - timeline.conviction_indexes.keys()):
+            return
         timeline.conviction_indexes.update(dict.fromkeys(offenders, self._log_index))
         self._rules.void_passes(offenders)
         affected_rounds = (
