@@ -147,3 +147,9 @@ def test_rotation_withdraws_the_old_peer_key_even_without_the_node_directories(t
     assert [name for name in old_keys if old_keys[name] != new_keys[name]] == ["aggregator-1"]
     allowlists = [path.read_bytes() for path in tmp_path.glob("nodes/*/peers.pem")]
     assert allowlists == [node.peers_path.read_bytes()] * 7
+
+
+def test_quoted_format_version_is_reported_as_a_wrong_type(tmp_path):
+    (tmp_path / "run.toml").write_text('format_version = "1"')
+    with pytest.raises(ConfigurationError, match="got `str` - at `format_version`"):
+        read_settings(tmp_path / "run.toml", RunSettings)

@@ -46,8 +46,9 @@ def read_settings(path: Path, settings_type: type[StructT]) -> StructT:
         raise ConfigurationError(f"{path} nests its arrays or tables too deeply") from error
     except ValueError as error:
         raise ConfigurationError(f"{path} is not valid TOML: {error}") from error
-    if "format_version" in document.keys() & settings_type.__struct_fields__:
-        check_format_version(path, document["format_version"], get_supported_version(settings_type))
+    version = document.get("format_version")
+    if isinstance(version, int) and "format_version" in settings_type.__struct_fields__:
+        check_format_version(path, version, get_supported_version(settings_type))
     return convert_settings(document, settings_type, str(path))
 
 
