@@ -30,6 +30,7 @@ fast machine, a slow one or an unlucky draw falsify this assertion?
 | Forecast of the pace | See below | Failed after an unrelated commit | Another audit rate, tolerance 15% instead of 20% |
 | Colluding auditor | The challenged fake had to be one that it had passed | Reading | Honest auditors start once it has passed all |
 | Random forger | A reopened slot got a second fake, which is an equivocation | Reading | The behaviour repeats its fake |
+| Loss of a machine | Its suspension had 6 s to precede the power loss | Reading | The fault waits for it |
 | Doctored histories | Cases needed particular calls of random readers | Reading | A simulated history |
 | Hypothesis | Fresh examples, a 200 ms deadline, constants of whichever modules were imported | Reading | One fixed profile, all modules imported first |
 | Empty-log assertions | asyncio logs an earlier test's task when it is collected | Reading | A collection before the test |
@@ -55,7 +56,6 @@ optimistic at that one point.
   lineage that 2 of 14 seeds do not give.
 - Some socket tests have timeouts of 1 to 4 s as their subject. A stall of the test's process for that
   long can fail them.
-- `machine-loss` has 6 s for a suspension that takes 2 s.
 - Certificate serial numbers and handshake nonces in fuzzed inputs are fresh.
 
 ## Time

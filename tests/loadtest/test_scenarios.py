@@ -1,14 +1,18 @@
 """Small versions of the fault scenarios, on real processes."""
 
+import asyncio
 import json
 import os
 from collections import defaultdict
+from contextlib import suppress
 from unittest.mock import patch
 
 import pytest
 
 from roundledger.harness.loadtest.history import iterate_calls, read_summary
+from roundledger.harness.loadtest.node_faults import NodeFaults
 from roundledger.harness.loadtest.runner import HISTORY_DIRECTORY, run_scenario
+from roundledger.protocol.replies import UnavailableError
 from tests.loadtest import ordered_participants
 from tests.loadtest.support import read_small_scenario
 
@@ -41,9 +45,35 @@ def run_small_scenario(name, directory):
     return report
 
 
-@pytest.mark.parametrize("name", ["minority", "machine-loss", "disks-and-clocks", "owner-orders"])
+@pytest.mark.parametrize("name", ["minority", "disks-and-clocks", "owner-orders"])
 def test_promises_hold_under_faults(tmp_path, name):
     run_small_scenario(name, tmp_path)
+
+
+async def wait_for_suspension(cluster):
+    for name in cluster.run.manifest.list_replica_names():
+        while name in cluster.list_running_nodes():
+            with suppress(UnavailableError):
+                if any(
+                    node.state == "suspended" for node in (await cluster.fetch_status(name)).nodes
+                ):
+                    break
+            await asyncio.sleep(0.1)
+
+
+def test_cold_starts_after_the_loss_of_a_machine(tmp_path, monkeypatch):
+    """A cold start waits for the lost replica unless its suspension preceded the power loss."""
+    resolve_targets, suspension_tasks = NodeFaults.resolve_targets, []
+
+    async def resolve_after_suspension(faults, targets):
+        if targets == ["all"]:
+            await suspension_tasks[0]
+        else:
+            suspension_tasks.append(asyncio.create_task(wait_for_suspension(faults.cluster)))
+        return await resolve_targets(faults, targets)
+
+    monkeypatch.setattr(NodeFaults, "resolve_targets", resolve_after_suspension)
+    run_small_scenario("machine-loss", tmp_path)
 
 
 def test_second_conviction_and_leader_kills_during_a_rollback(tmp_path):
