@@ -59,8 +59,20 @@ Against a loopback server that drops a connection silently (`TCP_REPAIR`), a cal
 instead of 20.0 s, three times each. The runs above predate this change.
 
 **Short rounds stay thin after a total outage.** In the loss runs, up to four rounds after such a restart
-held only 136 to 338 of about 540 contributions. The likely cause is 600 hosts repeating their TLS
-handshakes against 2-core servers inside 3 s rounds. It was not profiled or changed.
+held only 136 to 338 of about 540 contributions. It was reproduced at commit ebff733 with 600 hosts, 400
+readers and three replicas on six cores, by killing every node as a 3 s round opened. Each row is one run.
+
+| Variant | Contributions to that round | Round rate over 7 rounds |
+|---|---|---|
+| TLS | 218 | 0.75 |
+| No TLS | 600 | 0.82 |
+| TLS, hedging only after 10 s | 283 | 0.75 |
+| TLS, with the seal delayed while the round is underfilled (`experiments/recovery_grace.patch`) | 600 | 0.66 |
+
+The cause is that all clients repeat their TLS handshakes at once: first requests took up to 3.5 s
+instead of 0.7 s. Hedging doubles those requests, but is not the cause. On 16 cores, the round was full
+with TLS. Delaying the seal gained 0.6 rounds of contributions and cost 1.1 round lengths, so it was not
+adopted. In a 90 s round, only an outage in the last seconds has this effect.
 
 **uvloop logs a harmless traceback** (`Fatal error on SSL protocol`) in the load test's client processes,
 1 to 128 times per run, about connections that are already closed.
