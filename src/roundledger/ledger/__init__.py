@@ -11,5 +11,6 @@ The other modules only read the state:
 
     authentication, certification    the signatures in an entry, and what replicas cosign
     duties                           what hosts, auditors and referees should do next
-    planning, throughput             the leader's heuristics, which replay never runs
+    planning, substitutes,           the leader's heuristics, which replay never runs
+    throughput
 """

@@ -4,27 +4,9 @@ from collections.abc import Sequence
 
 from roundledger.ledger.audits import extend_coverage, refresh_audit
 from roundledger.ledger.participants import refresh_roles
-from roundledger.ledger.state import Dispute, LedgerState, Round
+from roundledger.ledger.state import LedgerState, Round
 from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.history import Conviction, Rollback
-
-# In substitute timeouts, the time to re-derive a round: one for hosts and one for substitutes.
-REDERIVATION_TIMEOUT_COUNT = 2
-
-
-def find_round_to_complete(state: LedgerState, dispute: Dispute) -> Round | None:
-    """Return the open round if convicting the executor of `dispute` costs less after its seal.
-
-    An unsealed round reopens at full length, so it loses the time for which it has been open. A
-    sealed one is only re-derived. See journal/goodput.md.
-    """
-    round_ = state.open_round
-    if round_ is None or round_.has_roster:
-        return None
-    holds_finality = any(map(dispute.holds_round, state.rounds.values()))
-    rederivation_ms = REDERIVATION_TIMEOUT_COUNT * state.policy.substitute_timeout_ms
-    is_cheaper = round_.opened_ms + rederivation_ms < min(state.time_ms, round_.deadline_ms)
-    return round_ if holds_finality and is_cheaper else None
 
 
 def _list_convicted_slots(state: LedgerState, round_: Round) -> list[int]:

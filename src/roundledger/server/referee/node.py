@@ -10,8 +10,7 @@ from functools import partial
 from roundledger.dispute.game import Game
 from roundledger.ledger.authentication import get_public_key
 from roundledger.ledger.disputes import needs_reexecution
-from roundledger.ledger.duties import list_referee_audits
-from roundledger.ledger.rollback import find_round_to_complete
+from roundledger.ledger.duties import find_round_to_complete, list_referee_audits
 from roundledger.ledger.state import Dispute
 from roundledger.protocol.api.disputes import GET_QUESTION, MAX_MOVE_BYTES, SUBMIT_MOVE
 from roundledger.protocol.api.nodes import REEXECUTE_STRIPE, ReexecuteReply, ReexecuteRequest
@@ -141,11 +140,10 @@ class Referee:
         """Wait for the open round's seal if that saves time. The dispute holds finality."""
         follower = self._follower
         if round_ := find_round_to_complete(follower.state, dispute):
-            open_index = round_.open_index
             timeout_ms = round_.deadline_ms + MAX_SEAL_DELAY_MS - follower.state.time_ms
             with suppress(TimeoutError):
                 async with asyncio.timeout(timeout_ms / 1000):
-                    while (round_ := follower.state.open_round) and round_.open_index == open_index:
+                    while find_round_to_complete(follower.state, dispute) is round_:
                         await follower.wait_for_change()
 
     async def _complete_audit(self, audit: AuditTask) -> None:
