@@ -145,6 +145,20 @@ def test_replay_exposes_a_false_entry_that_replicas_certified(finished_run, expo
         replay_export(export_copy)
 
 
+@pytest.mark.parametrize("case", ["enrollment", "header signature", "referee's re-execution"])
+def test_uncertified_edit_is_reported_as_a_broken_chain(finished_run, export_copy, case):
+    def edit_command(command):
+        is_erased = case == "enrollment" and isinstance(command, entries.Enroll)
+        return entries.Tick() if is_erased else forge_command(case, command)
+
+    path = open_export(export_copy, None).certificate_path
+    certificate = path.read_bytes()
+    forge_export(finished_run.cluster.keyed_run, export_copy, edit_command)
+    path.write_bytes(certificate)
+    with pytest.raises(VerificationError, match="the hash chain does not end"):
+        replay_export(export_copy)
+
+
 @pytest.mark.parametrize(
     ("field", "value", "expected"),
     [

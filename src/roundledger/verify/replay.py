@@ -3,6 +3,7 @@
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
+from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
 from itertools import pairwise
@@ -23,6 +24,7 @@ from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.evidence import Verdict
 from roundledger.protocol.history import (
     Advisory,
+    ChainLink,
     CommittedRound,
     Conviction,
     FinalContribution,
@@ -30,7 +32,7 @@ from roundledger.protocol.history import (
 )
 from roundledger.protocol.signatures import PublicKey, parse_public_key
 from roundledger.verify import spans
-from roundledger.verify.export_directory import open_export
+from roundledger.verify.export_directory import ExportDirectory, open_export
 from roundledger.verify.job_runner import JobRunner, choose_process_count
 from roundledger.verify.jobs import AuditedHeader, JobContext, Mismatch
 from roundledger.verify.ledger_scan import find_base_path
@@ -89,6 +91,7 @@ def replay_export(
     snapshots = [item for item in list_snapshots(directory) if item.log_index < as_of.log_index]
     jobs = (spans.SpanJob(*ends, as_of, reexecute) for ends in pairwise([None, *snapshots, None]))
     with (
+        _verify_chain_on_error(directory, as_of),
         JobRunner(JobContext(directory), process_count, reexecute) as runner,
         # The further threads keep the workers busy while tasks wait for each other.
         TaskWindow(thread_count + process_count) as window,
@@ -113,6 +116,16 @@ def replay_export(
         advisories=tuple(state.advisories),
         checked_counts={"entries": state.log_index, **replay.counts},
     )
+
+
+@contextmanager
+def _verify_chain_on_error(directory: ExportDirectory, as_of: ChainLink) -> Iterator[None]:
+    """Only the last span authenticates the ledger, and an edited one must not accuse the run."""
+    try:
+        yield
+    except Exception:
+        deque(directory.iterate_entries(as_of), maxlen=0)
+        raise
 
 
 def _submit_spans(
