@@ -88,13 +88,14 @@ def test_conviction_at_the_history_bound_rolls_back_every_round(tmp_path):
 
 
 def test_honest_volunteers_send_one_content_for_each_slot(tmp_path):
-    """Which slots are sent twice depends on the schedule; cluster/test_restart.py forces one."""
+    """A killed volunteer resends only on some schedules; cluster/test_restart.py forces that."""
     run_small_scenario("volunteers", tmp_path)
     history = tmp_path / HISTORY_DIRECTORY
     truths = {truth.participant_index: truth for truth in read_summary(history).participants}
-    contents = defaultdict(set)
+    contents = defaultdict(list)
     for call in iterate_calls(history):
         if call.endpoint_name == "upload_stripe" and truths[call.participant_index].is_honest:
             header = call.decode_request().header
-            contents[call.participant_index, header.body.slot].add((header, call.bulk))
-    assert {len(values) for values in contents.values()} == {1}
+            contents[call.participant_index, header.body.slot].append((header, call.bulk))
+    assert {len(set(values)) for values in contents.values()} == {1}
+    assert "retriers" in {truths[key[0]].group_name for key in contents if len(contents[key]) > 1}
