@@ -206,6 +206,53 @@ def cosign_false_claim(history, name, value):
     )
 
 
+def repeat_first_status_later(history):
+    call = history.find_call("get_status", lambda reply: not reply.host_count)
+    history.calls.append(replace(call, start_seconds=history.calls[-1].end_seconds + 1))
+
+
+def deny_object(history, endpoint_name):
+    position = history.find_call("get_certificate").decode_reply().position
+    error = ErrorReply("not_found", "doctored", position)
+    history.calls.append(replace(history.find_call(endpoint_name), reply=None, error=error))
+
+
+def attach_deltas_of_other_weights(history):
+    call = history.find_call("poll_duties", lambda reply: reply.deltas)
+    request = replace(call.decode_request(), held_weights_digest=WRONG_DIGEST)
+    history.calls.append(replace(call, request=encode(request)))
+
+
+def replace_task_weights(history, name):
+    history.add_reply("poll_duties", f"{name}.0.stripe_weights.0", WRONG_DIGEST, attrgetter(name))
+
+
+def replace_remaining_time(history, remaining_ms):
+    path = "assignment.remaining_ms"
+    history.add_reply("poll_duties", path, remaining_ms, attrgetter("assignment"))
+
+
+def substitute_in_new_round(history):
+    opening_offset, _ = history.list_entries(entries.OpenRound)[-1]
+    offset, accept = history.list_entries(entries.Accept)[-1]
+    appointment = entries.Appointment(accept.command.headers[0].body.slot.host_index, AUDITOR_INDEX)
+    command = entries.AppointSubstitutes(opening_offset + 1, (appointment,))
+    history.entries[offset] = encode(replace(accept, command=command))
+    accept = replace_path(accept, "command.headers.0.body.executor_index", AUDITOR_INDEX)
+    history.entries[offset + 1] = encode(accept)
+
+
+def declare_passed_headers_fake(history):
+    commands = (entry.command for _, entry in history.list_entries(entries.Accept))
+    headers = tuple(signed.body for command in commands for signed in command.headers)
+    history.summary = replace(history.summary, fake_headers=headers)
+
+
+def send_unanswered_second_header(history):
+    history.add_request("upload_stripe", "header.body.update_digest", WRONG_DIGEST)
+    history.calls[-1] = replace(history.calls[-1], reply=None)
+
+
 def delete_exported_updates(history):
     min(history.directory.glob("export/updates/*")).unlink()
 
@@ -237,7 +284,10 @@ CASES = {
         ("order is not in force", acknowledge_lost_order),
         ("for host 0 in round", revoke_host_during_run),
     ],
-    Check.CATCH_UP: [("replica-0 answered", answer_from_old_disk)],
+    Check.CATCH_UP: [
+        ("replica-0 answered", answer_from_old_disk),
+        ("at a higher index", repeat_first_status_later),
+    ],
     Check.CONTRIBUTION_SET: [
         (
             "count is 9",
@@ -248,12 +298,21 @@ CASES = {
             lambda reply: reply.rounds,
         ),
         ("cannot fill", add_reply, "poll_duties", "open_slots", (99,)),
+        ("never contributed", substitute_in_new_round),
     ],
     Check.IDEMPOTENT_RETRY: [
         ("as stored", add_reply, "upload_stripe", "status", "stored", is_accepted),
         ("round_closed", add_error, "upload_stripe", "round_closed", is_accepted),
     ],
     Check.FINAL_ROUND: [
+        (
+            "is_run_complete is False",
+            add_reply,
+            "poll_duties",
+            "is_run_complete",
+            False,
+            attrgetter("is_run_complete"),
+        ),
         ("final_round is 1", add_reply, "poll_duties", "final_round", 1),
         ("digest is 00", add_reply, "get_status", "final_checkpoint_digest", WRONG_DIGEST),
     ],
@@ -276,6 +335,7 @@ CASES = {
         ("convictions is []", report_convictions),
     ],
     Check.HONEST_WORK_KEPT: [
+        ("own slot", add_reply, "poll_duties", "open_slots", (), attrgetter("open_slots")),
         ("it lacks", erase_recomputed_slots),
         ("count is 99", add_reply, "poll_duties", "credited_round_count", 99),
     ],
@@ -290,6 +350,9 @@ CASES = {
             (),
             lambda reply: reply.assignment,
         ),
+        ("parent_digest is", attach_deltas_of_other_weights),
+        ("a task's weights", replace_task_weights, "audits"),
+        ("a task's weights", replace_task_weights, "disputes"),
         ("advisory_count is 1", add_reply, "get_status", "advisory_count", 1),
         ("lists 0", add_reply, "list_rounds", "rounds", (), lambda reply: reply.rounds),
     ],
@@ -297,10 +360,15 @@ CASES = {
         ("expected 0", add_request, "get_status", "epoch", 0),
         ("epoch=None", add_error, "get_status", "epoch_superseded"),
     ],
-    Check.MIN_LOG_INDEX: [("1000000", add_request, "get_status", "min_log_index", 10**6)],
+    Check.MIN_LOG_INDEX: [
+        ("1000000", add_request, "get_status", "min_log_index", 10**6),
+        ("precedes the assignment", add_request, "upload_stripe", "min_log_index", 0),
+    ],
     Check.IMMUTABLE_OBJECT: [
         ("digest is 00", add_call, "get_delta", "bulk.digest", WRONG_DIGEST),
         ("attached deltas", add_reply, "poll_duties", "deltas", (WRONG_DIGEST,)),
+        ("no commit", add_request, "get_updates", "digest", WRONG_DIGEST),
+        ("these 1 bytes", add_reply, "get_updates", "total_bytes", 1),
         ("the range's", add_call, "get_updates", "bulk.digest", WRONG_DIGEST),
     ],
     Check.HISTORY_BOUND: [("round 6 opened", erase_entries, entries.Finalize)],
@@ -315,6 +383,8 @@ CASES = {
         ("its sample needs", erase_entries, entries.RecordPasses),
         ("screened hosts", erase_entries, entries.RecordPasses),
         ("no pass covers", erase_entries, entries.RecordPasses),
+        ("passed a fake", declare_passed_headers_fake),
+        ("reexecuted_count=9", add_reply, "get_round", "summary.reexecuted_count", 9),
         ("the repeat audit", leave_repeat_pending),
     ],
     Check.BEACON_DRAWS: [
@@ -333,6 +403,8 @@ CASES = {
     ],
     Check.LEDGER_TIME: [("gained", declare_aggregator_dead)],
     Check.ROUND_DEADLINE: [
+        ("remaining_ms is 501", replace_remaining_time, 501),
+        ("remaining_ms is None", replace_remaining_time, None),
         ("its deadline is in", stop_ledger_time),
         ("only 0 contributions", erase_entries, entries.Accept),
     ],
@@ -342,11 +414,15 @@ CASES = {
         ("is_revoked is True", add_reply, "poll_duties", "is_revoked", True),
     ],
     Check.INDEPENDENT_AUDITOR: [("its own work", assign_own_work)],
-    Check.HONEST_NOT_CONVICTED: [("participant 4", declare_cheater_honest)],
+    Check.HONEST_NOT_CONVICTED: [
+        ("participant 4", declare_cheater_honest),
+        ("sent two versions", send_unanswered_second_header),
+    ],
     Check.CONVICTION_EVIDENCE: [("participant 2", report_convictions, 2)],
     Check.ERROR_MEANING: [
         ("honest request", add_error, "get_status", "invalid"),
         ("which exists", add_error, "get_inclusion_proof", "not_found"),
+        *(("of committed round", deny_object, name) for name in ("get_weights", "get_updates")),
         ("undocumented", add_error, "get_status", "internal"),
     ],
     Check.PROGRESS: [

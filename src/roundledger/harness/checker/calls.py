@@ -2,8 +2,8 @@
 
 from typing import Any
 
-from msgspec.structs import replace
-
+from roundledger.harness.checker.downloads import DownloadChecker
+from roundledger.harness.checker.duties import DutyChecker
 from roundledger.harness.checker.ledger_time import LedgerTimeChecker
 from roundledger.harness.checker.reads import ReadChecker
 from roundledger.harness.checker.restarts import RestartChecker
@@ -16,13 +16,17 @@ from roundledger.harness.checker.violations import (
     require_equal,
     require_fields,
 )
-from roundledger.harness.loadtest.history import BulkBytes, Call, Summary
+from roundledger.harness.loadtest.history import Call, Summary
 from roundledger.protocol import replies
-from roundledger.protocol.api.participation import ChallengeRequest, EnrollRequest, OrderRequest
+from roundledger.protocol.api.participation import (
+    ChallengeRequest,
+    EnrollRequest,
+    OrderRequest,
+    PollRequest,
+)
 from roundledger.protocol.api.reads import Status
-from roundledger.protocol.api.stripes import ByteRange, ObjectRead, RangeRead, StripeUpload
+from roundledger.protocol.api.stripes import ByteRange, ObjectRead, StripeUpload, UpdatesRead
 from roundledger.protocol.audits import Challenge
-from roundledger.protocol.digests import Digest
 from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.replies import ErrorReply, Position
 
@@ -33,12 +37,12 @@ class CallChecker:
         self._log = log
         self._cheaters = {p.participant_index for p in summary.participants if not p.is_honest}
         self._reads = ReadChecker(timeline)
+        self._duties = DutyChecker(timeline)
+        self._downloads = DownloadChecker(timeline)
         self._uploads = UploadChecker(timeline)
         self._faults = summary.faults
         self._times = LedgerTimeChecker(timeline)
         self._restarts = RestartChecker(summary.faults)
-        # (digest of the bytes, size of the object) of each range that was served.
-        self._served_ranges: dict[RangeRead, tuple[Digest, int]] = {}
 
     def check_call(self, call: Call) -> None:
         request, reply = call.decode_request(), call.decode_reply()
@@ -46,14 +50,15 @@ class CallChecker:
         self._times.observe_call(call, request, position)
         try:
             if isinstance(reply, ByteRange) and call.bulk:
-                self._check_download(request, reply, call.bulk)
-            if position is None:
-                return
-            self._check_position(position)
-            if call.error:
-                self._check_error(call, request, call.error, position)
-            else:
-                self._check_reply(call, request, reply, position)
+                self._downloads.check_range(request, reply, call.bulk)
+            if position:
+                self._check_position(position)
+                if call.error:
+                    self._check_error(call, request, call.error, position)
+                else:
+                    self._check_reply(call, request, reply, position)
+            if isinstance(request, StripeUpload) and call.participant_index not in self._cheaters:
+                self._uploads.check_honest_request(request)
         except ViolationError as error:
             source = f"{call.endpoint_name} of {call.client_name} at {call.node_name}"
             location = f", log_index={position.log_index}" if position else ""
@@ -77,6 +82,8 @@ class CallChecker:
             _check_freshness(request, position)
         if isinstance(request, StripeUpload):
             self._uploads.check_status(request.header.body, reply.status, position.log_index)
+        elif isinstance(request, PollRequest):
+            self._duties.check_duties(request, reply, position.log_index)
         elif isinstance(request, EnrollRequest):
             self._check_enrollment(request.enrollment, position.log_index)
         elif isinstance(request, ChallengeRequest):
@@ -102,12 +109,15 @@ class CallChecker:
                     raise ViolationError(Check.ERROR_MEANING, message)
             case replies.NotFoundError.code:
                 _check_freshness(request, position)
-                self._reads.check_not_found(request, position.log_index)
+                if isinstance(request, ObjectRead | UpdatesRead):
+                    self._downloads.check_not_found(call.endpoint_name, request, position.log_index)
+                else:
+                    self._reads.check_not_found(request, position.log_index)
             case replies.StaleBaseError.code | replies.RoundClosedError.code:
                 _check_freshness(request, position)
                 if isinstance(request, StripeUpload):
                     self._uploads.check_refusal(request.header.body, error.code, position.log_index)
-                    self._reads.check_assignment(error.assignment, position.log_index)
+                    self._duties.check_assignment(error.assignment, position.log_index)
             case replies.EpochSupersededError.code:
                 pinned_epoch = getattr(request, "epoch", None)
                 if pinned_epoch is None or pinned_epoch >= position.epoch:
@@ -128,13 +138,6 @@ class CallChecker:
             timeline.is_convicted(party, log_index) for party in parties
         ):
             raise ViolationError(Check.DURABLE_ACKNOWLEDGEMENT, "the challenge is not logged")
-
-    def _check_download(self, request: RangeRead, reply: ByteRange, bulk: BulkBytes) -> None:
-        if isinstance(request, ObjectRead) and bulk.byte_count == reply.total_bytes:
-            require_fields(Check.IMMUTABLE_OBJECT, bulk, digest=request.digest)
-        served = (bulk.digest, reply.total_bytes)
-        first = self._served_ranges.setdefault(replace(request, max_bytes=bulk.byte_count), served)
-        require_equal(Check.IMMUTABLE_OBJECT, "the range's (digest, total_bytes)", served, first)
 
 
 def _check_freshness(request: object, position: Position) -> None:

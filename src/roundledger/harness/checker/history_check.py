@@ -38,6 +38,7 @@ def check_history(directory: Path) -> list[Violation]:
         interpreter.apply_entry(encoded_entry, entry)
 
     _check_convictions(timeline, effects, summary, log)
+    _check_passes_of_fakes(timeline, summary, log)
     call_checker = CallChecker(timeline, summary, log)
     for call in history.iterate_calls(directory):
         call_checker.check_call(call)
@@ -85,3 +86,12 @@ def _check_convictions(
             log.add_violation(Check.HONEST_NOT_CONVICTED, f"honest {subject}")
         if timeline.conviction_indexes.get(participant_index) != log_index:
             log.add_violation(Check.CONVICTION_EVIDENCE, f"{subject}, which proves no offence")
+
+
+def _check_passes_of_fakes(timeline: Timeline, summary: history.Summary, log: ViolationLog) -> None:
+    cheaters = {truth.participant_index for truth in summary.participants if not truth.is_honest}
+    for accepted in filter(None, map(timeline.find_accepted, summary.fake_headers)):
+        for log_index, auditor_index in accepted.passes:
+            if auditor_index not in cheaters:
+                message = f"an honest auditor or a referee passed a fake at {log_index=}"
+                log.add_violation(Check.REQUIRED_AUDITS, message)

@@ -191,6 +191,10 @@ class LedgerInterpreter:
         if lost := attempt.earlier_hosts.difference(slots, convicted):
             message = f"it lacks {len(lost)} accepted hosts, such as {min(lost)}"
             yield Violation(Check.HONEST_WORK_KEPT, message)
+        new_hosts = slots.keys() - attempt.earlier_hosts
+        if absent := [host for host in new_hosts if slots[host].header.executor_index != host]:
+            message = f"a substitute filled the slot of host {min(absent)}, which never contributed"
+            yield Violation(Check.CONTRIBUTION_SET, message)
         if attempt.roster is not None:
             return
         if len(slots) < policy.min_contributions and not self._terms.is_ended:

@@ -12,21 +12,16 @@ from roundledger.harness.checker.violations import (
     require_fields,
 )
 from roundledger.protocol.api import reads
-from roundledger.protocol.api.participation import AuditTask, Duties
 from roundledger.protocol.api.reads import Phase
-from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.certificates import Certificate, Finalization, InclusionProof
-from roundledger.protocol.contributions import Header, hash_header
+from roundledger.protocol.contributions import hash_header
 from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.merkle import verify_merkle_proof
 from roundledger.protocol.orders import ReplaceReplicaKey
-from roundledger.protocol.replies import Assignment
 from roundledger.verify.certificates import verify_certificate
 
 MAX_CACHED_CERTIFICATES = 4096
-# A coverage audit is absent, because a pass of a later contribution replaces it.
-_REQUIRED_REASONS = (AuditReason.SAMPLE, AuditReason.SCREEN, AuditReason.REPEAT)
 
 
 class ReadChecker:
@@ -37,8 +32,6 @@ class ReadChecker:
     def check_reply(self, request: Any, reply: object, log_index: int) -> None:
         timeline = self._timeline
         match reply:
-            case Duties():
-                self._check_duties(request.presence.body.participant_index, reply, log_index)
             case reads.Status():
                 self._check_status(reply, log_index)
             case reads.CertificateReply():
@@ -81,22 +74,6 @@ class ReadChecker:
         if is_present:
             raise ViolationError(Check.ERROR_MEANING, f"not_found for {request}, which exists")
 
-    def check_assignment(self, assignment: Assignment | None, log_index: int) -> None:
-        state = self._timeline.states[log_index]
-        attempt, commit = state.open_attempt, state.head.commit
-        actual = assignment and (assignment.round_number, assignment.open_index)
-        expected = attempt and (attempt.round_number, attempt.open_index)
-        require_equal(Check.SINGLE_STATE, "the assigned (round, open_index)", actual, expected)
-        if assignment:
-            require_fields(
-                Check.SINGLE_STATE,
-                assignment,
-                base_digest=state.head.weights_digest,
-                stripe_weights=state.head.checkpoint.stripe_weights,
-                parent_digest=commit and commit.base_digest,
-                stripe_deltas=tuple(result.delta for result in commit.results) if commit else (),
-            )
-
     def _check_status(self, status: reads.Status, log_index: int) -> None:
         state = self._timeline.states[log_index]
         require_fields(
@@ -104,6 +81,7 @@ class ReadChecker:
             status,
             final_round=state.final.round_number,
             final_checkpoint_digest=state.final.checkpoint_digest,
+            is_run_complete=state.is_run_complete,
         )
         require_fields(
             Check.SINGLE_STATE,
@@ -120,62 +98,6 @@ class ReadChecker:
         is_idle = status.head_round == state.last_opened_round != state.terms.last_round
         if is_delayed and is_idle and status.waiting_for is None:
             raise ViolationError(Check.PROGRESS, "waiting_for does not say why no round opens")
-
-    def _check_duties(self, participant_index: int, duties: Duties, log_index: int) -> None:
-        timeline, state = self._timeline, self._timeline.states[log_index]
-        require_fields(Check.FINAL_ROUND, duties, final_round=state.final.round_number)
-        credit = bisect_right(timeline.credit_indexes.get(participant_index, ()), log_index)
-        require_fields(Check.HONEST_WORK_KEPT, duties, credited_round_count=credit)
-        is_revoked = participant_index in state.terms.revocations
-        require_fields(Check.OWNER_ORDER, duties, is_revoked=is_revoked)
-        is_convicted = timeline.is_convicted(participant_index, log_index)
-        check = Check.OFFENDER_CONVICTED if is_convicted else Check.CONVICTION_EVIDENCE
-        require_fields(check, duties, is_convicted=is_convicted)
-        self.check_assignment(duties.assignment, log_index)
-        if duties.deltas:  # The history holds the digest of each.
-            digests, assignment = tuple(map(bytes, duties.deltas)), duties.assignment
-            expected = assignment.stripe_deltas if assignment else ()
-            require_equal(Check.IMMUTABLE_OBJECT, "the attached deltas' digests", digests, expected)
-        attempt = state.open_attempt
-        for host in duties.open_slots:
-            if not (
-                attempt and timeline.can_fill_slot(attempt, host, participant_index, log_index)
-            ):
-                message = f"open_slots offers the slot of host {host}, which it cannot fill"
-                raise ViolationError(Check.CONTRIBUTION_SET, message)
-        for task in duties.audits:
-            self._check_audit_task(participant_index, task, log_index)
-        # The load test may end during a dispute that began in its last round.
-        if log_index < timeline.states[-1].final.open_index:
-            for dispute in duties.disputes:
-                self._check_dispute_outcome(dispute.header.body)
-
-    def _check_dispute_outcome(self, header: Header) -> None:
-        challengers = (index for item, index in self._timeline.challenge_indexes if item == header)
-        if self._timeline.conviction_indexes.keys().isdisjoint(
-            (header.executor_index, *challengers)
-        ):
-            message = f"the dispute of executor {header.executor_index} convicted nobody"
-            raise ViolationError(Check.OFFENDER_CONVICTED, message)
-
-    def _check_audit_task(self, auditor_index: int, task: AuditTask, log_index: int) -> None:
-        header, slot = task.header.body, task.header.body.slot
-        subject = f"the {task.reason} audit of host {slot.host_index} in round {slot.round_number}"
-        if auditor_index in (slot.host_index, header.executor_index):
-            raise ViolationError(Check.INDEPENDENT_AUDITOR, f"{subject} is its own work")
-        if task.reason == AuditReason.SAMPLE:
-            accepted = self._timeline.find_accepted(header)
-            if accepted is None or accepted.sample_index > log_index:
-                raise ViolationError(Check.BEACON_DRAWS, f"the beacon did not draw {subject}")
-        final_round = self._timeline.states[-1].final.round_number
-        if task.reason not in _REQUIRED_REASONS or slot.round_number > final_round:
-            return
-        attempt = self._timeline.attempts[slot.round_number][-1]
-        if attempt.find_header(slot.host_index, log_index) == header and not any(
-            log_index < pass_index < attempt.final_index
-            for pass_index, _ in attempt.slots[slot.host_index].passes
-        ):
-            raise ViolationError(Check.REQUIRED_AUDITS, f"{subject} had not passed at finality")
 
     def _check_rounds(
         self, request: reads.RoundsRead, reply: reads.RoundsReply, log_index: int
@@ -209,6 +131,8 @@ class ReadChecker:
             require_fields(check, summary, base_digest=attempt.base_digest)
             count = len(attempt.list_headers(log_index) if phase == Phase.OPEN else attempt.slots)
             require_fields(Check.CONTRIBUTION_SET, summary, contribution_count=count)
+            passed_count = bisect_right(attempt.first_pass_indexes, log_index)
+            _check_reexecuted_count(summary.reexecuted_count, passed_count)
         return attempt
 
     def _check_certificate(
@@ -241,10 +165,7 @@ class ReadChecker:
             contribution_root=attempt.contribution_root,
             contribution_count=len(attempt.slots),
         )
-        passed_count = sum(bool(accepted.passes) for accepted in attempt.slots.values())
-        if (claimed_count := finalization.reexecuted_count) > passed_count:
-            message = f"reexecuted_count={claimed_count}, but {passed_count} slots have a pass"
-            raise ViolationError(Check.REQUIRED_AUDITS, message)
+        _check_reexecuted_count(finalization.reexecuted_count, len(attempt.first_pass_indexes))
         self._check_lineage_claims(finalization)
 
     def _check_lineage_claims(self, finalization: Finalization) -> None:
@@ -280,3 +201,9 @@ class ReadChecker:
             verify_merkle_proof(root, leaf, proof.merkle_proof)
         except VerificationError as error:
             raise ViolationError(Check.CERTIFICATE, str(error)) from error
+
+
+def _check_reexecuted_count(claimed_count: int, passed_count: int) -> None:
+    if claimed_count > passed_count:
+        message = f"reexecuted_count={claimed_count}, but {passed_count} slots have a pass"
+        raise ViolationError(Check.REQUIRED_AUDITS, message)

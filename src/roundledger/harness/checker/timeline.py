@@ -104,6 +104,11 @@ class RoundAttempt:
     def base_digest(self) -> Digest:
         return (self.parent or self).weights_digest
 
+    @cached_property
+    def first_pass_indexes(self) -> list[int]:
+        """The sorted log indexes of each slot's first pass. Read it after the last entry."""
+        return sorted(accepted.passes[0][0] for accepted in self.slots.values() if accepted.passes)
+
     # The remaining properties are valid once the attempt is committed.
 
     @cached_property
@@ -137,6 +142,10 @@ class State(NamedTuple):
     terms: RunTerms
     # That of the latest opening.
     last_deadline_ms: int = 0
+
+    @property
+    def is_run_complete(self) -> bool:
+        return self.final.round_number == self.terms.last_round
 
 
 class Timeline:

@@ -3,7 +3,7 @@
 from roundledger.harness.checker.timeline import Timeline
 from roundledger.harness.checker.violations import Check, ViolationError
 from roundledger.protocol.api.reads import Phase
-from roundledger.protocol.api.stripes import ContributionStatus
+from roundledger.protocol.api.stripes import ContributionStatus, StripeUpload
 from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.replies import RoundClosedError, StaleBaseError
 
@@ -23,6 +23,18 @@ class UploadChecker:
         self._timeline = timeline
         # The first acknowledged header of each (slot, executor index), and its reply's log index.
         self._acknowledged: dict[tuple[Slot, int], tuple[Header, int]] = {}
+        # The first header that each honest (slot, executor index) sent.
+        self._sent_headers: dict[tuple[Slot, int], Header] = {}
+
+    def check_honest_request(self, upload: StripeUpload) -> None:
+        """Check the client: all its clones and restarts, whether or not a node answered."""
+        header, slot = upload.header.body, upload.header.body.slot
+        if header != self._sent_headers.setdefault((slot, header.executor_index), header):
+            message = f"an honest client sent two versions of {_describe_header(header)}"
+            raise ViolationError(Check.HONEST_NOT_CONVICTED, message)
+        if self._timeline.find_attempt(slot.round_number, upload.min_log_index) is None:
+            message = f"min_log_index={upload.min_log_index} precedes the assignment of its slot"
+            raise ViolationError(Check.MIN_LOG_INDEX, message)
 
     def check_status(self, header: Header, status: ContributionStatus, log_index: int) -> None:
         expected = self._derive_status(header, log_index)

@@ -1,0 +1,80 @@
+"""Checks the weights, deltas and updates that aggregators serve or deny."""
+
+from msgspec.structs import replace
+
+from roundledger.harness.checker.timeline import RoundAttempt, Timeline
+from roundledger.harness.checker.violations import (
+    Check,
+    ViolationError,
+    require_equal,
+    require_fields,
+)
+from roundledger.harness.loadtest.history import BulkBytes
+from roundledger.protocol.api.reads import Phase
+from roundledger.protocol.api.stripes import (
+    GET_DELTA,
+    GET_UPDATES,
+    GET_WEIGHTS,
+    ByteRange,
+    ObjectRead,
+    RangeRead,
+    UpdatesRead,
+)
+from roundledger.protocol.digests import Digest
+from roundledger.training.layout import get_update_bytes
+
+# By endpoint name: the field of `StripeResult` that names its object.
+_RESULT_FIELDS = {
+    GET_WEIGHTS.name: "weights",
+    GET_DELTA.name: "delta",
+    GET_UPDATES.name: "aggregate",
+}
+
+
+class DownloadChecker:
+    def __init__(self, timeline: Timeline) -> None:
+        self._timeline = timeline
+        # (digest of the bytes, size of the object) of each range that was served.
+        self._served_ranges: dict[RangeRead, tuple[Digest, int]] = {}
+
+    def check_range(self, request: RangeRead, reply: ByteRange, bulk: BulkBytes) -> None:
+        if isinstance(request, ObjectRead) and bulk.byte_count == reply.total_bytes:
+            require_fields(Check.IMMUTABLE_OBJECT, bulk, digest=request.digest)
+        if isinstance(request, UpdatesRead):
+            self._check_updates(request, reply.total_bytes)
+        served = (bulk.digest, reply.total_bytes)
+        first = self._served_ranges.setdefault(replace(request, max_bytes=bulk.byte_count), served)
+        require_equal(Check.IMMUTABLE_OBJECT, "the range's (digest, total_bytes)", served, first)
+
+    def check_not_found(
+        self, endpoint_name: str, request: ObjectRead | UpdatesRead, log_index: int
+    ) -> None:
+        attempt = self._timeline.find_attempt(request.round_number, log_index)
+        if (
+            attempt is not None
+            and attempt.get_phase(log_index) in (Phase.COMMITTED, Phase.FINAL)
+            and _has_committed_object(attempt, endpoint_name, request)
+        ):
+            message = f"not_found for an object of committed round {request.round_number}"
+            raise ViolationError(Check.ERROR_MEANING, message)
+
+    def _check_updates(self, request: UpdatesRead, total_bytes: int) -> None:
+        """Only a sealed set is readable, without the uploads that its round did not accept."""
+        timeline, round_number = self._timeline, request.round_number
+        update_bytes = get_update_bytes(timeline.run.manifest.recipe, request.stripe_index)
+        if round_number >= len(timeline.attempts) or not any(
+            _has_committed_object(attempt, GET_UPDATES.name, request)
+            and total_bytes == len(attempt.slots) * update_bytes
+            for attempt in timeline.attempts[round_number]
+        ):
+            message = (
+                f"no commit of round {round_number} names these {total_bytes} bytes of updates"
+            )
+            raise ViolationError(Check.IMMUTABLE_OBJECT, message)
+
+
+def _has_committed_object(
+    attempt: RoundAttempt, endpoint_name: str, request: ObjectRead | UpdatesRead
+) -> bool:
+    result = attempt.commit and attempt.commit.results[request.stripe_index]
+    return result is not None and request.digest == getattr(result, _RESULT_FIELDS[endpoint_name])
