@@ -140,10 +140,10 @@ class MemoryArchive:
         self.read_keys, self.written_keys = [], []
         self.corrupts_writes = False
 
-    async def read_object(self, key):
+    async def read_object(self, key, max_bytes):
         await asyncio.sleep(0.01)
         self.read_keys.append(key)
-        return self.objects.get(key)
+        return self.objects[key][: max_bytes + 1] if key in self.objects else None
 
     async def write_object(self, key, data):
         await asyncio.sleep(0.01)

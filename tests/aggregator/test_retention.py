@@ -3,6 +3,7 @@ import asyncio
 import pytest
 
 from roundledger.protocol.replies import UnavailableError
+from roundledger.server.aggregator.archive import ARCHIVE_BLOCK_BYTES
 from tests.aggregator.cluster import Cluster, MemoryArchive, run_simulated
 from tests.simulation.loop import wait_until
 
@@ -127,6 +128,20 @@ async def test_rounds_that_every_member_lost_are_recovered_from_the_archive(lose
     await wait_until_archived(cluster)
     for index in cluster.indexes:
         await cluster.check_all_rounds(index)
+
+
+@run_simulated
+async def test_a_delta_that_is_larger_than_a_block_is_archived_and_recovered():
+    cluster = await Cluster(
+        1, ARCHIVE_BLOCK_BYTES + 1, stripe_groups=((0,),), archive=MemoryArchive()
+    ).start()
+    await cluster.run_rounds(1, is_finalized=True)
+    await wait_until_archived(cluster)
+    assert max(map(len, cluster.archive.objects.values())) > ARCHIVE_BLOCK_BYTES + 1
+    wipe_group(cluster)
+    await cluster.wait_until_ready()
+    await cluster.wait_for_history()
+    await cluster.check_all_rounds(0)
 
 
 @pytest.mark.parametrize("object_name", ["index", "delta-"])

@@ -24,7 +24,7 @@ async def read_from_fixed_server(directory, status, body, missing_bytes=0):
     async with await asyncio.start_server(send_response, "127.0.0.1", 0) as server:
         url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
         archive = S3Archive(ArchiveSettings(url, "bucket", "id", "secret"), directory)
-        return await archive.read_object("key")
+        return await archive.read_object("key", ARCHIVE_BLOCK_BYTES)
 
 
 @pytest.mark.parametrize(

@@ -154,12 +154,13 @@ async def run_volunteers(owner, transport):
 def test_only_a_missing_key_reads_as_absent(archive_settings, tmp_path):
     async def check_archive():
         archive = S3Archive(archive_settings, tmp_path)
-        assert await archive.read_object("key") is None
+        assert await archive.read_object("key", max_bytes=7) is None
         await archive.write_object("key", b"content")
-        assert await archive.read_object("key") == b"content"
+        assert await archive.read_object("key", max_bytes=7) == b"content"
         for changes in {"bucket": "absent"}, {"access_key_id": "unknown"}:
+            archive = S3Archive(replace(archive_settings, **changes), tmp_path)
             with pytest.raises(UnavailableError):
-                await S3Archive(replace(archive_settings, **changes), tmp_path).read_object("key")
+                await archive.read_object("key", max_bytes=7)
 
     asyncio.run(check_archive())
 

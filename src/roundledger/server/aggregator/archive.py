@@ -21,8 +21,8 @@ def format_delta_name(digest: Digest) -> str:
 class Archive(Protocol):
     """Both methods raise `UnavailableError` when the store fails or does not answer."""
 
-    async def read_object(self, key: str) -> bytes | None:
-        """Return the object, or None if there is none. The caller verifies it."""
+    async def read_object(self, key: str, max_bytes: int) -> bytes | None:
+        """Return up to `max_bytes + 1` unverified bytes of the object, or None if it is absent."""
 
     async def write_object(self, key: str, data: bytes) -> None:
         """Create or replace the object."""

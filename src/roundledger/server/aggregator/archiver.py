@@ -71,7 +71,7 @@ class Archiver:
         for start in range(len(digests) * ARCHIVE_BLOCK_BYTES, total_bytes, ARCHIVE_BLOCK_BYTES):
             key = stripe.history.format_archive_key(round_number, format_block_name(len(digests)))
             await stripe.wait_for_distribution()
-            archived = await self._archive.read_object(key)
+            archived = await self._archive.read_object(key, ARCHIVE_BLOCK_BYTES)
             if archived is None and not is_uploader:
                 return False
             block = await stripe.history.read_updates(index, start, start + ARCHIVE_BLOCK_BYTES)
@@ -101,10 +101,10 @@ class Archiver:
         objects = build_result_objects(index, await history.read_deltas(round_number))
         for name, data in objects.items():
             key = history.format_archive_key(round_number, name)
-            if await self._archive.read_object(key) != data:
+            if await self._archive.read_object(key, len(data)) != data:
                 await self._write_verified(key, data)
 
     async def _write_verified(self, key: str, data: bytes) -> None:
         await self._archive.write_object(key, data)
-        if await self._archive.read_object(key) != data:
+        if await self._archive.read_object(key, len(data)) != data:
             raise UnavailableError(f"archive object {key} differs from what was just written")

@@ -196,7 +196,8 @@ class HistoryKeeper:
         try:
             return await stripe.peers.fetch_object(round_number, digest)
         except RequestError:
-            if delta := await stripe.history.find_archived_delta(round_number, digest):
+            history = stripe.history
+            if delta := await history.find_archived_delta(round_number, digest, stripe.delta_bytes):
                 return delta
             raise
 

@@ -126,14 +126,20 @@ class HistoryStore:
 
     async def find_archived_index(self, commit: StripeCommit) -> FinalIndex | None:
         """Return None unless the archive has an intact index of `commit`."""
-        data = await self._read_archive_object(commit.round_number, INDEX_OBJECT_NAME)
+        data = await self._read_archive_object(
+            commit.round_number, INDEX_OBJECT_NAME, ARCHIVE_BLOCK_BYTES
+        )
         if hash_object(data[DIGEST_BYTES:]) != data[:DIGEST_BYTES]:
             return None
         index = decode(data[DIGEST_BYTES:], FinalIndex)
         return index if index.commit == commit else None
 
-    async def find_archived_delta(self, round_number: int, digest: Digest) -> bytes | None:
-        delta = await self._read_archive_object(round_number, format_delta_name(digest))
+    async def find_archived_delta(
+        self, round_number: int, digest: Digest, delta_bytes: int
+    ) -> bytes | None:
+        delta = await self._read_archive_object(
+            round_number, format_delta_name(digest), delta_bytes
+        )
         return delta if await asyncio.to_thread(hash_object, delta) == digest else None
 
     async def write_result(self, index: FinalIndex, deltas: dict[Digest, bytes]) -> None:
@@ -191,15 +197,17 @@ class HistoryStore:
             parts.append(block[max(0, start - position) : stop - position])
         return b"".join(parts)
 
-    async def _read_archive_object(self, round_number: int, object_name: str) -> bytes:
+    async def _read_archive_object(
+        self, round_number: int, object_name: str, max_bytes: int
+    ) -> bytes:
         """Return the unverified bytes, which are empty without the object or an archive."""
         key = self.format_archive_key(round_number, object_name)
-        return (await self.archive.read_object(key) if self.archive else None) or b""
+        return (await self.archive.read_object(key, max_bytes) if self.archive else None) or b""
 
     async def _read_block(self, key: str, digest: Digest) -> bytes:
         if self.archive is None:
             raise UnavailableError(f"{key} is archived, but this node has no archive settings")
-        block = await self.archive.read_object(key) or b""
+        block = await self.archive.read_object(key, ARCHIVE_BLOCK_BYTES) or b""
         if await asyncio.to_thread(hash_object, block) != digest:
             raise DamagedRecordError(f"archive object {key} is missing or damaged")
         return self._blocks.put(key, block)

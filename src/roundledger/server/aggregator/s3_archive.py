@@ -11,7 +11,6 @@ from botocore.config import Config
 
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.replies import UnavailableError
-from roundledger.server.aggregator.archive import ARCHIVE_BLOCK_BYTES
 from roundledger.server.aggregator.settings import ArchiveSettings
 from roundledger.storage.local_files import read_file
 
@@ -54,7 +53,7 @@ class S3Archive:
             ),
         )
 
-    async def read_object(self, key: str) -> bytes | None:
+    async def read_object(self, key: str, max_bytes: int) -> bytes | None:
         def get_object() -> bytes | None:
             try:
                 body = self._client.get_object(Bucket=self._bucket, Key=key)["Body"]
@@ -62,9 +61,9 @@ class S3Archive:
                 return None
             with closing(body):
                 # One more byte is enough for an oversized object to fail the caller's comparison.
-                data = body.read(ARCHIVE_BLOCK_BYTES + 1)
+                data = body.read(max_bytes + 1)
                 # Only a read at the end raises for a truncated response.
-                return data if len(data) > ARCHIVE_BLOCK_BYTES else data + body.read(1)
+                return data if len(data) > max_bytes else data + body.read(1)
 
         return await self._send_request(key, get_object)
 

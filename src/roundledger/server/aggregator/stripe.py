@@ -62,6 +62,7 @@ class Stripe:
         self.update_codec = create_codec(self.recipe.update_codec)
         self.delta_codec = create_codec(self.recipe.delta_codec)
         self.payload_bytes = self.update_codec.get_encoded_bytes(count)
+        self.delta_bytes = self.delta_codec.get_encoded_bytes(count)
         # The number of payloads that are read, summed or sent at a time.
         self.batch_count = max(1, min(MAX_BATCH_COUNT, MAX_TRANSFER_BYTES // self.payload_bytes))
         self.held_stripe_count = sum(
@@ -81,9 +82,7 @@ class Stripe:
         self.history = HistoryStore(
             self.disk, f"{self.directory}/final", archive, archive_prefix, self.record_damage
         )
-        self.deltas: LruCache[Digest, Buffer] = LruCache(
-            self.count_cacheable(self.delta_codec.get_encoded_bytes(count))
-        )
+        self.deltas: LruCache[Digest, Buffer] = LruCache(self.count_cacheable(self.delta_bytes))
         # Final rounds whose files are missing or damaged.
         self.incomplete_rounds: set[int] = set()
         # A state is rebuildable from this disk only through a snapshot of at least this round.
@@ -99,9 +98,8 @@ class Stripe:
         """Return for how much longer hosts wait for the latest delta. Bulk work yields to them."""
         state = self.ledger.state
         host_count = len(state.active_hosts) / len(self.peers.member_names)
-        delta_bytes = self.delta_codec.get_encoded_bytes(self.parameter_count)
         duration_ms = min(
-            host_count * delta_bytes * self.held_stripe_count // DISTRIBUTED_BYTES_PER_MS,
+            host_count * self.delta_bytes * self.held_stripe_count // DISTRIBUTED_BYTES_PER_MS,
             MAX_DISTRIBUTION_ROUND_FRACTION * state.policy.round_ms,
         )
         return max(0, self.ledger.round_closed_ms + duration_ms - get_monotonic_ms())
