@@ -5,6 +5,7 @@ import asyncio
 import pytest
 import uvloop
 
+from roundledger.harness.proxy import LinkConditions
 from roundledger.network.peer_bulk import (
     MAX_CONNECTIONS_PER_PEER,
     MIN_BULK_REQUEST_BYTES,
@@ -15,6 +16,7 @@ from roundledger.protocol.encoding import BulkMessage
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.protocol.rpc import Endpoint
 from tests.network.support import OBJECTS, Echo, start_peer, wait_until
+from tests.network.test_peers import OPEN, start_proxied_peer
 
 
 class Batch(BulkMessage, frozen=True):
@@ -34,16 +36,19 @@ def compute_reply(batch):
     return Echo(hash_values("test", batch.payloads))
 
 
+def bind_hash_batch(service):
+    async def hash_batch(batch):
+        await service.handle_echo(batch.echo)
+        return compute_reply(batch)
+
+    service.bind(HASH_BATCH, hash_batch)
+
+
 @pytest.fixture(params=["plaintext", "tls"])
 def run_scenario(request, tmp_path):
     async def run_with_server(scenario):
         async with start_peer(tmp_path if request.param == "tls" else None) as fixture:
-
-            async def hash_batch(batch):
-                await fixture.service.handle_echo(batch.echo)
-                return compute_reply(batch)
-
-            fixture.service.bind(HASH_BATCH, hash_batch)
+            bind_hash_batch(fixture.service)
             await scenario(fixture)
             assert await fixture.call(HASH_BATCH, build_batch()) == compute_reply(build_batch())
 
@@ -83,6 +88,17 @@ def test_pings_do_not_extend_the_timeout(run_scenario):
             await fixture.call(HASH_BATCH, build_batch(is_gated=True), timeout_ms=800)
 
     run_scenario(scenario)
+
+
+def test_slow_transfer_outlasts_its_timeout():
+    async def scenario():
+        async with start_proxied_peer(silence_timeout_ms=20_000) as (fixture, proxy):
+            bind_hash_batch(fixture.service)
+            proxy.apply_conditions(LinkConditions(bytes_per_second=1_000_000), OPEN)
+            batch = build_batch([8_000_000])
+            assert await fixture.call(HASH_BATCH, batch, timeout_ms=6000) == compute_reply(batch)
+
+    uvloop.run(scenario())
 
 
 def test_cancelled_call_closes_its_connection(run_scenario):

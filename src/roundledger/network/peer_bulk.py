@@ -15,6 +15,7 @@ from contextlib import suppress
 from itertools import islice
 
 from roundledger.network.peer_connection import (
+    FRAGMENT_BYTES,
     FRAME_HEADER,
     SMALL_MESSAGE_BYTES,
     FrameKind,
@@ -28,7 +29,7 @@ from roundledger.protocol.encoding import MEBIBYTE, Buffer
 MIN_BULK_REQUEST_BYTES = MEBIBYTE // 2
 MAX_CONNECTIONS_PER_PEER = 4
 # Bytes in the kernel's buffer show no progress, so this many must pass within a call's timeout.
-_MAX_UNSENT_BYTES = MEBIBYTE
+_MAX_UNSENT_BYTES = FRAGMENT_BYTES
 _MAX_BUFFERS_PER_SEND = 256
 _MIN_TIMEOUT_SECONDS = 0.001
 _CALL_ID = 1
