@@ -23,6 +23,38 @@ so directories would lengthen imports without adding a boundary.
 The tools found almost none of this. The clone detector's 60 best pairs were record declarations, imports and
 argument lists, and vulture listed callbacks, commands and serialized fields.
 
+## A second reading, after the speed work
+
+The speed work added threads on sockets, uninitialized receive buffers, shared TLS buffers, forked replay
+workers and deferred verdicts. Its changes were read again, with the ledger and most of the servers and the client.
+Each of these faults passed the test suite, and was reproduced before it was fixed.
+
+| Fault | Why no test saw it | Change |
+|---|---|---|
+| The referee deferred a verdict if its dispute held any round. An older round then became final with a pass of the key that the referee had already disproved | The accused took part in every round | It defers only while the oldest round is held, and never an advisory |
+| The S3 client cut each read at 4 MiB. A larger delta never matched its read-back, so no round was archived | The in-memory archive had no limit | The caller passes the limit, and both archives apply it |
+| A relay thread left 1 MiB unsent in the kernel, where it shows no progress. At 500 KB/s, a 3 MB batch timed out after 2 s; the multiplexed connection delivered it | Capped links were tested only on that connection | At most one fragment of 256 KiB stays unsent |
+| Parallel replay authenticated the chain last. It refused all of 1,091 edited ledgers, but reported 33 as a false signature or an unknown participant of the run | Edited files failed their checksum first | After any error, the chain is checked and reported first |
+
+Two of the four come from a second implementation that lacked a limit of the first.
+
+The new code relies on two properties of its libraries, and both hold. Without `read_ahead`, OpenSSL takes
+one record at a time from a BIO, so connections can share one. uvloop's TLS layer fills the buffer of one
+`get_buffer` call before each `buffer_updated`, so a peer message can be received in place.
+
+The [rewritten tests](deterministic-tests.md) were checked by breaking the production code:
+
+| Mutation | Caught by |
+|---|---|
+| A trace commitment that depends on the process | The restarted volunteer |
+| The backlog bound or the history bound is one too high | The bound tests; the first also by the fleet test |
+| A reopened round keeps contributions on the old base | The scenario with leader kills |
+| A false pass convicts nobody | The attack by auditors, as a timeout |
+| A convicted substitute's slot stays filled | The ledger's rollback tests only. The simulated attack with a forging substitute missed it before the rewrite too |
+
+Ordering the participants of the small scenarios could have emptied their rounds. In one run of each of two
+scenarios, the final rounds held 66 and 100 contributions with the ordering, and 66 and 105 without it.
+
 ## Left as it is
 
 - The history checker repeats ledger rules on purpose, and the NumPy operations repeat the kernels.
