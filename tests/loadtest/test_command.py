@@ -31,6 +31,13 @@ compute_seconds = 0.3
 count = 2
 interval_seconds = 0.01
 """
+LONE_CHEATER_SCENARIO = """
+participants = [{ name = "cheater", behaviors = [{ kind = "corrupt_operation" }] }]
+faults = [{ kind = "pause", targets = ["aggregator-0"], duration_seconds = 0 }]
+run.training = { program = "synthetic", program_settings = { parameter_count = 64 } }
+run.rounds = { round_seconds = 0.2, last_round = 1 }
+run.cluster = { replica_count = 1, beacon_length = 4096 }
+"""
 NODE_FAULT = '[[faults]]\nkind = "kill"\ntargets = ["leader"]\n'
 
 
@@ -51,3 +58,10 @@ def test_load_attaches_to_a_running_cluster(tmp_path):
     client_names = {call.client_name for call in iterate_calls(directory / "history")}
     assert {"reader-0", "reader-1", "participant-2.2"} < client_names
     assert "already exists" in run_failing(*command, "--attach")
+
+
+def test_round_that_a_conviction_empties(tmp_path):
+    path = tmp_path / "scenario.toml"
+    path.write_text(LONE_CHEATER_SCENARIO)
+    report = run_json("loadtest", path, "--directory", tmp_path / "run")
+    assert (report["final_rounds"], report["convicted_participants"]) == (1, [0])

@@ -68,6 +68,8 @@ async def find_unrepaired_copies(
 async def _compare_updates(
     session: Session, name: str, export: ExportDirectory, commit: CommittedRound, stripe_index: int
 ) -> None:
+    if not commit.contribution_count:
+        return  # Convictions emptied the round, so the export has no file for it.
     target = (stripe_index, commit.round_number, commit.results[stripe_index].aggregate)
     with export.get_updates_path(commit.round_number, stripe_index).open("rb") as file:
         while expected := await asyncio.to_thread(file.read, UPDATES_RANGE_BYTES):
