@@ -38,7 +38,7 @@ from roundledger.verify.export import SEGMENT_BYTES
 from roundledger.verify.export_directory import ExportDirectory, open_export, sum_update_file
 from roundledger.verify.jobs import JobContext
 from roundledger.verify.proof_files import CertificateEvidence, write_proof_file
-from roundledger.verify.snapshots import SnapshotFile, scan_export
+from roundledger.verify.snapshots import SnapshotFile, scan_export, write_snapshot_index
 from tests.support.runs import KeyedRun, build_test_run
 
 AUDITOR_COUNT = 7
@@ -158,9 +158,12 @@ class _ExportGenerator:
 
     def _complete_export(self, final_round: FinalRound, headers: Sequence[Header]) -> None:
         directory, run = self._directory, self._directory.run
+        snapshots = []
         for item in scan_export(directory, self.state.link):
             if isinstance(item, SnapshotFile):
                 write_file(item.snapshot.get_path(directory), item.data)
+                snapshots.append(item.snapshot)
+        write_snapshot_index(directory, snapshots)
         root = build_contribution_tree(run.run_id, headers).root
         finalization = build_finalization(self.state, final_round, root, unaudited_counts={})
         cosignatures = tuple(

@@ -19,7 +19,7 @@ from roundledger.verify.export import export_run
 from roundledger.verify.export_directory import ExportDirectory, open_export
 from roundledger.verify.proof_files import CertificateEvidence, write_proof_file
 from roundledger.verify.replay import ReexecutionMismatchError, replay_export
-from roundledger.verify.snapshots import delete_other_snapshots
+from roundledger.verify.snapshots import write_snapshot_index
 from tests.support.runs import build_test_run, derive_key, derive_seed
 from tests.verify.conftest import FAKE_ROUND, LATE_CHEATER, OFFENCES, ROUND_COUNT
 
@@ -95,7 +95,7 @@ def forge_export(keyed_run, root, edit_command=lambda command: command, **finali
             entry = decode(encoded_entry, entries.Entry)
             ledger[index] = encode(replace(entry, command=edit_command(entry.command)))
     directory.write_segment(1, ledger)
-    delete_other_snapshots(directory, retained=set())
+    write_snapshot_index(directory, [])
     link = ChainLink(len(ledger), reduce(entries.extend_chain, ledger, run_id))
     finalization = replace(certificate.finalization, **{"as_of": link, **finalization_fields})
     cosignatures = tuple(

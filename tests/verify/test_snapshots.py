@@ -4,25 +4,30 @@ import pytest
 
 from roundledger.ledger.state import decode_state
 from roundledger.protocol.digests import hash_object
-from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.errors import RoundledgerError, VerificationError
 from roundledger.verify.export import export_run
 from roundledger.verify.export_directory import open_export
 from roundledger.verify.replay import replay_export
-from roundledger.verify.snapshots import Snapshot, encode_snapshot, list_snapshots
+from roundledger.verify.snapshots import (
+    Snapshot,
+    encode_snapshot,
+    read_snapshot_index,
+    write_snapshot_index,
+)
 
 
 def forge_snapshot(root, edit_state):
     """Replace the middle snapshot by a false one with a matching name, and return its path."""
     directory = open_export(root, None)
-    snapshots = list_snapshots(directory)
+    snapshots = read_snapshot_index(directory)
     snapshot = snapshots[len(snapshots) // 2]
     state = snapshot.read_state(directory)
     edit_state(state)
     data = encode_snapshot(state)
-    snapshot.get_path(directory).unlink()
-    path = Snapshot(snapshot.log_index, hash_object(data)).get_path(directory)
-    path.write_bytes(data)
-    return path
+    snapshots[len(snapshots) // 2] = forged = Snapshot(snapshot.log_index, hash_object(data))
+    forged.get_path(directory).write_bytes(data)
+    write_snapshot_index(directory, snapshots)
+    return forged.get_path(directory)
 
 
 def add_credit(state):
@@ -39,12 +44,27 @@ def remove_participants(state):
 
 def test_report_does_not_depend_on_the_snapshots(finished_run, split_export):
     directory, expected = open_export(split_export, None), replay_export(finished_run.export)
-    snapshots = list_snapshots(directory)
+    snapshots = read_snapshot_index(directory)
     assert len(snapshots) >= 3
-    for snapshot in snapshots:
+    for subset in (snapshots, snapshots[::2], []):
+        write_snapshot_index(directory, subset)
         assert replay_export(split_export, thread_count=3) == expected
-        snapshot.get_path(directory).unlink()
-    assert replay_export(split_export) == expected
+
+
+def test_missing_snapshot_or_index_is_named(split_export):
+    for path in list(open_export(split_export, None).snapshots_path.iterdir()):
+        data = path.read_bytes()
+        path.unlink()
+        with pytest.raises(RoundledgerError, match=re.escape(str(path))):
+            replay_export(split_export)
+        path.write_bytes(data)
+
+
+def test_index_in_the_wrong_order_is_refused(split_export):
+    directory = open_export(split_export, None)
+    write_snapshot_index(directory, read_snapshot_index(directory)[::-1])
+    with pytest.raises(VerificationError, match="produce another state"):
+        replay_export(split_export)
 
 
 @pytest.mark.parametrize("edit_state", [add_credit, reverse_participants, remove_participants])
@@ -56,21 +76,23 @@ def test_false_snapshot_is_named(split_export, edit_state):
 
 def test_export_replaces_damaged_and_false_snapshots(finished_run, split_export):
     directory = open_export(split_export, None)
-    expected_snapshots = list_snapshots(directory)
-    forge_snapshot(split_export, add_credit)
+    expected_snapshots = read_snapshot_index(directory)
+    false_path = forge_snapshot(split_export, add_credit)
     path = expected_snapshots[0].get_path(directory)
     path.write_bytes(path.read_bytes()[:-1])
     with pytest.raises(VerificationError, match=f"{re.escape(str(path))}: the content does not"):
         replay_export(split_export)
     finished_run.query_cluster(export_run, split_export)
-    assert list_snapshots(directory) == expected_snapshots
+    assert read_snapshot_index(directory) == expected_snapshots
+    assert not false_path.exists()
     assert replay_export(split_export) == replay_export(finished_run.export)
 
 
 def test_snapshots_beyond_the_certificate_are_ignored(finished_run, split_export):
     directory = open_export(split_export, None)
     log_index = directory.read_certificate().finalization.as_of.log_index
-    Snapshot(log_index, bytes(32)).get_path(directory).touch()
+    snapshots = [*read_snapshot_index(directory), Snapshot(log_index, bytes(32))]
+    write_snapshot_index(directory, snapshots)
     assert replay_export(split_export) == replay_export(finished_run.export)
 
 

@@ -35,7 +35,7 @@ from roundledger.verify.export_directory import (
 from roundledger.verify.ledger_scan import BasePath, find_base_path
 from roundledger.verify.proof_files import CertificateEvidence, write_proof_file
 from roundledger.verify.reporting import ProgressCallback, ignore_progress
-from roundledger.verify.snapshots import Snapshot, SnapshotFile, delete_other_snapshots, scan_export
+from roundledger.verify.snapshots import Snapshot, SnapshotFile, scan_export, write_snapshot_index
 
 MAX_PARALLEL_FILES = 8
 UPDATES_RANGE_BYTES = 4 * 1024 * 1024
@@ -71,8 +71,7 @@ async def export_run(
             await job()
 
     await run_concurrently(run_jobs() for _ in range(MAX_PARALLEL_FILES))
-    # A repaired ledger can have other segment boundaries.
-    await asyncio.to_thread(delete_other_snapshots, directory, exporter.snapshots)
+    await asyncio.to_thread(write_snapshot_index, directory, exporter.snapshots)
     evidence = CertificateEvidence(certificate.certificate)
     await asyncio.to_thread(write_proof_file, directory.certificate_path, evidence)
     return certificate
@@ -131,7 +130,7 @@ async def _ensure_file(
 
 class _Exporter:
     def __init__(self, session: Session, directory: ExportDirectory) -> None:
-        self.snapshots: set[Snapshot] = set()
+        self.snapshots: list[Snapshot] = []
         self._delta_digests: set[Digest] = set()
         self._session = session
         self._directory = directory
@@ -153,7 +152,7 @@ class _Exporter:
         lineage = Lineage()
         for item in scan_export(directory, finalization.as_of):
             if isinstance(item, SnapshotFile):
-                self.snapshots.add(item.snapshot)
+                self.snapshots.append(item.snapshot)
                 yield partial(asyncio.to_thread, self._ensure_snapshot, item)
                 continue
             state = item.state

@@ -60,7 +60,9 @@ def choose_process_count(
 ) -> int:
     """Return 0 if the jobs should run in the calling threads."""
     uses_processes = (
-        core_count > 1
+        # The system libraries of macOS are not safe to use after a fork.
+        sys.platform == "linux"
+        and core_count > 1
         and contribution_count >= (MIN_REEXECUTED_COUNT if reexecute else MIN_SUMMED_COUNT)
         and WEIGHT_BYTES * recipe.parameter_count <= MAX_WORKER_WEIGHTS_BYTES
     )

@@ -38,7 +38,7 @@ from roundledger.verify.jobs import AuditedHeader, JobContext, Mismatch
 from roundledger.verify.ledger_scan import find_base_path
 from roundledger.verify.recomputation import Recomputation
 from roundledger.verify.reporting import ProgressCallback, ignore_progress, label_errors
-from roundledger.verify.snapshots import list_snapshots
+from roundledger.verify.snapshots import read_snapshot_index
 from roundledger.verify.task_window import TaskWindow
 
 
@@ -88,7 +88,9 @@ def replay_export(
     )
     as_of = certified.as_of
     # An interrupted export can leave snapshots beyond its certificate.
-    snapshots = [item for item in list_snapshots(directory) if item.log_index < as_of.log_index]
+    snapshots = [
+        item for item in read_snapshot_index(directory) if item.log_index < as_of.log_index
+    ]
     jobs = (spans.SpanJob(*ends, as_of, reexecute) for ends in pairwise([None, *snapshots, None]))
     with (
         _verify_chain_on_error(directory, as_of),

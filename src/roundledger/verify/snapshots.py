@@ -3,8 +3,7 @@
 No snapshot is trusted: the span before it must produce the same bytes.
 """
 
-import re
-from collections.abc import Iterator, Set
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
@@ -13,9 +12,10 @@ from msgspec import Raw, Struct, structs
 
 from roundledger.ledger.state import LedgerState, create_state, decode_state, encode_state
 from roundledger.protocol.digests import Digest, hash_object
-from roundledger.protocol.encoding import encode
+from roundledger.protocol.encoding import Positive, Record, encode
 from roundledger.protocol.entries import Accept
 from roundledger.protocol.history import ChainLink
+from roundledger.storage.local_files import read_record_file, write_record_file
 from roundledger.training.layout import get_update_bytes
 from roundledger.verify.export_directory import ExportDirectory, read_object
 from roundledger.verify.ledger_scan import ScannedEntry, scan_ledger
@@ -25,13 +25,13 @@ StructT = TypeVar("StructT", bound=Struct)
 MAX_SNAPSHOT_BYTES = 1024**3
 # All snapshots together take about the size of the ledger, plus this fraction of the updates.
 UPDATE_BYTES_DIVISOR = 256
-_NAME_PATTERN = re.compile(r"([0-9]{12})-([0-9a-f]{64})\.bin")
+INDEX_NAME = "index.bin"
 
 
-class Snapshot(Struct, frozen=True, order=True):
+class Snapshot(Record, frozen=True):
     """Names the state after the entry at `log_index`, which is the last of a ledger segment."""
 
-    log_index: int
+    log_index: Positive
     digest: Digest
 
     def get_path(self, directory: ExportDirectory) -> Path:
@@ -39,6 +39,10 @@ class Snapshot(Struct, frozen=True, order=True):
 
     def read_state(self, directory: ExportDirectory) -> LedgerState:
         return decode_state(read_object(self.get_path(directory), self.digest, MAX_SNAPSHOT_BYTES))
+
+
+class _SnapshotIndex(Record, frozen=True):
+    snapshots: list[Snapshot]
 
 
 @dataclass(frozen=True)
@@ -61,14 +65,18 @@ def _sort_sets(value: StructT) -> StructT:
     )
 
 
-def list_snapshots(directory: ExportDirectory) -> list[Snapshot]:
-    matches = (_NAME_PATTERN.fullmatch(path.name) for path in directory.snapshots_path.glob("*"))
-    return sorted(Snapshot(int(match[1]), bytes.fromhex(match[2])) for match in matches if match)
+def read_snapshot_index(directory: ExportDirectory) -> list[Snapshot]:
+    path = directory.snapshots_path / INDEX_NAME
+    return read_record_file(path, "snapshots", _SnapshotIndex).snapshots
 
 
-def delete_other_snapshots(directory: ExportDirectory, retained: Set[Snapshot]) -> None:
-    for snapshot in set(list_snapshots(directory)) - retained:
-        snapshot.get_path(directory).unlink()
+def write_snapshot_index(directory: ExportDirectory, snapshots: list[Snapshot]) -> None:
+    """Also delete every other snapshot: a repaired ledger can have other segment boundaries."""
+    index_path = directory.snapshots_path / INDEX_NAME
+    write_record_file(index_path, "snapshots", _SnapshotIndex(snapshots))
+    retained_paths = {index_path, *(snapshot.get_path(directory) for snapshot in snapshots)}
+    for path in set(directory.snapshots_path.glob("*.bin")) - retained_paths:
+        path.unlink()
 
 
 def scan_export(
