@@ -46,7 +46,7 @@ without a copy. Signatures, sums and re-executions now run in worker processes, 
 is too small to repay their start or the model too large to copy. On an idle machine, one run each,
 that took 1.8 times the floor on 4 cores and 10.5 times on 32. Threads were not timed on an idle
 machine, so the gain is not isolated. `--reexecute` reached 61% efficiency on 32 virtual cores, the
-same rate as independent processes.
+same rate as independent processes. [Parallel replay](parallel-replay.md) continues from there.
 
 ## Checkpoint files
 
