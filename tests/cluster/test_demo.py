@@ -56,11 +56,7 @@ def test_demo_convicts_exactly_the_cheaters_and_its_export_replays(tmp_path):
         path.write_bytes(changed)
         assert path.name in run_failing("replay", export_directory)
         path.unlink()
-        if path.parent.name == "snapshots":
-            digest = run_json("replay", export_directory)["final_checkpoint_digest"]
-            assert digest == report["final_checkpoint_digest"]
-        else:
-            assert path.name in run_failing("replay", export_directory)
+        assert path.name in run_failing("replay", export_directory)
         path.write_bytes(original)
 
 
