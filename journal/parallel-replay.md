@@ -86,7 +86,8 @@ The guess was wrong, so the kernels are unchanged. The guest reports one thread 
 product within the level-1 cache runs only 21.4 to 22.6 times as fast on 32 virtual cores as on one.
 That fits virtual cores that share physical ones; the probe cannot tell this from a lower clock rate
 under load. Against that count the efficiency is 87 and 91%. Timing pairs of pinned processes on the
-busy machine found no fixed siblings.
+busy machine found no fixed siblings. On that machine one contribution took between 3.9 and 12 ms
+at different times, with the same code. The cause is unknown, so only rates of one run are compared.
 
 ## The benchmark's input
 
