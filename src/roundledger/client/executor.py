@@ -17,9 +17,6 @@ from roundledger.training.weights import Weights
 
 T = TypeVar("T")
 
-# A request takes several iterations of the event loop, and must not wait for a computation in each.
-ITERATIONS_PER_INLINE_COMPUTATION = 16
-
 
 class Executor(Protocol):
     """A participant signs whatever its executor returns."""
@@ -45,7 +42,7 @@ class ComputePool:
     """Runs computations in order of priority on at most `thread_count` threads.
 
     After each computation, its thread idles so that it is busy for `duty_cycle` of the time. With
-    `thread_count` 0, computations run on the event loop, one at a time.
+    `thread_count` 0, computations run on the event loop, one per iteration.
     """
 
     def __init__(self, thread_count: int = 1, duty_cycle: float = 1.0) -> None:
@@ -59,7 +56,7 @@ class ComputePool:
         await self._acquire_thread(priority)
         loop = asyncio.get_running_loop()
         if self._is_inline:
-            self._release_after_iterations(ITERATIONS_PER_INLINE_COMPUTATION)
+            loop.call_soon(self._release_thread)
             return compute()
         start_time = loop.time()
 
@@ -83,13 +80,6 @@ class ComputePool:
             if not waiter.cancelled():
                 self._release_thread()
             raise
-
-    def _release_after_iterations(self, iteration_count: int) -> None:
-        if iteration_count:
-            loop = asyncio.get_running_loop()
-            loop.call_soon(self._release_after_iterations, iteration_count - 1)
-        else:
-            self._release_thread()
 
     def _release_thread(self) -> None:
         while self._waiters:
