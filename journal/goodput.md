@@ -61,3 +61,72 @@ Two full runs gave 0.870 (commit 9d539ae, beside another 600-host cluster) and 0
 otherwise idle cores). The better run lost 2 of 54,423 slots, so the loss is all pace. Its rollbacks
 took 8.1 and 7.8 s, not 5 s. Two things differ from the short runs, and they were not separated: the
 full run has coverage audits, and its machine was slower (turnaround p99 of 0.50 s against 0.10 s).
+
+## A timeline of one rollback
+
+We expected waits for substitutes, and found saturated cores. With 600 hosts on 18 cores, a
+re-derived round took 1.7 to 1.9 s. Three quarters of its slots were filled only after 1.1 to 1.4 s,
+and substitutes and the commit added 0.4 to 0.6 s. It used 22 to 27 s of CPU time:
+
+| Processes | CPU seconds |
+|---|---|
+| Hosts and auditors: 18 ms per slot, against 9.3 ms on one core of an idle machine | 9.7 |
+| Replicas, aggregators and referees | 8.5 |
+| The load test's link proxies | 3.7 |
+| Readers | 3.5 |
+
+The other costs: 0.3 s from the challenge to the verdict, 1.7 s of discarded open round, 0.3 s to sum
+the kept first round again, 0.5 s for the leader kill and 0.4 to 0.7 s for the cut. The reopened round
+sealed at its deadline. The time from the fake to the challenge costs nothing, because the depth is
+the finality lag.
+
+### Changes
+
+Unless stated otherwise, these runs had half the workload (300 hosts, 1,500 readers, 75 audits) on 16
+cores, while other work used the other 16. That work moved the CPU time of equal runs by up to 40%.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| 6. A verdict waits for the seal | Cost of the open round, one run each with 300 and with 600 hosts | About 1.4 s and 1.6 s: its age when the verdict was ready | 0.93 s and 1.55 s |
+| 7. Early substitutes | Four re-derived rounds, alternating | 3.48, 4.01, 4.18 s | 3.60, 3.92, 3.63 s |
+| 8. Proxies without a queue | Their CPU time per re-derived round, seven rounds each | 1.3 to 1.7 s | 0.7 to 1.0 s |
+
+6. **A verdict waits for the seal.** An unsealed round reopens at full length, so a conviction lost
+   up to 3 s of it, and coverage audits run late in a round. A sealed round is only re-derived. The
+   referee waits if the round is older than two substitute timeouts, which is the owner's own estimate
+   of a re-derivation. That caps the loss at about 1 s. It gains nothing where recomputing takes as
+   long as a round, and the default timeout therefore never triggers it. The price is a conviction up
+   to one round later. The first version waited if the challenge held any round, which let older
+   rounds become final with the passes of a proved cheater.
+7. **Early substitutes**, which the section above rejected. They are backup tasks: a host that has
+   filled its own slot takes one whose host is offline, needed a substitute in the previous round, or
+   was among the slowest 15% of this round before the rollback. The ledger no longer enforces the
+   timeout; it is the leader's heuristic. Appointing at the opening would have looked better, because
+   the load test lets one host wait for two slots at once, which a real core cannot. The third
+   signal is still flattered, because a straggler here is equally slow when it recomputes. The run
+   of 3.48 s had a quieter machine (33 CPU seconds, against 42 to 47 in the other five). Limits of 13%
+   and 20% did not differ beyond the noise.
+8. **Proxies forward an unimpaired link from the socket's callback.** This corrects only the harness.
+   The round's time did not change (1.0 s), because it still waited for the substitute timeout.
+
+With all three, a conviction in round 21 cost 6.0 s in all, the kill 0.46 s and the cut 0.38 s, and no
+due slot was lost. Two such convictions give 300 / 312.8 = 0.959.
+
+### Tried or computed, and dropped
+
+- **16 loop iterations between a fleet's inline executions.** We guessed that uploads queued behind
+  other hosts' executions. Four rounds took 3.76, 3.69 and 3.97 s, against 3.60, 3.92 and 3.63 s.
+- **A smaller depth.** 150 audits cannot give four rounds: the sample, screens and repeats take about
+  50, and the rest covers 600 executors in five to six. In the model of `plan`, `coverage_rounds` of 4,
+  5 and 6 gives depths of 5.7, 5.3 and 5.9, and 17.9, 15.6 and 8.2 timed fakes. Five would add 0.003 to
+  goodput and double the fakes.
+- **Regaining lost time.** A host that is absent may return before the deadline, so with dropouts the
+  leader never knows that nobody is missing. Rounds of 90% length would regain 0.3 s each and score
+  well, but only by taking slots from hosts that need 85 to 100% of a round, which goodput ignores.
+- **Keeping the sums of non-final rounds** would save about 0.3 s per conviction, and only for a model
+  whose sums fit in memory many times.
+
+### What remains
+
+A re-derived round of 600 hosts uses about 22 CPU seconds, of which the hosts take 9.7. On 32 cores
+that is a floor of 0.7 s, and 0.3 s if nothing but the hosts shared them.
