@@ -5,13 +5,14 @@ forwards or backwards from the nearest weights in memory, and old rounds need no
 """
 
 import asyncio
+from contextlib import suppress
 from typing import NamedTuple
 
 from roundledger.protocol.checkpoints import build_checkpoint
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.recipe import WEIGHT_BYTES
-from roundledger.protocol.replies import UnavailableError
+from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.aggregator.derivation import Deriver
 from roundledger.server.aggregator.history_store import StripeCommit
 from roundledger.server.aggregator.states import HeldState, StateStore
@@ -88,17 +89,17 @@ class WeightsBuilder:
     async def _rebuild_weights(
         self, commit: StripeCommit, permits: asyncio.Semaphore
     ) -> Int32Array:
-        stripe = self._stripe
+        stripe, digest = self._stripe, commit.result.weights
         async with permits:
             branch = self._list_abandoned_branch(commit)
-            values = await self._walk_lineage(commit.round_number - len(branch))
-            for abandoned in branch:
-                await self._apply_delta(values, stripe.extract_commit(abandoned), sign=1)
-            if await asyncio.to_thread(hash_weights, values) != commit.result.weights:
-                raise UnavailableError(
-                    f"the lineage changed while round {commit.round_number} was rebuilt"
-                )
-        return self._rebuilt.put(commit.result.weights, _RoundWeights(commit, values)).values
+            # A rollback may remove a round of the walk, although `commit` still exists.
+            with suppress(NotFoundError):
+                values = await self._walk_lineage(commit.round_number - len(branch))
+                for abandoned in branch:
+                    await self._apply_delta(values, stripe.extract_commit(abandoned), sign=1)
+                if await asyncio.to_thread(hash_weights, values) == digest:
+                    return self._rebuilt.put(digest, _RoundWeights(commit, values)).values
+        raise UnavailableError(f"the lineage changed while round {commit.round_number} was rebuilt")
 
     def _list_abandoned_branch(self, commit: StripeCommit) -> list[CommittedRound]:
         """Return the abandoned commits that lead from the current lineage to `commit`."""
