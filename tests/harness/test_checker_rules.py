@@ -58,6 +58,19 @@ def test_late_pass_of_the_first_audit_is_no_repeat(is_repeated):
     check_finalization(script, int(is_repeated))
 
 
+def test_duplicate_of_the_first_pass_does_not_end_the_assignment_of_its_repeat():
+    script = LedgerScript(audit={"repeat_ppm": MILLION})
+    script.run_rounds()
+    [audit] = script.state.audits.values()
+    complete_audits(script, FIRST_AUDITOR)
+    script.time_ms += script.state.policy.window_ms
+    script.reveal_beacon()
+    script.assign_audits([SECOND_AUDITOR])
+    script.pass_audit(audit, FIRST_AUDITOR)
+    script.pass_audit(audit, SECOND_AUDITOR)
+    check_finalization(script, 1)
+
+
 def raise_repeat_rate_of_kept_passes():
     script = LedgerScript(audit={"sample_ppm": MILLION})
     script.run_rounds()

@@ -45,7 +45,7 @@ class AuditRules:
         if (
             attempt.final_index < log_index
             or header in self.held_rounds
-            or auditor_index in (header.slot.host_index, header.executor_index)
+            or auditor_index in (header.slot.host_index, header.executor_index, *accepted.auditors)
             or auditor_index in timeline.conviction_indexes
             or auditor_index in timeline.states[-1].terms.revocations
             or len(accepted.auditors) >= (2 if accepted.needs_repeat else 1)
