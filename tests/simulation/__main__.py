@@ -19,6 +19,7 @@ from roundledger.protocol.recipe import CodecSpec
 from roundledger.training.warmup import compile_kernels
 from tests.simulation.loop import CURRENT_PROCESS
 from tests.simulation.planted_bugs import PLANTED_BUGS, plant_bug
+from tests.simulation.recorder import check_recorded_calls
 from tests.simulation.scenario import Scenario
 
 
@@ -42,14 +43,17 @@ class TraceFormatter(logging.Formatter):
         return f"{self._loop.get_true_time():9.4f} {name:<16} {super().format(record)}"
 
 
-def run_seed(seed, verbosity, bug_name):
+def run_seed(seed, verbosity, bug_name, checks_history):
     start_seconds = time.process_time()
     gc.collect()
     scenario, failure = Scenario(seed), None
     simulation = scenario.simulation
     logging.root.handlers[0].setFormatter(TraceFormatter(simulation.loop))
     try:
-        with plant_bug(bug_name) if bug_name else nullcontext():
+        with (
+            plant_bug(bug_name) if bug_name else nullcontext(),
+            check_recorded_calls(simulation) if checks_history else nullcontext(),
+        ):
             scenario.run()
     except Exception as error:
         failure = f"{type(error).__name__}: {error}"
@@ -69,7 +73,12 @@ def run_seeds(seeds, arguments):
     compile_kernels([CodecSpec()])
     gc.freeze()  # Collections between seeds need not visit Numba's objects.
     process_count = min(arguments.process_count, len(seeds))
-    run_one = partial(run_seed, verbosity=arguments.verbose, bug_name=arguments.planted_bug)
+    run_one = partial(
+        run_seed,
+        verbosity=arguments.verbose,
+        bug_name=arguments.planted_bug,
+        checks_history=arguments.check_history,
+    )
     with ProcessPoolExecutor(process_count, multiprocessing.get_context("fork")) as pool:
         for result in pool.map(run_one, seeds):
             if result.failure:
@@ -88,6 +97,7 @@ def main():
         "-v", "--verbose", action="count", default=0, help="trace the run; twice adds error replies"
     )
     parser.add_argument("--planted-bug", choices=PLANTED_BUGS, metavar="NAME", help="add this bug")
+    parser.add_argument("--check-history", action="store_true", help="add the load test's checker")
     arguments = parser.parse_args()
     if min(arguments.seed_count, arguments.process_count) < 1:
         parser.error("--seed-count and --process-count must be positive")

@@ -5,9 +5,13 @@ import os
 import subprocess
 import sys
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 
+from roundledger.client.session import Session
+from tests.simulation.checkers import ViolationError
+from tests.simulation.recorder import check_recorded_calls
 from tests.simulation.scenario import Scenario
 
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]
@@ -26,6 +30,16 @@ def run_simulator(*arguments, hash_seed=0):
 @pytest.mark.parametrize("seed", range(12))
 def test_seed_keeps_every_promise(seed):
     Scenario(seed).run()
+
+
+def test_history_checker_reports_a_bug_that_only_a_client_can_see():
+    scenario = Scenario(0)
+    with (
+        pytest.raises(ViolationError, match="min-log-index"),
+        patch.object(Session, "observe_position"),
+        check_recorded_calls(scenario.simulation),
+    ):
+        scenario.run()
 
 
 def test_seed_gives_the_same_run_in_any_process():

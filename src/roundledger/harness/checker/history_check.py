@@ -1,5 +1,7 @@
 """Runs every check on one history."""
 
+from collections.abc import Callable, Iterable, Sequence
+from functools import partial
 from pathlib import Path
 
 from roundledger.harness.checker.calls import CallChecker
@@ -14,6 +16,7 @@ from roundledger.network.runtime import count_usable_cores
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.entries import Entry
 from roundledger.protocol.errors import RoundledgerError
+from roundledger.protocol.history import Conviction
 from roundledger.protocol.manifest import verify_manifest
 from roundledger.verify.export_directory import ExportDirectory
 from roundledger.verify.replay import ReplayReport, replay_export
@@ -28,22 +31,14 @@ def check_history(directory: Path) -> list[Violation]:
         export = ExportDirectory(directory / summary.export_directory, run)
         report = _replay_export(export, log)
 
-    encoded_entries = list(history.iterate_entries(directory))
-    ledger = [decode(entry, Entry) if entry else None for entry in encoded_entries]
-    replayed_convictions = report.convictions if report else ()
-    effects = ObservedEffects(ledger, history.iterate_calls(directory), replayed_convictions)
-    timeline = Timeline(run)
-    interpreter = LedgerInterpreter(timeline, effects, log)
-    for encoded_entry, entry in zip(encoded_entries, ledger, strict=True):
-        interpreter.apply_entry(encoded_entry, entry)
-
-    _check_convictions(timeline, effects, summary, log)
-    _check_passes_of_fakes(timeline, summary, log)
-    call_checker = CallChecker(timeline, summary, log)
-    for call in history.iterate_calls(directory):
-        call_checker.check_call(call)
-    report_timeout_ms = read_plan(directory).scenario.run.nodes.replica.report_timeout_ms
-    call_checker.check_timing(report_timeout_ms)
+    timeline = check_ledger_and_calls(
+        summary,
+        list(history.iterate_entries(directory)),
+        partial(history.iterate_calls, directory),
+        report.convictions if report else (),
+        read_plan(directory).scenario.run.nodes.replica.report_timeout_ms,
+        log,
+    )
     if export and report and _compare_replay(timeline, report, log):
         check_rederived_rounds(timeline, export, set(summary.fake_headers), log)
     state = timeline.states[-1]
@@ -51,6 +46,31 @@ def check_history(directory: Path) -> list[Violation]:
     if final_round != last_round:
         log.add_violation(Check.PROGRESS, f"only {final_round} of {last_round} rounds are final")
     return log.violations
+
+
+def check_ledger_and_calls(
+    summary: history.Summary,
+    encoded_entries: Sequence[bytes],
+    iterate_calls: Callable[[], Iterable[history.Call]],
+    replayed_convictions: Iterable[Conviction],
+    report_timeout_ms: int,
+    log: ViolationLog,
+) -> Timeline:
+    """Run the checks that need no export, and return the timeline of the ledger."""
+    ledger = [decode(entry, Entry) if entry else None for entry in encoded_entries]
+    effects = ObservedEffects(ledger, iterate_calls(), replayed_convictions)
+    timeline = Timeline(verify_manifest(summary.manifest, summary.manifest.body.owner_key))
+    interpreter = LedgerInterpreter(timeline, effects, log)
+    for encoded_entry, entry in zip(encoded_entries, ledger, strict=True):
+        interpreter.apply_entry(encoded_entry, entry)
+
+    _check_convictions(timeline, effects, summary, log)
+    _check_passes_of_fakes(timeline, summary, log)
+    call_checker = CallChecker(timeline, summary, log)
+    for call in iterate_calls():
+        call_checker.check_call(call)
+    call_checker.check_timing(report_timeout_ms)
+    return timeline
 
 
 def _replay_export(export: ExportDirectory, log: ViolationLog) -> ReplayReport | None:
