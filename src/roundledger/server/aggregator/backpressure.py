@@ -10,8 +10,8 @@ from roundledger.protocol.encoding import MEBIBYTE
 from roundledger.server.waiting import ChangeNotifier
 
 MAX_BACKLOG_BYTES_PER_STRIPE = 32 * MEBIBYTE
-# An upload counts only after it is read, so waiting ones resume this many at a time.
-MAX_RESUMED_UPLOADS = 32
+# A quorum write takes about ten iterations of the event loops, so iterations have to be short.
+UPLOADS_PER_ITERATION = 12
 # A group that stores nothing must still answer its uploads, and witness their headers.
 MAX_DELAY_MS = 100
 
@@ -26,7 +26,7 @@ class WriteBacklog:
         self._byte_count = 0
         self._max_bytes = stripe_count * MAX_BACKLOG_BYTES_PER_STRIPE
         self._changes = ChangeNotifier()
-        self._permits = asyncio.Semaphore(MAX_RESUMED_UPLOADS)
+        self._permits = asyncio.Semaphore(UPLOADS_PER_ITERATION)
 
     def add_bytes(self, byte_count: int) -> None:
         self._byte_count += byte_count
@@ -37,9 +37,9 @@ class WriteBacklog:
 
     async def wait_for_capacity(self) -> None:
         """Return when the body of one more upload should be read."""
-        if self._permits.locked() or not self._has_capacity():
-            async with self._permits:
-                await self._changes.wait_until(self._has_capacity, MAX_DELAY_MS)
+        async with self._permits:
+            await self._changes.wait_until(self._has_capacity, MAX_DELAY_MS)
+            await asyncio.sleep(0)
 
     def _has_capacity(self) -> bool:
         return self._byte_count < self._max_bytes
