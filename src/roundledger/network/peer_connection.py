@@ -170,9 +170,9 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
         rest = self.get_buffer(nbytes)[payload_bytes:nbytes]
         self._consume_input(payload_bytes, rest)
 
-    def data_received(self, data: bytes) -> None:
+    def data_received(self, data: memoryview) -> None:
         """Take decrypted input from a `TlsStream`."""
-        self._consume_input(0, memoryview(data))
+        self._consume_input(0, data)
 
     def _consume_input(self, stored_bytes: int, rest: memoryview) -> None:
         """Count `stored_bytes` that are already in the current message, then parse `rest`."""

@@ -86,10 +86,13 @@ class TlsStream(asyncio.BufferedProtocol, asyncio.Transport):
             protocol.connection_lost(exc)
 
     def get_buffer(self, sizehint: int) -> memoryview:
-        if isinstance(self._protocol, PeerConnection):
-            return receive_buffer.view
-        read_bytes = len(self._protocol.get_buffer(sizehint)) if self._protocol else 0
-        return receive_buffer.view[: max(read_bytes, _MIN_READ_BYTES)]
+        if self._protocol is None:
+            return receive_buffer.view[:_MIN_READ_BYTES]
+        if isinstance(self._protocol, HttpStream):
+            return receive_buffer.view[
+                : max(len(self._protocol.get_buffer(sizehint)), _MIN_READ_BYTES)
+            ]
+        return receive_buffer.view
 
     def buffer_updated(self, nbytes: int) -> None:
         if self._protocol:
@@ -179,6 +182,6 @@ class TlsStream(asyncio.BufferedProtocol, asyncio.Transport):
             if self._outgoing.pending:
                 self._send_output()
         if byte_count:
-            protocol.data_received(bytes(plaintext[:byte_count]))
+            protocol.data_received(plaintext[:byte_count])
         if not is_open:
             self.abort()
