@@ -27,11 +27,12 @@ from roundledger.harness.fleet_messages import (
 )
 from roundledger.harness.scripted import HarnessEvent, ParticipantSpec, ScriptedParticipant
 from roundledger.network.http_transport import HttpTransport
-from roundledger.network.runtime import tune_garbage_collector
+from roundledger.network.runtime import scale_garbage_collector, tune_garbage_collector
 from roundledger.protocol.manifest import verify_manifest
 from roundledger.protocol.rpc import Transport
 
 REPORT_DELAY_SECONDS = 0.01
+CONNECTIONS_PER_PARTICIPANT = 2
 
 
 class FleetWorker:
@@ -67,6 +68,7 @@ class FleetWorker:
             case Action.START:
                 for spec in command.specs:
                     self.start_participant(spec)
+                scale_garbage_collector(CONNECTIONS_PER_PARTICIPANT * len(self._participants))
                 await asyncio.sleep(0)  # A task that is cancelled before it starts reports nothing.
             case Action.STOP:
                 for task in targets:

@@ -16,6 +16,9 @@ CGROUP_MOUNT_PATH = Path("/sys/fs/cgroup")
 # Just below the ceiling of glibc's dynamic mmap threshold; see mallopt(3).
 _MALLOC_THRESHOLD_BYTES = 31 * 1024 * 1024
 _M_ARENA_MAX = -8
+_OBJECTS_PER_REQUEST = 100
+_MIN_YOUNG_OBJECTS = 50_000
+_MAX_YOUNG_OBJECTS = 400_000
 # Work is spread over processes, so a thread pool in each BLAS would only oversubscribe the cores.
 SINGLE_THREAD_ENVIRONMENT = dict.fromkeys(
     ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS", "VECLIB_MAXIMUM_THREADS"), "1"
@@ -67,10 +70,16 @@ def raise_file_limit() -> int:
     return soft_limit
 
 
+def scale_garbage_collector(connection_count: int) -> None:
+    """Let a request on every connection fit below the threshold that starts a collection."""
+    object_count = _MIN_YOUNG_OBJECTS + _OBJECTS_PER_REQUEST * connection_count
+    gc.set_threshold(min(object_count, _MAX_YOUNG_OBJECTS), 20, 20)
+
+
 def tune_garbage_collector() -> None:
     """Call after start-up. With the default thresholds, every burst rescans all connections."""
     gc.freeze()
-    gc.set_threshold(50_000, 20, 20)
+    scale_garbage_collector(connection_count=0)
     # glibc returns freed heap memory above twice the largest mapped block freed so far, at first
     # 128 KiB, so every burst faults its pages in again. See journal/http-engine.md.
     bytes(_MALLOC_THRESHOLD_BYTES)

@@ -164,9 +164,18 @@ async def _serve_node(
             node.run(),
             peer_server.serve(peer_listener, peer_context),
             http_server.serve(http_listener, http_context),
+            _track_connection_count(http_server),
         )
     finally:
         transport.close()
+
+
+async def _track_connection_count(server: HttpServer) -> None:
+    while True:
+        await asyncio.sleep(1)
+        runtime.scale_garbage_collector(
+            int(server.collect_metrics()["roundledger_http_connections"])
+        )
 
 
 async def _run_until_signal(*coroutines: Coroutine[Any, Any, object]) -> None:
