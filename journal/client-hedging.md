@@ -46,6 +46,7 @@ Real replicas, aggregators and clients ran in the seeded simulator: five machine
   over the rest, so with 600 hosts and five replicas each survivor gets 30 new connections.
 
 A round costs a host three requests: one poll, one delta read and one upload that waits for acceptance.
+A small model's delta has since been [attached to the poll's reply](round-control-path.md).
 
 ## Limits
 
