@@ -57,6 +57,17 @@ AMD EPYC virtual machine. All have the aggregator of commit `2550284`. CPU times
 A delta read used to reveal a silent aggregator before the upload did. The 28 machine failures of
 [the hedging experiment](client-hedging.md), repeated in the simulator, still lose none of 1,120 slots.
 
+## The garbage collector
+
+With 6,000 hosts, the requests in flight exceeded the threshold of 50,000 young objects in almost
+every round. Each collection freed fewer than 100 objects, and stalled an aggregator for 60 to 90 ms,
+the leader for 80 to 100 ms and a host process for 150 ms. The threshold now grows by 100 objects per
+connection, up to 400,000. The price is that cyclic garbage can grow as much before it is freed.
+
+In three rounds with 4 KB updates, no process then collected. In one run each on the busy machine,
+the hosts' CPU time per round fell from 7.8 to 6.4 s and the servers' from 10.6 to 10.0 s. The median
+round, 2.19 against 2.06 s, is within the noise.
+
 ## TLS
 
 Clients logged `Future exception was never retrieved`. Neither a reset nor a cancellation alone
@@ -71,7 +82,8 @@ message is encrypted with one call instead of two per record.
 | Resident memory, MiB | 199, 201, 201 | 126, 127, 126 |
 
 Rounds with TLS hardly changed: 0.42, 0.35, 0.44 s at commit `2550284` against 0.41, 0.45, 0.43 s at
-`80abe73`. A third of an aggregator's event loop is then encryption and its socket calls.
+`80abe73`. A third of an aggregator's event loop is then encryption and its socket calls. One more
+copy of the plaintext was removed afterwards, and not timed.
 
 ## Not built
 
