@@ -87,7 +87,7 @@ cores, while other work used the other 16. That work moved the CPU time of equal
 
 | Change | Measure | Before | After |
 |---|---|---|---|
-| 6. A verdict waits for the seal | Cost of the open round, one run each with 300 and with 600 hosts | About 1.4 s and 1.6 s: its age when the verdict was ready | 0.93 s and 1.55 s |
+| 6. A verdict waits for the seal | Cost of the open round, one run each with 300 and with 600 hosts | Estimated 1.4 s and 1.6 s: its age at the challenge, plus a game | 0.93 s and 1.55 s |
 | 7. Early substitutes | Four re-derived rounds, alternating | 3.48, 4.01, 4.18 s | 3.60, 3.92, 3.63 s |
 | 8. Proxies without a queue | Their CPU time per re-derived round, seven rounds each | 1.3 to 1.7 s | 0.7 to 1.0 s |
 
