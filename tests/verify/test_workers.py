@@ -41,6 +41,11 @@ def test_workers_reproduce_the_run(split_export, setup):
     assert run_replay(split_export, setup) == f"{replay_export(split_export)}\n"
 
 
+def test_workers_ignore_the_default_socket_timeout(split_export):
+    setup = f"import socket; socket.setdefaulttimeout(0); {START_THREAD}"
+    assert run_replay(split_export, setup) == f"{replay_export(split_export)}\n"
+
+
 def test_workers_report_a_fake(split_export):
     assert f"host {LATE_CHEATER}: executor 2" in run_replay(split_export, reexecute=True)
 

@@ -86,6 +86,8 @@ class JobRunner:
             self.context.load_kernels(self._reexecute)
         pairs = [socket.socketpair() for _ in range(self._process_count)]
         own_sockets, worker_sockets = zip(*pairs, strict=True)
+        for item in own_sockets + worker_sockets:
+            item.setblocking(True)  # The caller may have used socket.setdefaulttimeout.
         # A plug-in program may have started threads meanwhile.
         if _is_fork_safe():
             start_workers = partial(_start_workers, self.context, worker_sockets)
