@@ -76,6 +76,12 @@ def test_any_changed_or_missing_file_is_named(export_copy):
         path.write_bytes(original)
 
 
+def test_replay_of_an_interrupted_export_names_the_remedy(export_copy):
+    open_export(export_copy, None).certificate_path.unlink()
+    with pytest.raises(VerificationError, match="incomplete; repeat `roundledger export`"):
+        replay_export(export_copy)
+
+
 def test_swapped_updates_fail_although_their_sum_is_right(export_copy):
     path = open_export(export_copy, None).get_updates_path(3, 0)
     data = path.read_bytes()

@@ -118,6 +118,10 @@ class ExportDirectory:
 
     def read_certificate(self) -> VerifiedCertificate:
         with label_errors(self.certificate_path):
+            if not self.certificate_path.exists():
+                raise VerificationError(
+                    "it is missing, so the export is incomplete; repeat `roundledger export`"
+                )
             evidence = read_proof_file(self.certificate_path)
             if (
                 not isinstance(evidence, CertificateEvidence)
