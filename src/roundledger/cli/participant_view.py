@@ -39,6 +39,7 @@ class ParticipantView:
         self._status = self._console.status(self._activity, refresh_per_second=4)
         self._progress = ProgressChanged(0, None, 0, 0, is_revoked=False, waiting_for=None)
         self._passed_audit_count = 0
+        self._last_audited_round = 0
         self._challenge_count = 0
         self._last_failure_time = -math.inf
 
@@ -71,8 +72,8 @@ class ParticipantView:
                     f"{self._format_slot(slot)}: {message} {self._format_totals()}", style
                 )
                 self._activity = self._describe_wait()
-            case events.AuditPassed():
-                self._passed_audit_count += 1
+            case events.AuditPassed(slot):
+                self._show_passed_audit(slot)
             case events.ChallengeOpened(header):
                 self._challenge_count += 1
                 self._print_line(f"{self._format_slot(header.slot)}: challenged", "yellow")
@@ -107,6 +108,13 @@ class ParticipantView:
         if progress.waiting_for not in (None, previous.waiting_for):
             self._print_line(f"waiting: {progress.waiting_for}", "dim")
         self._activity = self._describe_wait()
+
+    def _show_passed_audit(self, slot: Slot) -> None:
+        """Print at most one line per round, because an auditor can pass hundreds in each."""
+        self._passed_audit_count += 1
+        if slot.round_number > self._last_audited_round:
+            self._last_audited_round = slot.round_number
+            self._print_line(f"{self._format_slot(slot)}: audit passed {self._format_totals()}")
 
     def _show_failure(self, message: str) -> None:
         self._activity = f"retrying: {message}"
