@@ -49,6 +49,22 @@ per round, 0.244 at 3 and 0.219 at 3.1. The likely reason is that audits without
 at seals. At 2.6, three seeds agree within 4% on every figure. The model is still about 15%
 optimistic at that one point.
 
+## Repetition
+
+The tests with processes or sockets (213 to 258, as tests were added) ran repeatedly:
+
+| Cores | Test processes | Runs | Failures |
+|---|---|---|---|
+| 7, shared with other work | 3 | 3 | None |
+| 3, shared with other work | 6 | 2 | Three scenarios, and the demo twice |
+| The same, after the two fixes below | 6 | 2 | None |
+| 16, otherwise idle, after the fixes | 28 | 3 | None |
+
+On starved cores, only the cheater made a deadline. Its conviction emptied that round, and the load
+test crashed on the export's missing file of updates. That was a defect of the harness, and a test
+now forces it. The demo failed on every schedule, because replay accepted a missing snapshot. Five
+clean runs cannot show a failure rate below 1%; that rests on the reading.
+
 ## What remains
 
 - A simulated test is a function of the code, so it cannot fail by chance, but an unrelated commit can
