@@ -28,7 +28,8 @@ so a slow peer does not accumulate abandoned copies.
 | 20 MB | 0.93 (0.88-0.94) | 0.60 (0.42-0.65) |
 
 With TLS, one process misses 1 GB/s, because encryption runs on the event loop's core. A machine that
-needs more runs several aggregators. Encoding copies a message once, and receiving copies it twice.
+needs more runs several aggregators. Encoding copied a message once, and receiving copied it twice.
+[The upload path](upload-path.md) later removed the receiver's copies and moved relays to threads.
 
 ## Wrong guesses
 

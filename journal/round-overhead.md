@@ -83,6 +83,8 @@ alternate, so whether concurrent screens cost time at that size is open.
 Not built: carrying the next delta in the reply to an upload, which would save at most a fifth of
 the event loop, and several receiving processes per aggregator, which the target needs.
 
+[The upload path](upload-path.md) continues from here, and bounds the gain of receiving processes.
+
 ## Relaying against uploading to each copy
 
 `experiments/direct_uploads.patch`, written for commit `b4304e4`, makes each host send its update to
