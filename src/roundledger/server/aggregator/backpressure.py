@@ -5,8 +5,10 @@ See journal/upload-path.md.
 """
 
 import asyncio
+from weakref import WeakValueDictionary
 
 from roundledger.protocol.encoding import MEBIBYTE
+from roundledger.protocol.rpc import caller_address
 from roundledger.server.waiting import ChangeNotifier
 
 MAX_BACKLOG_BYTES_PER_STRIPE = 32 * MEBIBYTE
@@ -27,6 +29,8 @@ class WriteBacklog:
         self._max_bytes = stripe_count * MAX_BACKLOG_BYTES_PER_STRIPE
         self._changes = ChangeNotifier()
         self._permits = asyncio.Semaphore(UPLOADS_PER_ITERATION)
+        # Waiting uploads are unauthenticated, so one address must not fill the queue of `_permits`.
+        self._address_permits: WeakValueDictionary[str, asyncio.Semaphore] = WeakValueDictionary()
 
     def add_bytes(self, byte_count: int) -> None:
         self._byte_count += byte_count
@@ -37,7 +41,10 @@ class WriteBacklog:
 
     async def wait_for_capacity(self) -> None:
         """Return when the body of one more upload should be read."""
-        async with self._permits:
+        address_permits = self._address_permits.setdefault(
+            caller_address.get(), asyncio.Semaphore(UPLOADS_PER_ITERATION)
+        )
+        async with address_permits, self._permits:
             await self._changes.wait_until(self._has_capacity, MAX_DELAY_MS)
             await asyncio.sleep(0)
 

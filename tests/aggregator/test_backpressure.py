@@ -1,0 +1,18 @@
+import asyncio
+
+from roundledger.protocol.rpc import caller_address
+from roundledger.server.aggregator.backpressure import UPLOADS_PER_ITERATION, WriteBacklog
+from tests.aggregator.cluster import run_simulated
+
+
+@run_simulated
+async def test_an_upload_passes_the_queued_uploads_of_another_address():
+    backlog, addresses = WriteBacklog(stripe_count=1), []
+
+    async def admit_upload(address):
+        caller_address.set(address)
+        await backlog.wait_for_capacity()
+        addresses.append(address)
+
+    await asyncio.gather(*map(admit_upload, ["busy"] * 1000 + ["other"]))
+    assert addresses.index("other") <= 2 * UPLOADS_PER_ITERATION
