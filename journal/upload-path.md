@@ -72,7 +72,32 @@ With 6,000 hosts, the event loop fell from 1.71 to 1.37 s, and the round only fr
 The loop and the disk (1.1 to 1.4 s) are now each busy for about two thirds of a round. A member
 writes and syncs one batch at a time; overlapping the two, and direct I/O, were not tried.
 
-## A failure
+## Pacing trades time for memory
+
+The row with 12 requests per iteration changed the scheduler of every node. Pacing only uploads, in
+`backpressure.py`, did not repeat its gain:
+
+| Variant | 600 hosts, s | Servers, MB |
+|---|---|---|
+| Uploads wait only at a full backlog (`e1ff81a`) | 0.26, 0.27, 0.25 | 1,161, 1,170, 1,209 |
+| 12 uploads per iteration (chosen) | 0.28, 0.27, 0.29 | 1,110, 1,141, 1,126 |
+
+Each paced run directly followed a large run, which may have slowed it. Pacing stays for its memory.
+Unpaced, two rounds of 6,000 hosts already took 1,855 MB, against a target of 2,094 MB.
+
+| Hosts | Variant | Rounds | Median, s | Worst, s | Servers, MB |
+|---|---|---|---|---|---|
+| 6,000 | Paced, two runs | 5 | 2.37, 2.22 | 2.79 | 1,820, 1,659 |
+| 10,000 | Paced | 3 | 4.04 | 4.59 | 1,959 |
+| 10,000 | Unpaced, on another machine | 3 | 3.40 | 6.82 | 2,360 |
+
+Runs of two rounds end before the audits reach their steady rate, so they understate a round.
+
+## Failures
+
+Pacing first used one queue for all clients, ahead of authentication, so an upload could wait behind
+a thousand requests of one anonymous address. Each address now has at most 12 requests in that
+queue. The figures above predate this change.
 
 The first threaded sender left up to 1 MiB unsent in the kernel, where its progress is invisible.
 On a link of 500 KB/s, every large batch then timed out. The limit is now one fragment of 256 KiB,
