@@ -223,3 +223,23 @@ def test_polls_and_status_say_why_the_run_waits():
         assert (duties.is_run_complete, duties.credited_round_count) == (True, 2)
 
     cluster.run_scenario(run_scenario)
+
+
+def test_polls_say_why_a_sealed_round_is_not_committed():
+    cluster = ReplicaCluster()
+
+    async def run_scenario():
+        def isolate_aggregators(outcome):
+            if isinstance(outcome.command, entries.Seal):
+                cluster.isolate_nodes(["aggregator-1", "aggregator-2"])
+
+        for aggregator in cluster.aggregators:
+            aggregator.follower.entry_listeners.append(isolate_aggregators)
+        await wait_until(lambda: cluster.state.open_round)
+        await cluster.upload_headers(map(cluster.build_header, HOSTS))
+        await asyncio.sleep(30)
+        assert cluster.state.current_round.is_sealed
+        duties = await cluster.call_node("replica-0", POLL_DUTIES, cluster.build_poll(0))
+        assert "waiting for aggregator-1, aggregator-2" in duties.waiting_for
+
+    cluster.run_scenario(run_scenario)

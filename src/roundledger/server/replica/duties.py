@@ -119,7 +119,7 @@ class DutyService:
 
     def _describe_delay(self) -> str | None:
         blocker = self._applier.memoize("open_blocker", lambda: find_open_blocker(self._state))
-        blocker = blocker or self._liveness.view.round_blocker
+        blocker = self._liveness.view.round_blocker or blocker
         return blocker.message if blocker else None
 
     def _build_duties(self, index: int, held_digest: Digest | None) -> Duties:
