@@ -35,8 +35,10 @@ Each of these faults passed the test suite, and was reproduced before it was fix
 | The S3 client cut each read at 4 MiB. A larger delta never matched its read-back, so no round was archived | The in-memory archive had no limit | The caller passes the limit, and both archives apply it |
 | A relay thread left 1 MiB unsent in the kernel, where it shows no progress. At 500 KB/s, a 3 MB batch timed out after 2 s; the multiplexed connection delivered it | Capped links were tested only on that connection | At most one fragment of 256 KiB stays unsent |
 | Parallel replay authenticated the chain last. It refused all of 1,091 edited ledgers, but reported 33 as a false signature or an unknown participant of the run | Edited files failed their checksum first | After any error, the chain is checked and reported first |
+| Upload pacing put every upload in one queue before authentication, so an upload waited behind all 1,000 requests of another address | The benchmark's hosts share one address | Each address has at most twelve in that queue |
+| Duties said "round 1 is sealed" while the commit waited for lost aggregators | Only status was tested in that state | The leader's reason comes first, as in status |
 
-Two of the four come from a second implementation that lacked a limit of the first.
+Two of these come from a second implementation that lacked a limit of the first.
 
 The new code relies on two properties of its libraries, and both hold. Without `read_ahead`, OpenSSL takes
 one record at a time from a BIO, so connections can share one. uvloop's TLS layer fills the buffer of one

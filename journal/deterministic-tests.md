@@ -69,7 +69,9 @@ clean runs cannot show a failure rate below 1%; that rests on the reading.
 
 - A simulated test is a function of the code, so it cannot fail by chance, but an unrelated commit can
   change its schedule. The lossy-network test of `tests/client/test_participant.py` expects an exact
-  lineage that 2 of 14 seeds do not give.
+  lineage that 5 of 45 seeds do not give. Only its paused host differs; the other two lost none of their
+  720 slots. Twice its upload was lost just as the pause began, and twice the test resumed it too late for
+  a retry. Once its first poll after the pause was lost, and it waited out a deadline from before the pause.
 - Some socket tests have timeouts of 1 to 4 s as their subject. A stall of the test's process for that
   long can fail them.
 - Certificate serial numbers and handshake nonces in fuzzed inputs are fresh.

@@ -1,6 +1,8 @@
 """Large requests, which threads send on connections of their own."""
 
 import asyncio
+import socket
+import threading
 
 import pytest
 import uvloop
@@ -11,6 +13,7 @@ from roundledger.network.peer_bulk import (
     MIN_BULK_REQUEST_BYTES,
     BulkConnection,
 )
+from roundledger.network.peer_connection import FRAGMENT_BYTES
 from roundledger.protocol.digests import hash_values
 from roundledger.protocol.encoding import BulkMessage
 from roundledger.protocol.replies import NotFoundError, UnavailableError
@@ -88,6 +91,22 @@ def test_pings_do_not_extend_the_timeout(run_scenario):
             await fixture.call(HASH_BATCH, build_batch(is_gated=True), timeout_ms=800)
 
     run_scenario(scenario)
+
+
+def test_kernel_holds_at_most_one_unsent_fragment(run_scenario, monkeypatch):
+    """Those bytes show no progress, so more of them would time out a call on a slow link."""
+    set_option, limits = socket.socket.setsockopt, []
+
+    def record_option(connection, level, name, value):
+        is_bulk = threading.current_thread() is not loop_thread
+        if is_bulk and (level, name) == (socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT):
+            limits.append(value)
+        set_option(connection, level, name, value)
+
+    loop_thread = threading.current_thread()
+    monkeypatch.setattr(socket.socket, "setsockopt", record_option)
+    run_scenario(lambda fixture: fixture.call(HASH_BATCH, build_batch()))
+    assert limits and max(limits) <= FRAGMENT_BYTES
 
 
 def test_slow_transfer_outlasts_its_timeout():
