@@ -77,6 +77,33 @@ adopted. In a 90 s round, only an outage in the last seconds has this effect.
 **uvloop logs a harmless traceback** (`Fatal error on SSL protocol`) in the load test's client processes,
 1 to 128 times per run, about connections that are already closed.
 
+## An overload that sustained itself
+
+The [second independent check](independent-check.md) ran `separate-rollbacks.toml` on three replicas, with
+one machine destroyed. Rounds 6 to 23 and 51 to 90 held 11 to 156 of about 500 contributions, although no
+new fault hit the last 40. Goodput was 0.15, and no promise was broken.
+
+The history showed a cycle. A slow aggregator makes a host hedge, and the end of the round cancels its
+attempts. Each cancellation closed a connection, so the next round began with new TLS handshakes at 4 ms
+each. The server also stopped reading a connection once its ClientHello was queued. It therefore missed
+that the client had left, computed the handshake anyway, and counted the connection against its limit.
+
+To compare fixes, one of three 2-core machines was frozen around round 4, and the other two aggregators
+restarted on one core each, which they shared with a low-priority busy loop. Each variant ran once on each
+of four sets of machines, in rotation. About 530 hosts are in time for a round.
+
+| Variant | Mean contributions of rounds 1 to 13 | Round 13 |
+|---|---|---|
+| Unchanged | 107, 122, 184, 290 | 55, 88, 459, 526 |
+| The server keeps reading a queued handshake | 153, 193, 373, 412 | 3, 93, 329, 516 |
+| That, and the client drains the response to a cancelled request (chosen) | 284, 289, 350, 360 | 516, 517, 522, 526 |
+| Both, and a handshake outlives its call (`experiments/persistent_handshakes.patch`) | 168, 220, 236, 327 | 429, 499, 514, 534 |
+
+The last addition was the first guess, and it is worse. A likely reason is that every queued handshake is
+then computed, and lets another late request into the queue. Recovery still takes four to eight rounds of
+3 s. With half a core per aggregator, neither the old code nor the variants without draining recovered, in
+one run each. Nothing sheds uploads that can no longer make their deadline, so servers need headroom.
+
 ## Following the operations page
 
 A script ran the blocks of `docs/operations.md` on five more machines. It differed from the page in that

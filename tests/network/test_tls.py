@@ -10,6 +10,7 @@ import pytest
 import uvloop
 
 from roundledger.network.certificates import RunAuthority
+from roundledger.network.http_client import MAX_DRAINED_BYTES
 from roundledger.network.http_transport import HttpTransport
 from roundledger.network.peer_transport import PeerTransport
 from roundledger.network.settings import PeerSettings
@@ -20,6 +21,7 @@ from roundledger.network.tls import (
     get_client_context,
     normalize_url,
 )
+from roundledger.network.tls_stream import TlsStream
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.replies import UnavailableError
 from tests.network.support import (
@@ -31,6 +33,7 @@ from tests.network.support import (
     Echo,
     build_identity,
     start_http,
+    wait_until,
 )
 from tests.support.runs import derive_key
 
@@ -161,4 +164,41 @@ def test_damaged_and_incomplete_records_affect_no_other_connection(tmp_path):
                 await asyncio.to_thread(send_ciphertext, fixture.port, ciphertext)
                 assert await fixture.call(ECHO, request) == request
 
+    asyncio.run(scenario())
+
+
+@pytest.mark.parametrize("reply_bytes", [100_000, 2 * MAX_DRAINED_BYTES])
+def test_cancelled_call_keeps_its_connection_if_the_reply_is_small(tmp_path, reply_bytes):
+    async def scenario():
+        async with start_http(build_context(tmp_path, RunAuthority(RUN_ID, OWNER_SEED))) as fixture:
+            call = asyncio.create_task(fixture.call(ECHO, Echo(bytes(reply_bytes), is_gated=True)))
+            await wait_until(lambda: fixture.service.request_count)
+            [pool] = fixture.transport._pools.values()
+            [connection] = pool._open_connections
+            call.cancel()
+            await asyncio.wait([call])
+            fixture.service.gate.set()
+            await wait_until(lambda: not pool._drain_tasks)
+            assert await fixture.call(ECHO, Echo(b"next")) == Echo(b"next")
+            assert (pool._open_connections == {connection}) == (reply_bytes < MAX_DRAINED_BYTES)
+
+    asyncio.run(scenario())
+
+
+def test_server_notices_a_client_that_leaves_before_its_handshake(tmp_path, monkeypatch):
+    queued_streams = []
+
+    async def wait_behind_backlog(stream, *_):
+        await stream._has_handshake_input.wait()
+        queued_streams.append(stream)
+        await asyncio.Future()
+
+    async def scenario():
+        async with start_http(build_context(tmp_path, RunAuthority(RUN_ID, OWNER_SEED))) as fixture:
+            call = asyncio.create_task(fixture.call(ECHO, Echo()))
+            await wait_until(lambda: queued_streams)
+            call.cancel()
+            await wait_until(queued_streams[0].is_closing)
+
+    monkeypatch.setattr(TlsStream, "complete_handshake", wait_behind_backlog)
     asyncio.run(scenario())

@@ -4,6 +4,7 @@ import asyncio
 import socket
 import ssl
 import sys
+from contextlib import suppress
 from functools import partial
 from http import HTTPStatus
 from urllib.parse import quote, urlsplit
@@ -24,6 +25,9 @@ BUFFER_BYTES = 64 * 1024
 MAX_IDLE_SECONDS = 840
 # RFC 8305: the head start of one address of a host name before the next is tried as well.
 _CONNECTION_ATTEMPT_DELAY_SECONDS = 0.25
+# The response to a cancelled request is awaited within these limits.
+MAX_DRAINED_BYTES = 256 * 1024
+DRAIN_TIMEOUT_SECONDS = 10
 KEEPALIVE_INTERVAL_SECONDS = 3
 if sys.platform == "darwin":
     _TCP_KEEPIDLE = socket.TCP_KEEPALIVE
@@ -74,6 +78,7 @@ class ConnectionPool:
         self._open_connections: set[ServerConnection] = set()
         # With the time after which each is no longer used, the most recent last.
         self._idle_connections: list[tuple[ServerConnection, float]] = []
+        self._drain_tasks: set[asyncio.Task[None]] = set()
 
     def take_idle_connection(self) -> ServerConnection | None:
         while self._idle_connections:
@@ -86,6 +91,19 @@ class ConnectionPool:
 
     def add_idle_connection(self, connection: ServerConnection) -> None:
         self._idle_connections.append((connection, connection.loop.time() + MAX_IDLE_SECONDS))
+
+    def drain_connection(self, connection: ServerConnection) -> None:
+        """Reuse a TLS connection after the response to its cancelled request.
+
+        An overloaded server makes clients cancel, and their new handshakes would sustain the
+        overload. See journal/separate-machines.md.
+        """
+        if self._tls_context is None:
+            connection.transport.abort()
+            return
+        task = connection.loop.create_task(self._discard_response(connection))
+        self._drain_tasks.add(task)
+        task.add_done_callback(self._drain_tasks.discard)
 
     async def open_connection(self) -> ServerConnection:
         loop = asyncio.get_running_loop()
@@ -110,8 +128,22 @@ class ConnectionPool:
         return connection
 
     def close(self) -> None:
+        for task in self._drain_tasks:
+            task.cancel()
         for connection in list(self._open_connections):
             connection.transport.abort()
+
+    async def _discard_response(self, connection: ServerConnection) -> None:
+        byte_count = 0
+        with suppress(OSError):
+            async with asyncio.timeout(DRAIN_TIMEOUT_SECONDS):
+                await connection.wait_for_head()
+                while byte_count <= MAX_DRAINED_BYTES:
+                    if not (chunks := await connection.read_chunks(BUFFER_BYTES)):
+                        self.add_idle_connection(connection)
+                        return
+                    byte_count += sum(map(len, chunks))
+        connection.transport.abort()
 
 
 class Exchange:
@@ -169,12 +201,14 @@ class Exchange:
                 await self._record_progress(byte_count, limit)
         return b"".join(body)
 
-    def release_connection(self) -> None:
+    def release_connection(self, *, may_drain: bool) -> None:
         """Keep the connection only if both messages are complete, so no reply is misattributed."""
         if not self._is_connected:
             return
         if self._is_request_sent and self._connection.is_complete and self._connection.is_reusable:
             self._pool.add_idle_connection(self._connection)
+        elif self._is_request_sent and may_drain:
+            self._pool.drain_connection(self._connection)
         else:
             self._connection.transport.abort()
 

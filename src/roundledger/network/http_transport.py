@@ -86,7 +86,7 @@ class HttpTransport:
             raise UnavailableError(f"the URL of node {node_name!r} is unknown")
         if base_url not in self._pools:
             self._pools[base_url] = ConnectionPool(base_url, self._trust)
-        exchange = Exchange(self._pools[base_url], timeout_ms)
+        exchange, may_drain = Exchange(self._pools[base_url], timeout_ms), False
         try:
             async with exchange.timeout:
                 await exchange.send_request(*_build_request(route, request), self._upload_limit)
@@ -97,8 +97,11 @@ class HttpTransport:
             raise UnavailableError(
                 f"{node_name} at {base_url}: {exchange.describe_failure(error)}"
             ) from error
+        except asyncio.CancelledError:
+            may_drain = self._download_limit is None  # Drained bytes would bypass the limit.
+            raise
         finally:
-            exchange.release_connection()
+            exchange.release_connection(may_drain=may_drain)
 
     async def _read_reply(self, exchange: Exchange, reply_type: type[ReplyT]) -> ReplyT:
         if not exchange.get_header(b"content-type").startswith(MESSAGEPACK_TYPE):

@@ -21,6 +21,8 @@ from roundledger.protocol.encoding import Buffer
 RECORD_BYTES = 16 * 1024
 # With room for the framing, and for a request head in a record of its own.
 _MIN_READ_BYTES = RECORD_BYTES + 1024
+# Reading pauses at this much input for a handshake. An ordinary ClientHello has less.
+_MAX_HELLO_BYTES = 4096
 
 StreamProtocol = PeerConnection | HttpStream[Any]
 
@@ -99,7 +101,9 @@ class TlsStream(asyncio.BufferedProtocol, asyncio.Transport):
             self._decrypt_input(self._protocol, receive_buffer.view[:nbytes])
         else:
             self._handshake_input += receive_buffer.view[:nbytes]
-            self._transport.pause_reading()
+            # Only a reading transport notices that the client gave up before its turn.
+            if len(self._handshake_input) >= _MAX_HELLO_BYTES:
+                self._transport.pause_reading()
             self._has_handshake_input.set()
 
     def pause_writing(self) -> None:
