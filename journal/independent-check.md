@@ -6,6 +6,7 @@ Most tests came from the author of the code under test. This check started again
 promises, the README and `docs/`, and was made by a model that had written none of the code. For each
 promise it asked what compares it with a record of the clients' requests and replies. It then read
 the ledger and the servers for ways to break one, and aimed new scenarios at them.
+[A second check](#the-second-check) repeated that on the final code.
 
 ## Promises and their checks
 
@@ -128,3 +129,83 @@ Clients under TLS also log `Future exception was never retrieved` for reset conn
 
 One hazard was seen by reading: a full disk delayed the rounds that coverage audits waited for.
 [Retention](aggregator-retention.md#a-disk-that-is-smaller-than-the-finality-lag) has its test and fix.
+
+## The second check
+
+The upload path, duties, substitutes, the archive and replay changed after the first check. Another model
+that had written none of the code listed the promises again, before it read the sections above. The
+table at the top covered its list except for these. Each new check fires on a doctored history.
+
+| Promise | Check |
+|---|---|
+| A node never answers from an older state than before. The old check needed a record of the faults, so it did nothing on separate machines | `catch-up` |
+| `not_found` is true for weights, deltas and updates too | `error-meaning` |
+| Updates are readable only as the sealed set of a commit | `immutable-object` |
+| An attached delta applies to the weights that the host holds; audits and disputes name their slot's base | `single-state` |
+| A host stays eligible for its own slot, also once it has a substitute | `honest-work-kept` |
+| A substitute only recomputes work that was accepted before | `contribution-set` |
+| Clones, retries and restarts send one header, answered or not | `honest-not-convicted` |
+| An upload's `min_log_index` covers the opening of its round | `min-log-index` |
+| No honest auditor or referee passes a fake; no round summary overstates re-execution | `required-audits` |
+| An assignment does not overstate its remaining time; `is_run_complete` is true | `round-deadline`, `final-round` |
+
+The new scenarios are `substitutes`, `upload-bursts`, `compound-faults` and `separate-rollbacks`. The
+adapter between the simulator and the history checker found a wrong reply in both checks, so it is now
+the simulator's option `--check-history`.
+
+### Found at commit 7e11a40
+
+That commit had 32 load tests on single machines, four on separate machines and 4,000 simulator seeds.
+
+| Finding | Cause | Fix |
+|---|---|---|
+| An aggregator answered `not_found` for weights of the current lineage, final ones included, in 6 seeds | It rebuilds old weights by walking back from the head. A rollback removed a round of that walk, and that round's error became the answer | It answers `unavailable`. `tests/aggregator/test_rebuilds.py` forces the rollback |
+| Goodput stayed near a tenth for 40 rounds without a fault | [TLS handshakes sustained an overload](separate-machines.md#an-overload-that-sustained-itself) | Cancelled calls keep their connections, and servers notice clients that have left |
+| A false report of a missing repeat, in 6 seeds | The checker took a duplicate of the first pass for the end of the repeat's assignment | It ignores the duplicate |
+| One fault of `substitutes.toml` never started | It waited for a rollback to a round that no conviction reaches | It waits for the third rollback |
+
+### Repeated at commit d8054fb, after the last fix
+
+All seeds were new.
+
+| Runs | Result |
+|---|---|
+| 16 scenario files at full size, with five and with three replicas, each on an 8-core machine | No violation, and every fault started |
+| `upload-bursts`, `substitutes` and `compound-faults` once on 16 cores | No violation in the first two. The third finished its rounds, but a time limit stopped its check |
+| Four runs on separate machines | No violation or crash, and every node served its whole copy |
+| Simulator seeds 3,000,000 to 3,020,799, and 3,100,000 to 3,102,999 with ten times the reads | None failed the simulator's checkers. The history checker made seven false reports |
+
+`goodput.toml` was left out, because it writes more than those machines' disks hold.
+
+The separate machines had 600 hosts, 400 readers, TLS and 2-core servers. Three runs archived to a
+SeaweedFS server. All four met the same faults within five minutes, and two had lost a machine first.
+
+- Loss, delay, reordering and duplication on the links of servers and of clients; a slow and a full disk.
+- Two-way, partial and one-way partitions.
+- Power loss of a minority during uploads, and of a majority, of which one returned with an old disk.
+- Power loss of all, three times: alone, within a partition, and during uploads with one disk wiped.
+
+| Scenario | Replicas | Checked calls | Rollbacks | Due slots lost | Goodput | Fakes finalized |
+|---|---|---|---|---|---|---|
+| `separate-rollbacks` | 5 | 1,059,874 | 11 | 4.9% | 0.48 | 4 |
+| `separate-machines` | 3 | 578,209 | 4 | 0.2% | 0.82 | 0 |
+| `separate-rollbacks` | 5, one destroyed | 1,117,613 | 10 | 3.6% | 0.46 | 0 |
+| `separate-rollbacks` | 3, one destroyed | 1,297,181 | 10 | 13.3% | 0.38 | 0 |
+
+The last row lost 67.6% before the TLS fix, on other machines.
+
+The four fakes were a substitute's that computes its own slots honestly, so coverage passes it. It was
+convicted later. That is the timed cheater of the threat model, but a fast host is appointed first and
+can fake several slots of one round. One run of `substitutes` finalized seven fakes, and one of
+`collusion` finalized one. Both have such a substitute; their histories were clean and were not kept.
+
+The false reports were traced and left, because exempting them would loosen checks.
+
+| Seeds | Report | Why the system was right |
+|---|---|---|
+| 3001697, 3011739, 3101790 | Ledger time gained just over 1 s | The simulator stepped the leader's monotonic clock many times, and each step may count 0.2 s |
+| 3001300, 3009161, 3016779 | `invalid` for an honest challenge of the auditor's choice | A rollback had removed the header from the lineage while the challenge waited |
+| 3020393 | A sample audit was not drawn | A later rollback restored the round's base. The same header was accepted again, and the checker keeps only its last draw |
+
+Still not checked against a history: the table of the first check, except that the archive now ran under
+load. Recovering a group that lost every disk was not part of these runs.
