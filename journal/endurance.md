@@ -43,3 +43,35 @@ A run on a shared machine was stopped at round 4,400, after 40 minutes. By then 
 111 s to become ready, and its aggregator had copied only 66 of 712 MB some 130 s after the wipe.
 Replica 0 had 89, 96, 98 and 99 MB at rounds 1,000 to 4,000. The other two aggregators held 712 MB
 each, for about 680 MB of updates.
+
+## Copying old rounds
+
+To copy a round, the aggregator first fetched its 600 headers, for which a replica scanned its log and
+built a Merkle tree, one round at a time. The copy needs only the commit, because it is verified by its
+sum. It now reads the round's summary, and copies up to eight rounds at once. The batch doubles after a
+success and returns to one after a failure, since a nearly full disk may hold only one temporary file.
+
+At round 4,400 the wiped aggregator had 325 of 680 MB, against 66 of 712 MB before. That is one
+observation each, and the two changes were measured only together.
+
+## The full run
+
+On six cores a round took 0.65 s, and on ten 0.49 s. The run was moved to ten after round 200.
+
+| Round | Replica 0, MB | Aggregator 0, MB | All servers, MB | Replica's restart, s | Import, s |
+|---|---|---|---|---|---|
+| 1,000 | 82.5 | 208.8 | 998 | 0.86 | 0.60 |
+| 2,000 | 94.2 | 213.5 | 1,001 | 0.99 | 0.74 |
+| 3,000 | 98.3 | 220.7 | 1,032 | 1.02 | 0.75 |
+| 4,000 | 99.5 | 223.9 | 1,040 | 1.18 | 0.71 |
+| 5,000 | 100.0 | 226.2 | 1,045 | 0.64 | 0.40 |
+| 6,000 | 101.4 | 227.7 | 1,055 | 0.97 | 0.65 |
+| 7,000 | 102.4 | 230.5 | 1,060 | 0.84 | 0.63 |
+| 8,000 | 102.9 | 230.6 | 1,059 | 1.00 | 0.80 |
+| 9,000 | 103.0 | 230.7 | 1,055 | 0.99 | 0.62 |
+| 10,000 | 104.3 | 230.9 | 1,056 | 1.07 | 0.79 |
+
+Replica 0 gained 8 MB directly after the first measurement's restarts, and most of the rest while the
+wiped machine caught up. The likely causes are its cache of 16 final rounds, which nothing fills until
+an aggregator restarts, and the heap's peak while it serves a whole log. Both are bounded, but neither
+was isolated. Restart times follow the import time, which depends on the machine's other load.
