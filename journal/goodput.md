@@ -130,3 +130,19 @@ due slot was lost. Two such convictions give 300 / 312.8 = 0.959.
 
 A re-derived round of 600 hosts uses about 22 CPU seconds, of which the hosts take 9.7. On 32 cores
 that is a floor of 0.7 s, and 0.3 s if nothing but the hosts shared them.
+
+## The full benchmark, before and after
+
+Three alternating runs each, on 32 cores that had priority on their host.
+
+| | Before (80abe73) | After (17278b9) |
+|---|---|---|
+| Goodput | 0.9596, 0.9589, 0.9595 | 0.9645, 0.9615, 0.9662 |
+| Due slots lost | 0, 0, 0 | 1, 1, 0 |
+| Turnaround p99 outside faults, s | 0.37, 0.19, 0.17 | 0.10, 0.15, 0.14 |
+| Rollbacks, s | 4.7 to 5.2 | 3.7 to 5.2 |
+| CPU seconds of a run | 3,764 to 3,837 | 3,500 to 3,659 |
+
+We had taken 0.934 for the system's figure, and that was wrong: the same code scores 0.959 here. Most
+of the gap was a slower machine. All changes together, those of the upload and control paths included,
+gain 0.005. The two lost slots were not traced.
