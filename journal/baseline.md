@@ -18,3 +18,16 @@ its first use.
 
 The baseline's default `coverage_rounds` was 3, which causes 322 audits per round in
 `round_overhead`. The later default of 6 causes 181, so a part of the later gain is less audit work.
+
+## The finished system against the baseline
+
+Three alternating runs each, on 32 cores that had priority on their host. Part of the gain is that
+the benchmark's round now has about 160 audits instead of 320.
+
+| | Baseline (bf33252) | Final source (d8054fb) |
+|---|---|---|
+| Round of 600 hosts, s | 0.68, 0.59, 0.59 | 0.30, 0.28, 0.26 |
+| Round of 6,000 hosts, s | 7.90, 5.36, 4.45 | 2.23, 2.56, 2.20 |
+| Server memory at 6,000 hosts, MB | 2,963, 3,220, 3,082 | 1,789, 1,666, 1,675 |
+| Failed requests at 6,000 hosts | 418, 576, 322 | 0, 0, 0 |
+| Rollback of four rounds, s | 2.32, 2.18, 1.90 | 1.72, 1.82, 1.72 |
