@@ -271,8 +271,7 @@ class LedgerState(Struct):
         return self.final_round == self.last_round
 
     def build_checkpoint(self, commit: CommittedRound | None) -> Checkpoint:
-        """Return the checkpoint that `commit` produced, or the initial one for None."""
-        return build_checkpoint(commit.results) if commit else self.manifest.initial_checkpoint
+        return build_commit_checkpoint(self.manifest, commit)
 
     def get_open_round(self, open_index: int) -> Round:
         round_ = self.open_round
@@ -303,6 +302,11 @@ class LedgerState(Struct):
 
     def list_disputes(self, header: Header) -> list[Dispute]:
         return [dispute for dispute in self.disputes if dispute.header == header]
+
+
+def build_commit_checkpoint(manifest: Manifest, commit: CommittedRound | None) -> Checkpoint:
+    """Return the checkpoint that `commit` produced, or the initial one for None."""
+    return build_checkpoint(commit.results) if commit else manifest.initial_checkpoint
 
 
 def create_state(run: Run) -> LedgerState:

@@ -153,7 +153,7 @@ class _Exporter:
         for item in scan_export(directory, finalization.as_of):
             if isinstance(item, SnapshotFile):
                 self.snapshots.append(item.snapshot)
-                yield partial(asyncio.to_thread, self._ensure_snapshot, item)
+                yield partial(self._ensure_snapshot, item)
                 continue
             state = item.state
             match item.effective_command:
@@ -175,11 +175,12 @@ class _Exporter:
                     self._delta_digests.add(digest)
                     yield partial(self._ensure_delta, index, step.round_number, digest)
 
-    def _ensure_snapshot(self, file: SnapshotFile) -> None:
-        try:
-            file.snapshot.read_state(self._directory)
-        except _FILE_ERRORS:
-            write_file(file.snapshot.get_path(self._directory), file.data)
+    async def _ensure_snapshot(self, file: SnapshotFile) -> None:
+        async def get_data() -> bytes:
+            return file.data
+
+        read_state = partial(file.snapshot.read_state, self._directory)
+        await _ensure_file(file.snapshot.get_path(self._directory), read_state, get_data)
 
     async def _fetch_dataset(self) -> bytes:
         dataset = PartialDataset(self._manifest.recipe.dataset)

@@ -7,9 +7,8 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 from roundledger.client.lineage import DeltaStep, Lineage, Version
-from roundledger.ledger.state import Contribution, LedgerState, Round
+from roundledger.ledger.state import Contribution, LedgerState, Round, build_commit_checkpoint
 from roundledger.ledger.transition import Outcome, apply_entry
-from roundledger.protocol.checkpoints import build_checkpoint
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.entries import Command
@@ -59,7 +58,7 @@ def find_base_path(
     manifest: Manifest, lineage: Lineage, final_commit: CommittedRound | None, slot: Slot
 ) -> BasePath:
     """`lineage` holds every commit before the verdict on `slot`, abandoned ones included."""
-    final = build_checkpoint(final_commit.results) if final_commit else manifest.initial_checkpoint
+    final = build_commit_checkpoint(manifest, final_commit)
     final_round = final_commit.round_number if final_commit else 0
     base = Version(slot.round_number - 1, slot.base_digest)
     path = lineage.find_path([Version(final_round, final.compute_weights_digest())], base)
