@@ -12,7 +12,7 @@ from roundledger.protocol.api.participation import POLL_DUTIES, SUBMIT_CHALLENGE
 from roundledger.protocol.audits import Challenge, SlotResult
 from roundledger.protocol.enrollment import build_enrollment
 from roundledger.protocol.orders import Pause, Resume
-from roundledger.protocol.replies import InvalidRequestError, UnavailableError
+from roundledger.protocol.replies import InvalidRequestError, NotFoundError, UnavailableError
 from tests.replica.cluster import AUDITOR, HOSTS, ReplicaCluster
 from tests.simulation.loop import wait_until
 from tests.support.runs import derive_key
@@ -81,16 +81,13 @@ def test_refused_requests_log_nothing():
                 "not an active auditor",
             ),
             (SUBMIT_CHALLENGE, build_challenge_request(cluster, header, 9), "not enrolled"),
-            (
-                SUBMIT_CHALLENGE,
-                build_challenge_request(cluster, cluster.build_header(0)),
-                "not hold",
-            ),
             (POLL_DUTIES, cluster.build_poll(9), "not enrolled"),
             (POLL_DUTIES, unsigned_poll, "signature"),
         ):
             with pytest.raises(InvalidRequestError, match=message):
                 await call(endpoint, request)
+        with pytest.raises(NotFoundError, match="not hold"):
+            await call(SUBMIT_CHALLENGE, build_challenge_request(cluster, cluster.build_header(0)))
         assert commands == []
 
     cluster.run_scenario(run_scenario)
@@ -123,7 +120,7 @@ def test_challenge_of_a_final_round_gets_its_facts_from_the_history():
         (task,) = await cluster.wait_for_audits()
         await cluster.pass_audits()
         await wait_until(lambda: cluster.state.final_round == 2)
-        with pytest.raises(InvalidRequestError, match="round 2 does not hold"):
+        with pytest.raises(NotFoundError, match="round 2 does not hold"):
             await call(SUBMIT_CHALLENGE, build_challenge_request(cluster, unaccepted_header))
         await call(SUBMIT_CHALLENGE, build_challenge_request(cluster, task.header))
         (dispute,) = cluster.state.disputes
@@ -134,6 +131,22 @@ def test_challenge_of_a_final_round_gets_its_facts_from_the_history():
         )
         (summary,) = (await call(browsing.LIST_DISPUTES, Read())).disputes
         assert (summary.header, summary.challenger_index) == (task.header.body, AUDITOR)
+
+    cluster.run_scenario(run_scenario)
+
+
+def test_challenge_of_a_header_that_the_lineage_lacks_can_succeed_later():
+    cluster = ReplicaCluster(round_ms=20_000)
+
+    async def run_scenario():
+        header = cluster.build_header(0)
+        request = build_challenge_request(cluster, header)
+        with pytest.raises(NotFoundError):
+            await cluster.session.call_replica(SUBMIT_CHALLENGE, request)
+        await cluster.upload_headers([header])
+        await wait_until(lambda: cluster.state.find_contribution(header.body))
+        await cluster.session.call_replica(SUBMIT_CHALLENGE, request)
+        await wait_until(lambda: cluster.state.disputes)
 
     cluster.run_scenario(run_scenario)
 

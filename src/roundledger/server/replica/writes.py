@@ -20,7 +20,7 @@ from roundledger.protocol.audits import AuditPass, Challenge, compute_knowledge_
 from roundledger.protocol.contributions import Header, compute_trace_commitment
 from roundledger.protocol.entries import Command
 from roundledger.protocol.manifest import Run
-from roundledger.protocol.replies import InvalidRequestError, UnavailableError
+from roundledger.protocol.replies import InvalidRequestError, NotFoundError, UnavailableError
 from roundledger.protocol.signatures import Signed, verify_signature
 from roundledger.server.polls import Pacer
 from roundledger.server.replica.applier import Applier
@@ -83,18 +83,21 @@ class WriteService:
         return await self._submit_command(build_command)
 
     async def submit_challenge(self, request: participation.ChallengeRequest) -> Reply:
-        challenge = request.challenge
+        challenge, header = request.challenge, request.challenge.body.header.body
 
         async def build_command() -> Command | None:
             await self._verify_signatures(entries.OpenDispute(challenge, None))
             final_slot = None
             try:
-                final_slot = await self._load_final_slot(challenge.body.header.body)
+                final_slot = await self._load_final_slot(header)
                 command = entries.OpenDispute(challenge, final_slot)
                 disputes.check_challenge(self._state, command)
-            except RejectedCommandError:
+            except RejectedCommandError as error:
                 if self._is_open_or_settled(challenge.body, final_slot is not None):
                     return None
+                if final_slot is None and self._state.find_contribution(header) is None:
+                    # A rollback can remove a header, and a later one can restore its base.
+                    raise NotFoundError(str(error)) from error
                 raise
             return command
 
