@@ -14,6 +14,7 @@ from roundledger.harness.loadtest.recording import CallLog, RecordingTransport, 
 from roundledger.harness.loadtest.runner import EXPORT_DIRECTORY
 from roundledger.harness.loadtest.scenario import ParticipantGroup, Scenario
 from roundledger.owner.settings import RoundSettings, RunSettings
+from roundledger.protocol.api import browsing
 from roundledger.verify.export import export_run
 from tests.simulation.cluster import SimulatedCluster, format_participant_name
 from tests.simulation.loop import SimulatedLoop
@@ -89,6 +90,10 @@ async def read_every_endpoint(reader, manifest):
         await reader.fetch_incidents()
         if round_number := status.final_round:
             await reader.fetch_round(round_number)
+            await reader.fetch_participant(0)
+            call_replica = reader.session.call_replica
+            await call_replica(browsing.LIST_ROUND_SLOTS, browsing.RoundSlotsRead(round_number))
+            await call_replica(browsing.LIST_HOST_SLOTS, browsing.HostSlotsRead(0))
             await reader.fetch_inclusion_proof(round_number, 0)
             checkpoint = (await reader.fetch_certificate(round_number)).finalization.checkpoint
             downloader = Downloader(reader.session, manifest)

@@ -116,7 +116,7 @@ def erase_recomputed_slots(history):
             history.entries[offset] = b""
 
 
-def acknowledge_two_headers(history):
+def answer_two_headers(history, refusal_code=None):
     call = history.find_call("upload_stripe")
     position = history.find_call("enroll").decode_reply().position
     reply = replace(call.decode_reply(), position=position, status=ContributionStatus.STORED)
@@ -124,6 +124,24 @@ def acknowledge_two_headers(history):
     request = replace_path(request, "header.body.slot.base_digest", WRONG_DIGEST)
     for version in (request, replace_path(request, "header.body.update_digest", WRONG_DIGEST)):
         history.calls.append(replace(call, request=encode(version), reply=encode(reply)))
+    if refusal_code:
+        error = ErrorReply(refusal_code, "doctored", position)
+        history.calls[-1] = replace(history.calls[-1], reply=None, error=error)
+
+
+def remove_auditor_roles(history):
+    path = "command.enrollment.invite.body.is_auditor"
+    for offset, entry in history.list_entries(entries.Enroll):
+        history.entries[offset] = encode(replace_path(entry, path, False))
+
+
+def claim_reexecution_at_acceptance(history):
+    call = history.find_call("list_round_slots")
+    reply = replace_path(call.decode_reply(), "slots.0.is_reexecuted", True)
+    accept_index = max(slot.accept_index for slot in reply.slots)
+    reply = replace_path(reply, "position.log_index", accept_index)
+    request = replace(call.decode_request(), min_log_index=0)
+    history.calls.append(replace(call, request=encode(request), reply=encode(reply)))
 
 
 def assign_own_work(history):
@@ -268,6 +286,7 @@ FALSE_CLAIMS = {
     "unaudited_convicted_count": 999,
     "advisories": (Advisory(1, Slot(1, WRONG_DIGEST, 0), 0),),
 }
+FALSE_CONVICTION = Conviction(0, 1, Offence.FALSE_HEADER, Slot(1, WRONG_DIGEST, 0), None)
 REPEAT_EVERY_PASS = orders.AmendAuditPolicy(AuditPolicy(repeat_ppm=MILLION))
 COVER_BLOCKS = orders.AmendAuditPolicy(AuditPolicy(coverage=Coverage.BLOCK))
 
@@ -298,6 +317,9 @@ CASES = {
             lambda reply: reply.rounds,
         ),
         ("cannot fill", add_reply, "poll_duties", "open_slots", (99,)),
+        ("total_count is 9", add_reply, "list_round_slots", "total_count", 9),
+        ("executor_index is 9", add_reply, "list_round_slots", "slots.0.executor_index", 9),
+        ("number of slots is 0", add_reply, "list_host_slots", "slots", ()),
         ("never contributed", substitute_in_new_round),
     ],
     Check.IDEMPOTENT_RETRY: [
@@ -331,13 +353,15 @@ CASES = {
     ],
     Check.OFFENDER_CONVICTED: [
         ("convicted nobody", leave_dispute_open),
-        ("two versions", acknowledge_two_headers),
+        ("two versions", answer_two_headers),
+        ("two versions", answer_two_headers, "stale_base"),
         ("convictions is []", report_convictions),
     ],
     Check.HONEST_WORK_KEPT: [
         ("own slot", add_reply, "poll_duties", "open_slots", (), attrgetter("open_slots")),
         ("it lacks", erase_recomputed_slots),
         ("count is 99", add_reply, "poll_duties", "credited_round_count", 99),
+        ("count is 99", add_reply, "get_participant", "credited_round_count", 99),
     ],
     Check.EPOCH: [("epoch is 9", add_reply, "get_status", "position.epoch", 9)],
     Check.SINGLE_STATE: [
@@ -353,6 +377,20 @@ CASES = {
         ("parent_digest is", attach_deltas_of_other_weights),
         ("a task's weights", replace_task_weights, "audits"),
         ("a task's weights", replace_task_weights, "disputes"),
+        (
+            "no accepted",
+            add_reply,
+            "poll_duties",
+            "audits.0.contribution_id",
+            999,
+            attrgetter("audits"),
+        ),
+        ("host_count is 9", add_reply, "get_status", "host_count", 9),
+        ("time_ms is 0", add_reply, "get_status", "time_ms", 0),
+        ("is_auditor is True", add_reply, "get_participant", "is_auditor", True),
+        ("9 has not enrolled", add_reply, "get_participant", "participant_index", 9),
+        ("conviction's log_index", add_reply, "get_participant", "conviction", FALSE_CONVICTION),
+        ("last_round is 0", add_reply, "list_host_slots", "last_round", 0),
         ("advisory_count is 1", add_reply, "get_status", "advisory_count", 1),
         ("lists 0", add_reply, "list_rounds", "rounds", (), lambda reply: reply.rounds),
     ],
@@ -362,6 +400,7 @@ CASES = {
     ],
     Check.MIN_LOG_INDEX: [
         ("1000000", add_request, "get_status", "min_log_index", 10**6),
+        ("after it had seen", add_request, "get_status", "min_log_index", 0),
         ("precedes the assignment", add_request, "upload_stripe", "min_log_index", 0),
     ],
     Check.IMMUTABLE_OBJECT: [
@@ -385,6 +424,8 @@ CASES = {
         ("no pass covers", erase_entries, entries.RecordPasses),
         ("passed a fake", declare_passed_headers_fake),
         ("reexecuted_count=9", add_reply, "get_round", "summary.reexecuted_count", 9),
+        ("called re-executed", add_reply, "get_round", "reexecuted_hosts", (9,)),
+        ("called re-executed", claim_reexecution_at_acceptance),
         ("the repeat audit", leave_repeat_pending),
     ],
     Check.BEACON_DRAWS: [
@@ -412,8 +453,13 @@ CASES = {
         ("round 1 opened", insert_order, orders.Pause()),
         ("round 1 opened", insert_order, orders.EndRun()),
         ("is_revoked is True", add_reply, "poll_duties", "is_revoked", True),
+        ("is_revoked is True", add_reply, "get_participant", "is_revoked", True),
+        ("last_order_number is 1", add_reply, "get_status", "last_order_number", 1),
     ],
-    Check.INDEPENDENT_AUDITOR: [("its own work", assign_own_work)],
+    Check.INDEPENDENT_AUDITOR: [
+        ("its own work", assign_own_work),
+        ("no auditor", remove_auditor_roles),
+    ],
     Check.HONEST_NOT_CONVICTED: [
         ("participant 4", declare_cheater_honest),
         ("sent two versions", send_unanswered_second_header),
@@ -421,13 +467,24 @@ CASES = {
     Check.CONVICTION_EVIDENCE: [("participant 2", report_convictions, 2)],
     Check.ERROR_MEANING: [
         ("honest request", add_error, "get_status", "invalid"),
-        ("which exists", add_error, "get_inclusion_proof", "not_found"),
+        *(
+            ("which exists", add_error, name, "not_found")
+            for name in ("get_inclusion_proof", "get_participant", "submit_challenge")
+        ),
         *(("of committed round", deny_object, name) for name in ("get_weights", "get_updates")),
         ("undocumented", add_error, "get_status", "internal"),
     ],
     Check.PROGRESS: [
         ("only 0 of 7", erase_entries, entries.Finalize),
         ("does not say why", pause_without_reason),
+        (
+            "names no reason",
+            add_reply,
+            "get_status",
+            "finality_waiting_for",
+            None,
+            lambda reply: reply.open_round == 1,
+        ),
     ],
 }
 

@@ -71,6 +71,31 @@ def test_duplicate_of_the_first_pass_does_not_end_the_assignment_of_its_repeat()
     check_finalization(script, 1)
 
 
+@pytest.mark.parametrize("is_abandoned_draw_passed", [False, True])
+def test_header_that_is_accepted_twice_needs_a_pass_for_each_draw(is_abandoned_draw_passed):
+    script = LedgerScript(audit={"sample_ppm": MILLION})
+    script.run_rounds(2)
+    header, first_results = script.get_header(2, 0), script.state.rounds[1].commit.results
+    script.convict_participant(3)
+    script.run_rounds(2)
+    script.convict_participant(2)
+    script.open_round()
+    script.seal_round()
+    script.reveal_beacon()
+    script.apply(replace(script.build_commit(), results=first_results))
+    script.run_rounds()
+    script.assign_audits([FIRST_AUDITOR])
+    audits = list(script.state.audits.values())
+    abandoned_audit, _ = (audit for audit in audits if audit.signed_header == header)
+    for audit in audits:
+        if is_abandoned_draw_passed or audit is not abandoned_audit:
+            script.pass_audit(audit)
+    check_finalization(script, 1)
+    script.append(entries.Finalize(script.state.rounds[2].seal_index))
+    final_rounds = script.state.final_round, interpret_ledger(script).final.round_number
+    assert final_rounds == (1 + is_abandoned_draw_passed,) * 2
+
+
 def raise_repeat_rate_of_kept_passes():
     script = LedgerScript(audit={"sample_ppm": MILLION})
     script.run_rounds()

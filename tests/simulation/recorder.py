@@ -8,8 +8,27 @@ from roundledger.harness.behaviors.base import FakeCreated
 from roundledger.harness.checker.history_check import check_ledger_and_calls
 from roundledger.harness.checker.violations import ViolationLog
 from roundledger.harness.loadtest import recording
-from roundledger.harness.loadtest.history import ParticipantTruth, Summary
+from roundledger.harness.loadtest.history import FaultRecord, ParticipantTruth, Summary
+from roundledger.harness.loadtest.scenario import FaultKind
+from roundledger.server.replica.clock import MAX_STEP_MS
 from tests.simulation.checkers import ViolationError
+
+
+class ReferenceClock:
+    """True time, plus what ledger time may count for each step of the leader's monotonic clock."""
+
+    def __init__(self, simulation):
+        self._simulation = simulation
+        self._step_count = 0
+        self._step_clock = simulation.loop.step_monotonic_clock
+        simulation.loop.step_monotonic_clock = self._record_step
+
+    def monotonic(self):
+        return self._simulation.loop.get_true_time() + self._step_count * MAX_STEP_MS / 1000
+
+    def _record_step(self, process, step_seconds):
+        self._step_count += process.name == self._simulation.find_leader()
+        self._step_clock(process, step_seconds)
 
 
 @contextmanager
@@ -26,7 +45,7 @@ def check_recorded_calls(simulation):
         return recording.RecordingTransport(transport, call_log, name, participant_index)
 
     simulation.network.create_transport = create_transport
-    with patch.object(recording, "time", SimpleNamespace(monotonic=simulation.loop.get_true_time)):
+    with patch.object(recording, "time", ReferenceClock(simulation)):
         yield
     log = ViolationLog()
     check_ledger_and_calls(
@@ -48,12 +67,18 @@ def _build_summary(simulation):
     ]
     # The reader has no index, and also repeats the uploads of cheaters.
     truths.append(ParticipantTruth(None, "reader", False, False, is_honest=False, due_rounds=()))
+    monitor = simulation.monitor
+    lossy_names = {
+        *simulation.destroyed_names,
+        *monitor.replies.failing_disk_names,
+        *filter(monitor.durability.has_lost_data, simulation.disks),
+    }
     return Summary(
         format_version=1,
         manifest=simulation.run.signed_manifest,
         participants=tuple(truths),
         fake_headers=tuple(event.header for event in simulation.list_events(FakeCreated)),
-        faults=(),
+        faults=(FaultRecord(FaultKind.FULL_DISK, tuple(lossy_names), 0, None),),
         is_run_complete=True,
         export_directory=None,
     )

@@ -9,7 +9,6 @@ from roundledger.harness.checker.timeline import AcceptedHeader, RoundAttempt, T
 from roundledger.harness.checker.violations import Check, Violation
 from roundledger.protocol.audits import AuditPass
 from roundledger.protocol.contributions import Header, hash_header
-from roundledger.protocol.digests import Digest
 from roundledger.protocol.manifest import MILLION, Coverage
 
 
@@ -21,26 +20,22 @@ class AuditRules:
         # The last round that had opened when each header under dispute was challenged.
         self.held_rounds: dict[Header, int] = {}
         self.last_assignment_index = 0
-        # By header digest. Each list is shared with `AcceptedHeader.passes`.
-        self.passes: defaultdict[Digest, list[tuple[int, int | None]]] = defaultdict(list)
         self._accepted_by_executor: defaultdict[int, list[AcceptedHeader]] = defaultdict(list)
 
-    def get_passes(self, header: Header) -> list[tuple[int, int | None]]:
-        return self.passes[hash_header(self._timeline.run.run_id, header)]
-
     def accept_header(self, header: Header, log_index: int) -> AcceptedHeader:
-        digest = hash_header(self._timeline.run.run_id, header)
-        accepted = AcceptedHeader(header, log_index, self.passes[digest])
-        self._timeline.accepted_headers[digest] = accepted
+        accepted = AcceptedHeader(header, log_index)
+        self._timeline.add_contribution(accepted)
         self._accepted_by_executor[header.executor_index].append(accepted)
         return accepted
 
     def record_pass(self, audit_pass: AuditPass, log_index: int) -> None:
         timeline, auditor_index = self._timeline, audit_pass.auditor_index
-        self.passes[audit_pass.header_digest].append((log_index, auditor_index))
-        if (accepted := timeline.accepted_headers.get(audit_pass.header_digest)) is None:
+        if (accepted := timeline.find_contribution(audit_pass.contribution_id)) is None:
             return
         header = accepted.header
+        if hash_header(timeline.run.run_id, header) != audit_pass.header_digest:
+            return
+        accepted.passes.append((log_index, auditor_index))
         attempt = timeline.attempts[header.slot.round_number][-1]
         if (
             attempt.final_index < log_index

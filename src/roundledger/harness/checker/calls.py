@@ -7,6 +7,7 @@ from roundledger.harness.checker.duties import DutyChecker
 from roundledger.harness.checker.ledger_time import LedgerTimeChecker
 from roundledger.harness.checker.reads import ReadChecker
 from roundledger.harness.checker.restarts import RestartChecker
+from roundledger.harness.checker.sessions import SessionChecker
 from roundledger.harness.checker.timeline import NEVER, Timeline
 from roundledger.harness.checker.uploads import UploadChecker
 from roundledger.harness.checker.violations import (
@@ -39,7 +40,8 @@ class CallChecker:
         self._reads = ReadChecker(timeline)
         self._duties = DutyChecker(timeline)
         self._downloads = DownloadChecker(timeline)
-        self._uploads = UploadChecker(timeline)
+        self._uploads = UploadChecker(timeline, summary.faults)
+        self._sessions = SessionChecker()
         self._faults = summary.faults
         self._times = LedgerTimeChecker(timeline)
         self._restarts = RestartChecker(summary.faults)
@@ -94,6 +96,9 @@ class CallChecker:
                 raise ViolationError(Check.DURABLE_ACKNOWLEDGEMENT, "the order is not in force")
         else:
             self._reads.check_reply(request, reply, position.log_index)
+        # A scenario drops replies of participants only.
+        if call.participant_index is None and None not in self._cheaters:
+            self._sessions.check_reply(call, request, position.log_index)
 
     def _check_error(self, call: Call, request: Any, error: ErrorReply, position: Position) -> None:
         match error.code:
@@ -116,7 +121,8 @@ class CallChecker:
             case replies.StaleBaseError.code | replies.RoundClosedError.code:
                 _check_freshness(request, position)
                 if isinstance(request, StripeUpload):
-                    self._uploads.check_refusal(request.header.body, error.code, position.log_index)
+                    header = request.header.body
+                    self._uploads.check_refusal(call, header, error.code, position.log_index)
                     self._duties.check_assignment(error.assignment, position.log_index)
             case replies.EpochSupersededError.code:
                 pinned_epoch = getattr(request, "epoch", None)

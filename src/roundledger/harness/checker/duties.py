@@ -1,7 +1,5 @@
 """Compares the assignments and tasks of participants with the timeline."""
 
-from bisect import bisect_right
-
 from roundledger.harness.checker.timeline import Timeline
 from roundledger.harness.checker.violations import (
     Check,
@@ -53,7 +51,7 @@ class DutyChecker:
             final_round=state.final.round_number,
             is_run_complete=state.is_run_complete,
         )
-        credit = bisect_right(timeline.credit_indexes.get(participant_index, ()), log_index)
+        credit = timeline.count_credit(participant_index, log_index)
         require_fields(Check.HONEST_WORK_KEPT, duties, credited_round_count=credit)
         is_revoked = participant_index in state.terms.revocations
         require_fields(Check.OWNER_ORDER, duties, is_revoked=is_revoked)
@@ -100,17 +98,20 @@ class DutyChecker:
         subject = f"the {task.reason} audit of host {slot.host_index} in round {slot.round_number}"
         if auditor_index in (slot.host_index, header.executor_index):
             raise ViolationError(Check.INDEPENDENT_AUDITOR, f"{subject} is its own work")
-        if task.reason == AuditReason.SAMPLE:
-            accepted = self._timeline.find_accepted(header)
-            if accepted is None or accepted.sample_index > log_index:
-                raise ViolationError(Check.BEACON_DRAWS, f"the beacon did not draw {subject}")
+        member = self._timeline.members.get(auditor_index)
+        if member is None or not member.is_auditor:
+            raise ViolationError(Check.INDEPENDENT_AUDITOR, f"{subject} went to no auditor")
+        accepted = self._timeline.find_contribution(task.contribution_id)
+        if accepted is None or accepted.header != header or accepted.accept_index > log_index:
+            raise ViolationError(Check.SINGLE_STATE, f"{subject} names no accepted contribution")
+        if task.reason == AuditReason.SAMPLE and accepted.sample_index > log_index:
+            raise ViolationError(Check.BEACON_DRAWS, f"the beacon did not draw {subject}")
         final_round = self._timeline.states[-1].final.round_number
         if task.reason not in _REQUIRED_REASONS or slot.round_number > final_round:
             return
         attempt = self._timeline.attempts[slot.round_number][-1]
-        if attempt.find_header(slot.host_index, log_index) == header and not any(
-            log_index < pass_index < attempt.final_index
-            for pass_index, _ in attempt.slots[slot.host_index].passes
+        if attempt.slots.get(slot.host_index) is accepted and not any(
+            log_index < pass_index < attempt.final_index for pass_index, _ in accepted.passes
         ):
             raise ViolationError(Check.REQUIRED_AUDITS, f"{subject} had not passed at finality")
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
+from itertools import chain
 from pathlib import Path
 
 from roundledger.harness.checker.calls import CallChecker
@@ -110,7 +111,7 @@ def _check_convictions(
 
 def _check_passes_of_fakes(timeline: Timeline, summary: history.Summary, log: ViolationLog) -> None:
     cheaters = {truth.participant_index for truth in summary.participants if not truth.is_honest}
-    for accepted in filter(None, map(timeline.find_accepted, summary.fake_headers)):
+    for accepted in chain(*map(timeline.list_acceptances, summary.fake_headers)):
         for log_index, auditor_index in accepted.passes:
             if auditor_index not in cheaters:
                 message = f"an honest auditor or a referee passed a fake at {log_index=}"

@@ -64,7 +64,7 @@ class LedgerInterpreter:
         match command:
             case entries.Enroll(enrollment):
                 invite = enrollment.invite.body
-                member = Member(log_index, enrollment.public_key, invite.is_host)
+                member = Member(log_index, enrollment.public_key, invite.is_host, invite.is_auditor)
                 if invite.participant_index not in self._terms.revocations:
                     timeline.members.setdefault(invite.participant_index, member)
             case entries.ApplyOrder(order):
@@ -256,25 +256,23 @@ class LedgerInterpreter:
             # A pass or a finalization preceded this verdict, so the referee had to re-execute.
             return
         self._rules.held_rounds.pop(header, None)
-        challenges, passes = self._challenges.pop(header, []), self._rules.get_passes(header)
+        challenges = self._challenges.pop(header, [])
+        acceptances = self._timeline.list_acceptances(header)
         disproved = {proof.party_index for proof in verdict.fraud_proofs}
         required = disproved & {header.executor_index}
         if result is not None:
             disproved.update(item.challenger_index for item in challenges if item.result != result)
             if result == get_claimed_result(header):
-                passes.append((self._log_index, None))
-                self._clear_header(header)
+                for accepted in acceptances:
+                    accepted.passes.append((self._log_index, None))
+                    accepted.is_cleared |= header.slot.round_number > self._final_round
             else:
                 self._add_advisory(header)
                 required.add(header.executor_index)
+                passes = (item for accepted in acceptances for item in accepted.passes)
                 disproved.update(auditor for _, auditor in passes if auditor is not None)
         # The ledger may have skipped a logged pass or challenge, and then convicts nobody for it.
         self._convict_offenders(required | (disproved & reported))
-
-    def _clear_header(self, header: Header) -> None:
-        accepted = self._timeline.find_accepted(header)
-        if accepted and header.slot.round_number > self._final_round:
-            accepted.is_cleared = True
 
     def _add_advisory(self, fake: Header) -> None:
         advisories, slot, log_index = self._timeline.advisories, fake.slot, self._log_index

@@ -27,10 +27,9 @@ class LedgerTimeChecker:
     def observe_call(self, call: Call, request: object, position: Position | None) -> None:
         if position:
             _keep_minimum(self.first_seen_seconds, position.log_index, call.end_seconds)
-        if isinstance(request, StripeUpload) and (
-            accepted := self._timeline.find_accepted(request.header.body)
-        ):
-            _keep_minimum(self._lower_bounds, accepted.accept_index, call.start_seconds)
+        if isinstance(request, StripeUpload):
+            for accepted in self._timeline.list_acceptances(request.header.body):
+                _keep_minimum(self._lower_bounds, accepted.accept_index, call.start_seconds)
 
     def check_times(
         self, faults: Iterable[FaultRecord], report_timeout_ms: int, log: ViolationLog

@@ -4,6 +4,7 @@ from bisect import bisect_right
 from functools import lru_cache
 from typing import Any
 
+from roundledger.harness.checker import participants
 from roundledger.harness.checker.timeline import RoundAttempt, Timeline
 from roundledger.harness.checker.violations import (
     Check,
@@ -11,7 +12,8 @@ from roundledger.harness.checker.violations import (
     require_equal,
     require_fields,
 )
-from roundledger.protocol.api import reads
+from roundledger.protocol.api import browsing, reads
+from roundledger.protocol.api.participation import ChallengeRequest
 from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.certificates import Certificate, Finalization, InclusionProof
 from roundledger.protocol.contributions import hash_header
@@ -46,6 +48,14 @@ class ReadChecker:
                     actual = [signed.body for signed in reply.headers]
                     headers = attempt.list_headers(log_index)
                     require_equal(Check.CONTRIBUTION_SET, "headers", actual, headers)
+                for host_index in reply.reexecuted_hosts:
+                    participants.check_reexecution_claim(attempt.slots.get(host_index), log_index)
+            case reads.ParticipantReply():
+                participants.check_participant(timeline, reply, log_index)
+            case browsing.RoundSlotsReply():
+                participants.check_round_slots(timeline, request, reply, log_index)
+            case browsing.HostSlotsReply():
+                participants.check_host_slots(timeline, request, reply, log_index)
             case reads.EntriesReply():
                 stop_index = min(request.first_index + len(reply.entries), log_index + 1)
                 entries = tuple(timeline.entries[request.first_index : stop_index])
@@ -67,8 +77,15 @@ class ReadChecker:
                 is_present = request.host_index in attempt.slots
             case reads.CertificateRead():
                 is_present = (request.round_number or 1) <= state.final.round_number
-            case reads.RoundRead():
+            case reads.RoundRead() | browsing.RoundSlotsRead():
                 is_present = request.round_number <= state.last_opened_round
+            case reads.ParticipantRead():
+                member = self._timeline.members.get(request.participant_index)
+                is_present = member is not None and member.enroll_index <= log_index
+            case ChallengeRequest():
+                header = request.challenge.body.header.body
+                slots = self._timeline.list_lineage_slots(header.slot.round_number, log_index)
+                is_present = any(accepted.header == header for accepted in slots)
             case _:
                 return
         if is_present:
@@ -92,12 +109,19 @@ class ReadChecker:
             non_final_round_count=state.last_opened_round - state.final.round_number,
             conviction_count=len(self._timeline.list_convicted(log_index)),
             advisory_count=len(self._timeline.list_advisories(log_index)),
+            time_ms=state.time_ms,
         )
+        participants.check_participant_counts(self._timeline, status, log_index)
         history_bound = self._timeline.run.manifest.policy.history_bound
         is_delayed = state.terms.is_paused or status.non_final_round_count >= history_bound
         is_idle = status.head_round == state.last_opened_round != state.terms.last_round
         if is_delayed and is_idle and status.waiting_for is None:
             raise ViolationError(Check.PROGRESS, "waiting_for does not say why no round opens")
+        is_oldest_uncommitted = status.final_round == status.head_round < state.last_opened_round
+        if is_oldest_uncommitted and status.finality_waiting_for is None:
+            raise ViolationError(Check.PROGRESS, "finality_waiting_for names no reason")
+        order_numbers = (order.sequence_number for order in state.terms.applied_orders)
+        require_fields(Check.OWNER_ORDER, status, last_order_number=max(order_numbers, default=0))
 
     def _check_rounds(
         self, request: reads.RoundsRead, reply: reads.RoundsReply, log_index: int

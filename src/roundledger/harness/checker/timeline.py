@@ -2,6 +2,7 @@
 
 import sys
 from bisect import bisect_right
+from collections import defaultdict
 from dataclasses import dataclass, field
 from functools import cached_property
 from typing import NamedTuple
@@ -9,7 +10,7 @@ from typing import NamedTuple
 from roundledger.harness.checker.orders import RunTerms, build_initial_terms
 from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.checkpoints import Checkpoint, build_checkpoint
-from roundledger.protocol.contributions import Header, build_contribution_tree, hash_header
+from roundledger.protocol.contributions import Header, build_contribution_tree
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.history import Advisory, CommittedRound, Rollback
 from roundledger.protocol.manifest import AuditPolicy, Run
@@ -23,6 +24,7 @@ class Member(NamedTuple):
     enroll_index: int
     public_key: PublicKey
     is_host: bool
+    is_auditor: bool
 
 
 @dataclass(slots=True, eq=False)
@@ -30,7 +32,7 @@ class AcceptedHeader:
     header: Header
     accept_index: int
     # (log index, auditor index) of each logged pass. The referee has auditor index None.
-    passes: list[tuple[int, int | None]]
+    passes: list[tuple[int, int | None]] = field(default_factory=list)
     # The auditors whose passes count. This and the next field do not change after finality.
     auditors: frozenset[int] = frozenset()
     # Whether a referee's re-execution confirmed the header.
@@ -95,10 +97,13 @@ class RoundAttempt:
         accepted = self.slots.get(host_index)
         return accepted.header if accepted and accepted.accept_index <= log_index else None
 
-    def list_headers(self, log_index: int) -> list[Header]:
-        """Return the headers that fill slots at `log_index`, in order of host index."""
+    def list_slots(self, log_index: int) -> list[AcceptedHeader]:
+        """Return the slots that are filled at `log_index`, in order of host index."""
         slots = map(self.slots.__getitem__, sorted(self.slots))
-        return [accepted.header for accepted in slots if accepted.accept_index <= log_index]
+        return [accepted for accepted in slots if accepted.accept_index <= log_index]
+
+    def list_headers(self, log_index: int) -> list[Header]:
+        return [accepted.header for accepted in self.list_slots(log_index)]
 
     @property
     def base_digest(self) -> Digest:
@@ -162,15 +167,31 @@ class Timeline:
         self.conviction_indexes: dict[int, int] = {}
         self.rollbacks: list[Rollback] = []
         self.advisories: list[Advisory] = []
-        # By header digest.
-        self.accepted_headers: dict[Digest, AcceptedHeader] = {}
+        # By contribution id. A header recurs if a second rollback restores its base.
+        self.contributions: list[AcceptedHeader] = []
+        self._acceptances: defaultdict[Header, list[AcceptedHeader]] = defaultdict(list)
         # The first log index of each challenge, by (header, challenger index).
         self.challenge_indexes: dict[tuple[Header, int], int] = {}
         # By host index: the log indexes at which its slots became final.
         self.credit_indexes: dict[int, list[int]] = {}
 
-    def find_accepted(self, header: Header) -> AcceptedHeader | None:
-        return self.accepted_headers.get(hash_header(self.run.run_id, header))
+    def add_contribution(self, accepted: AcceptedHeader) -> None:
+        self.contributions.append(accepted)
+        self._acceptances[accepted.header].append(accepted)
+
+    def find_contribution(self, contribution_id: int) -> AcceptedHeader | None:
+        is_known = contribution_id < len(self.contributions)
+        return self.contributions[contribution_id] if is_known else None
+
+    def list_acceptances(self, header: Header) -> list[AcceptedHeader]:
+        return self._acceptances.get(header, [])
+
+    def list_lineage_slots(self, round_number: int, log_index: int) -> list[AcceptedHeader]:
+        """Return the round's filled slots in the lineage of `log_index`, in order of host index."""
+        attempt = self.find_attempt(round_number, log_index)
+        if attempt is None or attempt.get_phase(log_index) == Phase.ABANDONED:
+            return []
+        return attempt.list_slots(log_index)
 
     def list_advisories(self, log_index: int) -> list[Advisory]:
         return [advisory for advisory in self.advisories if advisory.log_index <= log_index]
@@ -187,6 +208,9 @@ class Timeline:
 
     def is_convicted(self, participant_index: int, log_index: int) -> bool:
         return self.conviction_indexes.get(participant_index, NEVER) <= log_index
+
+    def count_credit(self, host_index: int, log_index: int) -> int:
+        return bisect_right(self.credit_indexes.get(host_index, ()), log_index)
 
     def list_convicted(self, log_index: int) -> list[int]:
         return sorted(key for key, index in self.conviction_indexes.items() if index <= log_index)

@@ -1,7 +1,11 @@
 """Checks what each answer to an upload promises."""
 
+from collections.abc import Sequence
+
 from roundledger.harness.checker.timeline import Timeline
 from roundledger.harness.checker.violations import Check, ViolationError
+from roundledger.harness.loadtest.history import Call, FaultRecord
+from roundledger.harness.loadtest.scenario import FaultKind
 from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.api.stripes import ContributionStatus, StripeUpload
 from roundledger.protocol.contributions import Header, Slot
@@ -14,15 +18,17 @@ _STATUS_BY_PHASE = {
     Phase.COMMITTED: ContributionStatus.COMMITTED,
     Phase.FINAL: ContributionStatus.FINAL,
 }
+_LOSSY_KINDS = (FaultKind.WIPE, FaultKind.RESTORE, FaultKind.FLIP_BITS, FaultKind.FULL_DISK)
 
 
 class UploadChecker:
     """That an accepted slot reaches the final lineage is checked at each seal, not here."""
 
-    def __init__(self, timeline: Timeline) -> None:
+    def __init__(self, timeline: Timeline, faults: Sequence[FaultRecord]) -> None:
         self._timeline = timeline
-        # The first acknowledged header of each (slot, executor index), and its reply's log index.
-        self._acknowledged: dict[tuple[Slot, int], tuple[Header, int]] = {}
+        self._faults = faults
+        # The first answered header of each (slot, executor index), and its reply's log index.
+        self._answered: dict[tuple[Slot, int], tuple[Header, int]] = {}
         # The first header that each honest (slot, executor index) sent.
         self._sent_headers: dict[tuple[Slot, int], Header] = {}
 
@@ -46,7 +52,7 @@ class UploadChecker:
             )
         self._check_equivocation(header, log_index)
 
-    def check_refusal(self, header: Header, code: str, log_index: int) -> None:
+    def check_refusal(self, call: Call, header: Header, code: str, log_index: int) -> None:
         timeline, slot = self._timeline, header.slot
         subject = f"{code} for {_describe_header(header)}"
         status = self._derive_status(header, log_index)
@@ -62,6 +68,17 @@ class UploadChecker:
             and parent.weights_digest == slot.base_digest
         ):
             raise ViolationError(Check.ERROR_MEANING, f"{subject}, whose base is current")
+        if not self._may_lose_header(call):
+            self._check_equivocation(header, log_index)
+
+    def _may_lose_header(self, call: Call) -> bool:
+        """A refused header is durable only at the node that refused it, until that forwards it."""
+        return any(
+            fault.end_seconds is None
+            or (fault.kind in _LOSSY_KINDS and call.start_seconds <= fault.end_seconds)
+            for fault in self._faults
+            if call.node_name in fault.target_names
+        )
 
     def _derive_status(self, header: Header, log_index: int) -> ContributionStatus:
         attempt = self._timeline.find_attempt(header.slot.round_number, log_index)
@@ -79,7 +96,7 @@ class UploadChecker:
 
     def _check_equivocation(self, header: Header, log_index: int) -> None:
         timeline, key = self._timeline, (header.slot, header.executor_index)
-        first_header, first_index = self._acknowledged.setdefault(key, (header, log_index))
+        first_header, first_index = self._answered.setdefault(key, (header, log_index))
         if first_header == header or header.executor_index in timeline.conviction_indexes:
             return
         # The nodes get one whole round, from its opening to its finality, to forward the headers.

@@ -27,7 +27,14 @@ from roundledger.harness.processes import start_child
 from roundledger.network.http_transport import HttpTransport
 from roundledger.network.runtime import count_usable_cores, tune_garbage_collector
 from roundledger.network.tls import ServerTrust
+from roundledger.protocol.api.browsing import (
+    LIST_HOST_SLOTS,
+    LIST_ROUND_SLOTS,
+    HostSlotsRead,
+    RoundSlotsRead,
+)
 from roundledger.protocol.api.reads import Status
+from roundledger.protocol.contributions import Slot
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import RequestError
 
@@ -138,13 +145,20 @@ class _LoadReader:
                     last = min(status.head_round, first + ROUNDS_PER_PAGE - 1)
                     await reader.list_rounds(first, last, epoch)
             case Operation.ROUND:
-                await reader.fetch_round(status.head_round, epoch)
+                if headers := (await reader.fetch_round(status.head_round, epoch)).headers:
+                    await self._read_slot_pages(self._random.choice(headers).body.slot, epoch)
             case Operation.INCIDENTS:
                 await reader.fetch_incidents()
             case Operation.DOWNLOAD:
                 round_number = self._choose_final_round(status)
                 is_latest = round_number == status.final_round
                 await self._download_checkpoint(None if is_latest else round_number)
+
+    async def _read_slot_pages(self, slot: Slot, epoch: int) -> None:
+        call_replica = self._reader.session.call_replica
+        await call_replica(LIST_ROUND_SLOTS, RoundSlotsRead(slot.round_number, epoch=epoch))
+        await call_replica(LIST_HOST_SLOTS, HostSlotsRead(slot.host_index, epoch=epoch))
+        await self._reader.fetch_participant(slot.host_index)
 
     async def _download_checkpoint(self, round_number: int | None) -> None:
         finalization = (await self._reader.fetch_certificate(round_number)).finalization
