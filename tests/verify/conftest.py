@@ -23,6 +23,7 @@ from tests.referee.scenarios import ManualAuditor, wait_for_offences
 from tests.simulation.cluster import SimulatedCluster
 
 HOST_COUNT, ROUND_COUNT = 7, 5
+SAMPLE_ONLY = AuditPolicy(screen_count=0, coverage=Coverage.NONE, best_effort=False)
 # The single fake of LATE_CHEATER, in FAKE_ROUND, is proved only after finality.
 CHEATER, EQUIVOCATOR, LATE_CHEATER, FAKE_ROUND = 0, 1, 2, 4
 HONEST_HOST, CHALLENGER, FALSE_CHALLENGER = 3, 50, 51
@@ -87,7 +88,7 @@ def train_until_fake_escapes():
             recipe=build_decoder_recipe(stripe_count=2),
             start_host_count=HOST_COUNT,
             last_round=ROUND_COUNT,
-            audit=AuditPolicy(screen_count=0, coverage=Coverage.NONE, best_effort=False),
+            audit=SAMPLE_ONLY,
         )
         challenger = cluster.loop.run_until_complete(train_with_incidents(cluster))
         if LATE_CHEATER not in cluster.observer.state.convictions:

@@ -1,4 +1,5 @@
 import dataclasses
+from functools import partial
 
 import numpy as np
 import pytest
@@ -8,11 +9,13 @@ from msgspec.structs import replace
 from safetensors import safe_open
 from safetensors.numpy import load_file, save_file
 
+from roundledger.harness.behaviors import CorruptOperation
 from roundledger.owner.parent import load_parent_checkpoint
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.errors import ConfigurationError, VerificationError
-from roundledger.protocol.manifest import MILLION, AuditPolicy, Coverage, sign_manifest
+from roundledger.protocol.manifest import MILLION, AuditPolicy, sign_manifest
 from roundledger.protocol.orders import AmendAuditPolicy, Order
+from roundledger.protocol.replies import Position
 from roundledger.training.program import split_tensors
 from roundledger.training.registry import load_program
 from roundledger.verify.checkpoint_files import load_checkpoint
@@ -20,11 +23,12 @@ from roundledger.verify.fetch import CheckpointRefusedError, Selection, fetch_ch
 from roundledger.verify.findings import verify_file
 from roundledger.verify.generation import generate_text
 from roundledger.verify.model_card import format_model_card
-from tests.client.scenarios import create_cluster, start_auditors
+from tests.client.scenarios import ROUND_MS, create_cluster, start_auditors
+from tests.referee.scenarios import ManualAuditor
 from tests.support.commands import run_command
 from tests.support.mutation import flip_bit
 from tests.support.runs import derive_key
-from tests.verify.conftest import FAKE_ROUND, ROUND_COUNT
+from tests.verify.conftest import FAKE_ROUND, ROUND_COUNT, SAMPLE_ONLY
 
 
 @pytest.fixture(scope="module")
@@ -62,9 +66,36 @@ def test_fetch_refuses_an_advisory_unless_asked_and_overwrites_nothing(finished_
         finished_run.query_cluster(fetch_checkpoint, tmp_path, selection)
 
 
+def test_fetch_refuses_a_non_final_round_that_follows_an_advisory(tmp_path):
+    async def play_scenario(cluster):
+        """Return False if the sample found the fake before it was final."""
+        cluster.start_nodes()
+        start_auditors(cluster)
+        cluster.start_participant(0, behaviors=[CorruptOperation(0, 0, last_round=1)])
+        for index in range(1, 4):
+            cluster.start_participant(index)
+        if (await cluster.wait_for_state(lambda state: state.final_round)).convictions:
+            return False
+        await (await ManualAuditor(cluster, 50).enroll()).open_challenge(1, 0)
+        state = await cluster.wait_for_state(
+            lambda state: state.advisories and state.head_round > state.final_round + 1
+        )
+        session = cluster.create_session("user")
+        session.observe_position(Position(state.epoch, state.log_index))
+        fetch = partial(fetch_checkpoint, session, cluster.run, tmp_path)
+        with pytest.raises(CheckpointRefusedError, match="round 1 holds a proved fake"):
+            await fetch(Selection(allow_non_final=True))
+        loaded = await fetch(Selection(allow_non_final=True, allow_advisory=True))
+        assert loaded.certificate is None
+        return True
+
+    policy = {"start_host_count": 4, "window_ms": 3 * ROUND_MS, "audit": SAMPLE_ONLY}
+    clusters = (create_cluster(seed, **policy) for seed in range(10))
+    assert any(cluster.loop.run(play_scenario(cluster)) for cluster in clusters)
+
+
 def test_fetch_selects_by_finality_and_audit_coverage(tmp_path):
     cluster = create_cluster(start_host_count=3, audit=AuditPolicy(sample_ppm=MILLION))
-    sample_only = AuditPolicy(screen_count=0, coverage=Coverage.NONE, best_effort=False)
 
     async def play_scenario():
         session = cluster.create_session("user")
@@ -83,7 +114,7 @@ def test_fetch_selects_by_finality_and_audit_coverage(tmp_path):
             await fetch_round("refused", round_number=2)
         assert (await fetch_round("head", round_number=2, allow_non_final=True)).certificate is None
 
-        order = Order(1, AmendAuditPolicy(sample_only))
+        order = Order(1, AmendAuditPolicy(SAMPLE_ONLY))
         signed_order = cluster.keyed_run.owner_key.sign(cluster.run.run_id, order)
         await session.call_replica(SUBMIT_ORDER, OrderRequest(signed_order))
         await cluster.wait_for_state(lambda state: state.final_round == 5)
@@ -137,6 +168,11 @@ def test_flipped_bit_in_a_checkpoint_is_rejected(finished_run, checkpoint_path, 
     mutated_path.write_bytes(flip_bit(original, bit_index))
     with pytest.raises(VerificationError):
         verify_file(mutated_path, finished_run.owner_key)
+
+
+def test_directory_without_a_checkpoint_names_the_command_for_it(finished_run):
+    with pytest.raises(ConfigurationError, match="`roundledger fetch` writes"):
+        verify_file(finished_run.export, finished_run.owner_key)
 
 
 def test_generation_follows_the_logits_and_the_seed(checkpoint_path):

@@ -14,6 +14,7 @@ from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.signatures import PublicKey
 from roundledger.training.registry import find_program_class
 from roundledger.verify.checkpoint_files import load_checkpoint
+from roundledger.verify.model_card import describe_first_fake
 
 
 @dataclass(frozen=True)
@@ -55,9 +56,8 @@ def load_parent_checkpoint(path: Path, owner_key: PublicKey) -> ParentCheckpoint
     loaded = load_checkpoint(path, owner_key)
     certificate = loaded.get_certificate()
     if advisories := certificate.finalization.advisories:
-        first_round = min(advisory.slot.round_number for advisory in advisories)
         raise ConfigurationError(
-            f"{path} has an advisory: round {first_round} holds a fake update; "
+            f"{path} has an advisory: {describe_first_fake(advisories)}; "
             "fetch the checkpoint of an earlier round"
         )
     return ParentCheckpoint(

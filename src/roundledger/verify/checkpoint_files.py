@@ -106,6 +106,10 @@ def load_checkpoint(path: Path | str, owner_key: PublicKey | str | None) -> Load
     path = Path(path)
     owner_key = None if owner_key is None else parse_public_key(owner_key)
     path = path / WEIGHTS_NAME if path.is_dir() else path
+    if not path.exists():
+        raise ConfigurationError(
+            f"{path} does not exist; expected a checkpoint that `roundledger fetch` writes"
+        )
     with label_errors(path):
         try:
             with safe_open(path, framework="numpy") as file:

@@ -1,6 +1,7 @@
 """Selects a checkpoint, downloads it, and writes it with its certificate and model card."""
 
 import asyncio
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -12,7 +13,7 @@ from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.api.stripes import ByteRange
 from roundledger.protocol.checkpoints import Checkpoint, build_checkpoint
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
-from roundledger.protocol.history import CommittedRound
+from roundledger.protocol.history import Advisory, CommittedRound
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.recipe import WEIGHT_BYTES
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport
@@ -20,7 +21,7 @@ from roundledger.storage.local_files import write_file
 from roundledger.verify.certificates import VerifiedCertificate
 from roundledger.verify.checkpoint_files import WEIGHTS_NAME, LoadedCheckpoint, save_checkpoint
 from roundledger.verify.downloads import fetch_verified_certificate
-from roundledger.verify.model_card import format_model_card
+from roundledger.verify.model_card import describe_first_fake, format_model_card
 from roundledger.verify.proof_files import CERTIFICATE_NAME, CertificateEvidence, write_proof_file
 from roundledger.verify.reporting import ProgressCallback, ignore_progress
 
@@ -122,6 +123,8 @@ async def _select_checkpoint(
                 f"round {round_number} is not final and can still be rolled back; "
                 "--allow-non-final downloads it without a certificate"
             )
+        # Every advisory concerns a final round, so it is in this round's lineage.
+        _check_advisories(round_number, (await reader.fetch_incidents()).advisories, selection)
         return round_number, build_checkpoint(commit.results), None
 
     certificate = await fetch_verified_certificate(session, run, round_number)
@@ -134,13 +137,18 @@ async def _select_checkpoint(
             f"{finalization.lineage_contribution_count} contributions up to round "
             f"{finalization.round_number}, so neither it nor a later round is fully verified"
         )
-    if finalization.advisories and not selection.allow_advisory:
-        first_round = min(advisory.slot.round_number for advisory in finalization.advisories)
-        raise CheckpointRefusedError(
-            f"round {finalization.round_number} has an advisory: round {first_round} holds a "
-            "proved fake; choose an earlier --round, or pass --allow-advisory"
-        )
+    _check_advisories(finalization.round_number, finalization.advisories, selection)
     return finalization.round_number, finalization.checkpoint, certificate
+
+
+def _check_advisories(
+    round_number: int, advisories: Sequence[Advisory], selection: Selection
+) -> None:
+    if advisories and not selection.allow_advisory:
+        raise CheckpointRefusedError(
+            f"round {round_number} has an advisory: {describe_first_fake(advisories)}; "
+            "choose an earlier --round, or pass --allow-advisory"
+        )
 
 
 async def _find_non_final_commit(reader: Reader, round_number: int) -> CommittedRound | None:

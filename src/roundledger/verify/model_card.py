@@ -1,6 +1,7 @@
 """The Markdown model card that accompanies a fetched checkpoint."""
 
 import json
+from collections.abc import Sequence
 
 from roundledger.protocol.certificates import Finalization
 from roundledger.protocol.history import Advisory
@@ -14,6 +15,10 @@ def describe_advisory(advisory: Advisory) -> str:
         f"Advisory: the contribution for host {advisory.slot.host_index} in round "
         f"{advisory.slot.round_number} is a proved fake (ledger entry {advisory.log_index})."
     )
+
+
+def describe_first_fake(advisories: Sequence[Advisory]) -> str:
+    return f"round {min(item.slot.round_number for item in advisories)} holds a proved fake"
 
 
 def describe_audits(finalization: Finalization) -> list[str]:
