@@ -13,7 +13,7 @@ from roundledger.cli.output import print_report
 from roundledger.cli.participant_view import ParticipantView
 from roundledger.client import volunteer
 from roundledger.client.context import ParticipantSettings
-from roundledger.client.invitation import Invitation, parse_invitation
+from roundledger.client.invitation import parse_invitation
 from roundledger.client.participant import Departure
 from roundledger.client.weights_cache import DEFAULT_CACHE_BYTES
 from roundledger.protocol.api.participation import MAX_AUDIT_CAPACITY
@@ -22,34 +22,6 @@ from roundledger.protocol.errors import ConfigurationError
 
 _BYTES_PER_MEGABIT = 125_000
 _AUDIT_CAPACITY_PER_THREAD = 8
-
-
-def parse_invite(token: str, *, needs_host: bool, needs_auditor: bool) -> Invitation:
-    invitation = parse_invitation(token)
-    if needs_host and not invitation.invite.body.is_host:
-        raise ConfigurationError("the invite has no host role; use `roundledger audit` with it")
-    if needs_auditor and not invitation.invite.body.is_auditor:
-        raise ConfigurationError(
-            "the invite has no auditor role; use `roundledger join` without --audit"
-        )
-    return invitation
-
-
-def build_settings(
-    limits: volunteer.ResourceLimits,
-    max_audits_per_round: float | None,
-    *,
-    is_host: bool,
-    is_auditor: bool,
-) -> ParticipantSettings:
-    thread_count = limits.thread_count
-    return ParticipantSettings(
-        is_host=is_host,
-        is_auditor=is_auditor,
-        audit_capacity=min(MAX_AUDIT_CAPACITY, _AUDIT_CAPACITY_PER_THREAD * thread_count),
-        max_parallel_audits=thread_count,
-        max_audits_per_round=max_audits_per_round,
-    )
 
 
 def build_limits(
@@ -63,65 +35,81 @@ def build_limits(
     )
 
 
-def _get_default_directory(invitation: Invitation) -> Path:
-    state_home = Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local" / "state")
-    return state_home / "roundledger" / volunteer.format_participant_id(invitation)
+class ParticipantRunner:
+    def __init__(
+        self,
+        token: str,
+        state_directory: Path | None,
+        limits: volunteer.ResourceLimits,
+        *,
+        is_host: bool,
+        is_auditor: bool,
+    ) -> None:
+        self._invitation = invitation = parse_invitation(token)
+        if is_host and not invitation.invite.body.is_host:
+            raise ConfigurationError("the invite has no host role; use `roundledger audit` with it")
+        if is_auditor and not invitation.invite.body.is_auditor:
+            raise ConfigurationError(
+                "the invite has no auditor role; use `roundledger join` without --audit"
+            )
+        self._directory = state_directory or (
+            _get_state_home() / "roundledger" / volunteer.format_participant_id(invitation)
+        )
+        self._limits = limits
+        self._is_host = is_host
+        self._is_auditor = is_auditor
 
+    def perform_duties(self, max_audits_per_round: float | None, *, as_json: bool) -> None:
+        """Work until SIGINT, SIGTERM, a conviction or the end of the run."""
+        thread_count = self._limits.thread_count
+        settings = ParticipantSettings(
+            is_host=self._is_host,
+            is_auditor=self._is_auditor,
+            audit_capacity=min(MAX_AUDIT_CAPACITY, _AUDIT_CAPACITY_PER_THREAD * thread_count),
+            max_parallel_audits=thread_count,
+            max_audits_per_round=max_audits_per_round,
+        )
+        departure = None
+        view = ParticipantView(self._invitation.invite.body.participant_index)
+        with view, suppress(asyncio.CancelledError):
+            departure = asyncio.run(self._run_participant(settings, view))
+        print_report(view.build_report(departure), view.format_summary(departure), as_json=as_json)
+        if departure is Departure.CONVICTED:
+            raise typer.Exit(1)
 
-def run_participant(
-    invitation: Invitation,
-    state_directory: Path | None,
-    settings: ParticipantSettings,
-    limits: volunteer.ResourceLimits,
-    *,
-    as_json: bool,
-) -> None:
-    directory = state_directory or _get_default_directory(invitation)
-    participant_index = invitation.invite.body.participant_index
+    def audit_contribution(self, round_number: int, host_index: int, *, as_json: bool) -> None:
+        if max(round_number, host_index) > MAX_INTEGER:
+            raise ConfigurationError(f"--round and --host must not exceed {MAX_INTEGER}")
+        is_correct = asyncio.run(self._run_audit(round_number, host_index))
+        result = "is correct" if is_correct else "differs; the referee has settled your challenge"
+        print_report(
+            {"round_number": round_number, "host_index": host_index, "is_correct": is_correct},
+            f"The contribution of host {host_index} to round {round_number} {result}.",
+            as_json=as_json,
+        )
 
-    async def perform_duties() -> Departure:
+    async def _run_participant(
+        self, settings: ParticipantSettings, view: ParticipantView
+    ) -> Departure:
+        invitation, directory = self._invitation, self._directory
         task = cast(asyncio.Task[Departure], asyncio.current_task())
         for signal_number in (signal.SIGINT, signal.SIGTERM):
             asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
         async with volunteer.join_run(
-            invitation, directory, settings=settings, limits=limits, on_event=view.show_event
+            invitation, directory, settings=settings, limits=self._limits, on_event=view.show_event
         ) as participant:
             view.show_start(participant.manifest, volunteer.get_key_path(directory, invitation))
             return await participant.run()
 
-    departure = None
-    with ParticipantView(participant_index) as view, suppress(asyncio.CancelledError):
-        departure = asyncio.run(perform_duties())
-    report = view.build_report(departure)
-    print_report(report, view.format_summary(departure), as_json=as_json)
-    if departure is Departure.CONVICTED:
-        raise typer.Exit(1)
-
-
-def audit_one_contribution(
-    invitation: Invitation,
-    state_directory: Path | None,
-    limits: volunteer.ResourceLimits,
-    round_number: int,
-    host_index: int,
-    *,
-    as_json: bool,
-) -> None:
-    if max(round_number, host_index) > MAX_INTEGER:
-        raise ConfigurationError(f"--round and --host must not exceed {MAX_INTEGER}")
-
-    async def audit_contribution() -> bool:
-        directory = state_directory or _get_default_directory(invitation)
-        async with volunteer.join_run(invitation, directory, limits=limits) as participant:
+    async def _run_audit(self, round_number: int, host_index: int) -> bool:
+        async with volunteer.join_run(
+            self._invitation, self._directory, limits=self._limits
+        ) as participant:
             await participant.enroll()
             is_correct = await participant.audit_contribution(round_number, host_index)
             await participant.answer_disputes()
             return is_correct
 
-    is_correct = asyncio.run(audit_contribution())
-    result = "is correct" if is_correct else "differs; the referee has settled your challenge"
-    print_report(
-        {"round_number": round_number, "host_index": host_index, "is_correct": is_correct},
-        f"The contribution of host {host_index} to round {round_number} {result}.",
-        as_json=as_json,
-    )
+
+def _get_state_home() -> Path:
+    return Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local" / "state")
