@@ -67,7 +67,8 @@ def test_download_everything_and_check_it_offline(tmp_path):
         assert "not the base URL of a replica" in run_failing("fetch", f"{url}/v1/status", *key)
         fetched = run_json("fetch", url, *key, "--fully-verified", "--output", model)
         assert "newer_advisories" in run_json("verify", model, *key, "--url", url)["checks_run"]
-        assert "needs --url" not in run_command("verify", model, *key, "--url", url).stdout
+        output = run_command("verify", model, *key, "--url", url).stdout
+        assert "Checked: advisories" in output and "Not checked: advisories" not in output
         run_json("proof", url, *key, "--participant", 0, "--output", proof)
         run_json("export", export, "--url", url, *key)
         return fetched["checkpoint_digest"]

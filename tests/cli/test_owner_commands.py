@@ -59,6 +59,11 @@ print(*sys.modules, file=sys.stderr)
     assert all(f"Usage: roundledger {name} " in result.stdout for name in COMMANDS)
 
 
+def test_mistyped_command_gets_a_suggestion():
+    result = run_command("stauts")
+    assert result.returncode == 2 and result.stderr.endswith("did you mean status?\n")
+
+
 def test_text_cannot_control_the_terminal():
     assert escape_text("caf\u00e9 \x1b[2J\n\u202e") == "caf\u00e9 \\x1b[2J\\n\\u202e"
 
@@ -81,6 +86,7 @@ def test_draft_init_and_bulk_invites(tmp_path):
     assert manifest["policy"]["round_ms"] == 2500
     assert manifest["recipe"]["dataset"]["byte_count"] == len(TEST_TEXT)
     assert "own comment" in (path / "run.toml").read_text()
+    assert "choose a new run directory" in run_failing("init", path, "--replicas", 5)
 
     output = tmp_path / "invites.csv"
     run_json("invite", path, "--count", 600, "--role", "Both", "--output", output)
@@ -144,7 +150,8 @@ def test_orders_key_rotation_and_continuation(tmp_path):
         invite = run_command("invite", path).stdout.strip()
         join = ("join", invite, "--state-directory", tmp_path / "host")
         with start_command(tmp_path / "join.log", *join, "--json"):
-            wait_for_status(path, lambda status: status["final_round"])
+            status = wait_for_status(path, lambda status: status["final_round"])
+            assert status["owner_key"] == owner_key
             check_orders(path, tmp_path)
             assert "is already applied" in run_failing("submit", path, rotation_path)
             run_json("submit", path, rotation_path, "--sign-again")
@@ -166,7 +173,8 @@ def test_orders_key_rotation_and_continuation(tmp_path):
     child_path, text_path = tmp_path / "child", path / "nodes/aggregator-0/dataset.txt"
     run_json("init", child_path, "--from", tmp_path / "checkpoint", "--owner-key", owner_key,
              "--replicas", 1, "--rounds", 1, "--round-seconds", 0.2,
-             "--text", text_path)  # fmt: skip
+             "--text", text_path, "--draft")  # fmt: skip
+    run_json("init", child_path)
     manifest = RunDirectory(child_path).read_run().manifest
     assert manifest.parent.checkpoint_digest.hex() == status["final_checkpoint_digest"]
     assert manifest.initial_checkpoint.stripe_weights == checkpoint.weights.stripe_digests

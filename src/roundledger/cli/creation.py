@@ -21,7 +21,6 @@ from roundledger.cli.output import print_report
 from roundledger.protocol.errors import ConfigurationError
 
 if TYPE_CHECKING:
-    from roundledger.owner.parent import ParentCheckpoint
     from roundledger.owner.settings import RunSettings
     from roundledger.owner.signing import Owner
 
@@ -58,18 +57,15 @@ def initialize_run(
     """
     from roundledger.owner.creation import create_run, format_run_file
     from roundledger.owner.directory import RunDirectory
-    from roundledger.owner.parent import load_parent_checkpoint
     from roundledger.owner.settings import RunSettings
     from roundledger.storage.local_files import write_file
     from roundledger.storage.settings_files import read_settings
 
     if (checkpoint is None) != (owner_key is None):
         raise ConfigurationError("--from and --owner-key must be given together")
-    parent = None
-    if checkpoint is not None and owner_key is not None:
-        parent = load_parent_checkpoint(checkpoint, parse_owner_key(owner_key))
     options: dict[str, object] = {
         "name": name,
+        "parent": checkpoint and {"checkpoint": str(checkpoint.absolute()), "owner_key": owner_key},
         "training.text_file": text and str(text.absolute()),
         "cluster.machines": machines or None,
         "cluster.replica_count": replicas,
@@ -78,9 +74,11 @@ def initialize_run(
         "rounds.last_round": rounds,
     }
     overrides = {key: value for key, value in options.items() if value is not None}
-    run_file_path = RunDirectory(directory).run_file_path
+    run_directory = RunDirectory(directory)
+    run_directory.check_unused()
+    run_file_path = run_directory.run_file_path
     if not run_file_path.exists():
-        settings = _build_settings(overrides, parent)
+        settings = _apply_overrides(_build_defaults(checkpoint, owner_key), overrides)
     elif overrides or draft:
         raise ConfigurationError(
             f"{run_file_path} already exists; edit it and repeat the command without "
@@ -91,26 +89,32 @@ def initialize_run(
     if draft:
         write_file(run_file_path, format_run_file(settings).encode())
         command = f"roundledger init {shlex.quote(str(directory))}"
-        if checkpoint:
-            command += f" --from {shlex.quote(str(checkpoint))} --owner-key {owner_key}"
         message = f"Wrote {run_file_path}. Edit it, then run: {command}"
         print_report({"run_file": str(run_file_path)}, message, as_json=as_json)
     else:
-        _report_run(create_run(directory, settings, parent=parent), as_json)
+        _report_run(create_run(directory, settings), as_json)
 
 
-def _build_settings(overrides: dict[str, object], parent: ParentCheckpoint | None) -> RunSettings:
+def _build_defaults(checkpoint: Path | None, owner_key: str | None) -> RunSettings:
+    from roundledger.owner.parent import load_parent_checkpoint
+    from roundledger.owner.settings import RunSettings
+
+    if checkpoint is None or owner_key is None:
+        return RunSettings()
+    parent = load_parent_checkpoint(checkpoint, parse_owner_key(owner_key))
+    return RunSettings(training=parent.build_training_settings())
+
+
+def _apply_overrides(defaults: RunSettings, overrides: dict[str, object]) -> RunSettings:
     import msgspec
 
-    from roundledger.owner.settings import RunSettings
     from roundledger.storage.settings_files import convert_settings
 
-    defaults = RunSettings(training=parent.build_training_settings()) if parent else RunSettings()
     document = msgspec.to_builtins(defaults)
     for dotted_name, value in overrides.items():
         table_name, _, name = dotted_name.rpartition(".")
         (document[table_name] if table_name else document)[name] = value
-    return convert_settings(document, RunSettings, "options")
+    return convert_settings(document, type(defaults), "options")
 
 
 def _report_run(owner: Owner, as_json: bool) -> None:

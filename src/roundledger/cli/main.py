@@ -83,7 +83,7 @@ def _run_command(name: str, arguments: list[str]) -> None:
 
 def main() -> None:
     name, *arguments = sys.argv[1:] or ["--help"]
-    if name in ("--help", "-h"):
+    if name in ("--help", "-h", "help"):
         print(_format_help())
     elif name == "--version":
         from importlib.metadata import version
@@ -92,5 +92,9 @@ def main() -> None:
     elif name in COMMANDS:
         _run_command(name, arguments)
     else:
-        print(f"{_format_help()}\n\nerror: there is no command {name!r}", file=sys.stderr)
+        from difflib import get_close_matches
+
+        matches = get_close_matches(name.lower(), COMMANDS, n=1)
+        hint = f"did you mean {matches[0]}?" if matches else "see `roundledger --help`"
+        print(f"error: there is no command {name!r}; {hint}", file=sys.stderr)
         sys.exit(_USAGE_EXIT_STATUS)

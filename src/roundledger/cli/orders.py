@@ -87,9 +87,7 @@ def submit_order_file(
     order_file: Annotated[Path, typer.Argument(help="A file that --output wrote.")],
     sign_again: Annotated[
         bool,
-        typer.Option(
-            "--sign-again", help="Renumber orders that a later one overtook. Needs the owner's key."
-        ),
+        typer.Option("--sign-again", help="Renumber superseded orders. Needs the owner's key."),
     ] = False,
     as_json: JsonOption = False,
 ) -> None:

@@ -76,7 +76,6 @@ def download_proof(
     as_json: JsonOption = False,
 ) -> None:
     """Download the proof that convicted a participant or, with --round, an inclusion proof."""
-
     from roundledger.verify import downloads
     from roundledger.verify.findings import verify_evidence
     from roundledger.verify.proof_files import write_proof_file

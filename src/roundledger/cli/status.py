@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from roundledger.cli.downstream import query_run
-from roundledger.cli.options import JsonOption
+from roundledger.cli.options import JsonOption, parse_owner_key
 from roundledger.cli.output import print_report
 from roundledger.protocol.errors import ConfigurationError
 
@@ -29,19 +29,25 @@ def show_status(
     from roundledger.client.reader import Reader
     from roundledger.owner.directory import RunDirectory
     from roundledger.owner.requests import fetch_best_status
+    from roundledger.protocol.encoding import convert_to_json
 
     if "://" not in source:
-        status = asyncio.run(fetch_best_status(RunDirectory(Path(source))))
+        directory = RunDirectory(Path(source))
+        public_key = directory.read_run().manifest.owner_key
+        status = asyncio.run(fetch_best_status(directory))
     elif owner_key is None:
         raise ConfigurationError("a URL needs --owner-key, which authenticates the run")
     else:
+        public_key = parse_owner_key(owner_key)
         status = query_run(source, owner_key, lambda session, _: Reader(session).fetch_status())
-    print_report(status, *_format_status(status), as_json=as_json)
+    report = {**convert_to_json(status), "owner_key": public_key}
+    print_report(report, *_format_status(status, public_key), as_json=as_json)
 
 
-def _format_status(status: Status) -> list[str]:
+def _format_status(status: Status, owner_key: bytes) -> list[str]:
     rows = {
         "run": status.run_id.hex() + (" (complete)" if status.is_run_complete else ""),
+        "owner key": owner_key.hex(),
         "source": status.node_name + ("" if status.is_serving else " (not serving; may be stale)"),
         "leader": status.leader_name or "none",
         "ledger": f"index {status.position.log_index}, epoch {status.position.epoch}",

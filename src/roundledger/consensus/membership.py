@@ -29,7 +29,7 @@ class Membership:
             for change in self.latest
             if change.kind is MembershipKind.REJOIN
         }
-        # `SUSPEND` alone excuses nobody: it could commit through the quorum that it creates.
+        # `SUSPEND` alone removes no replica: it could commit through the quorum that it creates.
         self.cold_quorum = [
             change.replica_index
             for change in self.latest

@@ -97,7 +97,7 @@ class AppendReply(_PeerMessage, frozen=True):
     sequence: Unsigned
     request_sent_ms: float
     sent_ms: float
-    # The follower's log equals the leader's up to here in memory, and up to there on disk.
+    # The last index at which the follower's log equals the leader's: in memory, and on disk.
     matched_index: Unsigned
     durable_index: Unsigned
     # Set if `previous` did not match: the follower's last entry that still can.

@@ -3,6 +3,7 @@
 from enum import StrEnum
 
 from roundledger.protocol.encoding import Message, Unsigned
+from roundledger.protocol.manifest import compute_majority
 from roundledger.protocol.rpc import NodeRole
 
 
@@ -45,7 +46,7 @@ def explain_stall(
         for replica_index, state in enumerate(states)
         if state in (ReplicaState.UNREACHABLE, ReplicaState.DISK_FAILING)
     )
-    if absent_indexes and active_count <= len(states) // 2:
+    if absent_indexes and active_count < compute_majority(len(states)):
         names = ", ".join(
             f"{NodeRole.REPLICA.format_name(index)} ({states[index]})" for index in absent_indexes
         )

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from roundledger.network.certificates import RunAuthority
 from roundledger.owner.credentials import issue_peer_identities, issue_server_identities
 from roundledger.owner.directory import ClusterUrls, RunDirectory
-from roundledger.owner.parent import ParentCheckpoint
+from roundledger.owner.parent import ParentCheckpoint, load_parent_checkpoint
 from roundledger.owner.placement import Placement, plan_placement
 from roundledger.owner.settings import RunSettings
 from roundledger.owner.signing import Owner, create_owner_directory, generate_seed
@@ -22,8 +22,8 @@ from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import Manifest, Run, sign_manifest
 from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.rpc import NodeRole
-from roundledger.protocol.signatures import KeySeed, SigningKey
-from roundledger.server.config import MANIFEST_FILE, NodeConfig, TlsSettings, write_manifest
+from roundledger.protocol.signatures import KeySeed, SigningKey, parse_public_key
+from roundledger.server.config import NodeConfig, TlsSettings, write_manifest
 from roundledger.storage.local_files import read_file, write_file
 from roundledger.storage.settings_files import convert_settings, format_settings
 from roundledger.training.aggregation import compute_initial_checkpoint, serialize_weights
@@ -56,20 +56,18 @@ def format_run_file(settings: RunSettings) -> str:
     )
 
 
-def create_run(
-    path: Path,
-    settings: RunSettings,
-    *,
-    text: bytes | None = None,
-    parent: ParentCheckpoint | None = None,
-) -> Owner:
-    """Create a run in the directory `path`. `text` takes the place of `training.text_file`.
+def create_run(path: Path, settings: RunSettings, *, text: bytes | None = None) -> Owner:
+    """Create a run in the directory `path`. `text` overrides `training.text_file`.
 
     Nothing is written unless all settings are valid, and no file of an existing run is replaced.
     """
     directory = RunDirectory(path)
-    _check_unused(directory)
+    directory.check_unused()
     settings = convert_settings(msgspec.to_builtins(settings), RunSettings, "run settings")
+    parent = None
+    if settings.parent:
+        parent_key = parse_public_key(settings.parent.owner_key, "parent.owner_key")
+        parent = load_parent_checkpoint(path / settings.parent.checkpoint, parent_key)
     text_file = settings.training.text_file
     is_default_text = text is None and text_file is None
     if text is None:
@@ -114,19 +112,6 @@ def create_run(
         _write_initial_weights(directory, manifest, get_stripe)
     write_manifest(path, run)  # Last, because it marks the directory as complete.
     return Owner(path)
-
-
-def _check_unused(directory: RunDirectory) -> None:
-    for path in (
-        directory.path / MANIFEST_FILE,
-        directory.owner_path,
-        directory.nodes_path,
-        directory.urls_path,
-        directory.authority_path,
-        directory.peers_path,
-    ):
-        if path.exists():
-            raise ConfigurationError(f"{path} already exists; choose a new directory for the run")
 
 
 def _select_initial_weights(recipe: Recipe, parent: ParentCheckpoint | None) -> _StripeSource:

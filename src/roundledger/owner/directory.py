@@ -44,6 +44,19 @@ class RunDirectory:
         self.nodes_path = path / "nodes"
         self.logs_path = path / "logs"
 
+    def check_unused(self) -> None:
+        """Raise if creating a run here would replace a file."""
+        for path in (
+            self.path / MANIFEST_FILE,
+            self.owner_path,
+            self.nodes_path,
+            self.urls_path,
+            self.authority_path,
+            self.peers_path,
+        ):
+            if path.exists():
+                raise ConfigurationError(f"{path} already exists; choose a new run directory")
+
     def read_run(self) -> Run:
         if not (self.path / MANIFEST_FILE).exists():
             raise ConfigurationError(

@@ -175,10 +175,17 @@ class ClusterSettings(Struct, frozen=True, forbid_unknown_fields=True):
     tls_on_loopback: bool = False
     # Let clients accept publicly trusted certificates, for your own certificates or for caches.
     own_certificates: bool = False
-    # The number of random values for audits. `roundledger amend beacon` starts a new chain.
+    # The number of random values for audits, until `roundledger amend beacon` adds 2 ** 20 more.
     beacon_length: Annotated[int, Meta(ge=SEGMENT_LENGTH, le=2**26)] = (
         DEFAULT_SEGMENT_COUNT * SEGMENT_LENGTH
     )
+
+
+class ParentSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    # The directory that `roundledger fetch` wrote, relative to this file.
+    checkpoint: str
+    # The public key of that checkpoint's owner.
+    owner_key: str
 
 
 class RunSettings(Struct, frozen=True, forbid_unknown_fields=True):
@@ -188,6 +195,8 @@ class RunSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # Shown to volunteers and in certificates.
     name: Label = "roundledger run"
     training: TrainingSettings = field(default_factory=TrainingSettings)
+    # Start from the weights of another run's final checkpoint. `init --from` writes this table.
+    parent: ParentSettings | None = None
     rounds: RoundSettings = RoundSettings()
     audits: AuditSettings = AuditSettings()
     cluster: ClusterSettings = ClusterSettings()
