@@ -221,7 +221,7 @@ def test_convicted_auditor_loses_its_passes_and_their_coverage():
     assert script.get_finality_code() is None
     script.convict_participant(AUDITORS[0])
     assert script.state.audits.keys() == audits.keys()
-    assert not any(item.covered_index for item in script.state.participants.values())
+    assert not any(any(item.covered_indexes) for item in script.state.participants.values())
 
 
 def test_pass_that_replaces_a_void_one_gets_its_own_repeat_draw():

@@ -137,6 +137,11 @@ def finalize_with_pending_audits(find_finality_blocker, state, *arguments):
     return find_finality_blocker(replace(state, audits={}), *arguments)
 
 
+@register_bug("P6", "ledger.conditions:iterate_uncovered")
+def finalize_substituted_slots_without_coverage(iterate_uncovered, *arguments):
+    return (item for item in iterate_uncovered(*arguments) if not item.is_substituted)
+
+
 @register_bug("P6", "ledger.rounds:accept_headers")
 def keep_the_window_of_recomputed_work(accept_headers, state, headers):
     round_ = copy.copy(state.open_round)

@@ -58,6 +58,13 @@ NARROWED_SCENARIOS = {
     "seal_before_recomputation_ends": ROLLBACK_SCENARIO,
     "show_abandoned_contributions": ROLLBACK_SCENARIO,
     "keep_the_window_of_recomputed_work": ROLLBACK_SCENARIO,
+    "finalize_substituted_slots_without_coverage": narrow_scenario(
+        faults.slow_down_participants,
+        Equivocate(first_round=4),
+        window_ms=2_500,
+        substitute_timeout_ms=1,
+        audit=AuditPolicy(sample_ppm=0, screen_count=0, best_effort=False),
+    ),
     "answer_before_catching_up": narrow_scenario(faults.cut_all_power),
     "finalize_with_an_open_challenge": narrow_scenario(
         faults.kill_referees, CorruptOperation(first_round=3), window_ms=0

@@ -75,11 +75,16 @@ def _assign_audit(state: LedgerState, audit: Audit, preferred_auditors: Set[int]
 def _balances_load(state: LedgerState, audit: Audit) -> bool:
     """Return whether `audit` goes to an auditor with free capacity, which a colluder always has.
 
-    Its target is predictable, so a host that could collude would simply not fake it.
+    Its target is predictable, so a host that could collude would simply not fake it. A substitute
+    can have many slots in a round, and one colluder must not attract the audits of them all.
     """
     coverage = state.rounds[audit.round_number].audit_policy.coverage
     is_predictable = audit.reason is AuditReason.COVERAGE and coverage is Coverage.LATEST
-    return is_predictable and not audit.assignees
+    return (
+        is_predictable
+        and not audit.assignees
+        and not state.get_audited_contribution(audit).is_substituted
+    )
 
 
 def assign_audits(state: LedgerState, capacity_changes: Sequence[AuditCapacity]) -> None:

@@ -34,10 +34,12 @@ def refresh_audit(state: LedgerState, contribution: Contribution) -> None:
         state.undrawn_repeats[contribution_id] = audit
 
 
-def extend_coverage(state: LedgerState, contribution: Contribution) -> None:
+def extend_coverage(state: LedgerState, contribution: Contribution, is_final: bool = False) -> None:
     if contribution.is_reexecuted:
         executor = state.participants[contribution.header.executor_index]
-        executor.covered_index = max(executor.covered_index, contribution.accept_index)
+        indexes = executor.final_covered_indexes if is_final else executor.covered_indexes
+        kind = contribution.is_substituted
+        indexes[kind] = max(indexes[kind], contribution.accept_index)
 
 
 def get_excluded_auditors(state: LedgerState, audit: Audit) -> set[int]:

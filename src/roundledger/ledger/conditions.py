@@ -3,6 +3,7 @@
 The transition enforces these conditions, the leader waits for them, and status reports them.
 """
 
+from collections import Counter
 from collections.abc import Iterator
 
 from roundledger.ledger.state import Contribution, LedgerState, RejectedCommandError, Round
@@ -108,23 +109,42 @@ def is_coverage_due(state: LedgerState, round_: Round, time_ms: int) -> bool:
 
 
 def iterate_uncovered(state: LedgerState, round_: Round) -> Iterator[Contribution]:
-    """Yield each contribution whose executor has passed no audit of it or of a later one."""
-    participants = state.participants
-    for contribution in round_.contributions.values():
+    """Yield each contribution that needs a pass of it or of its executor's later work of its kind.
+
+    Substituted slots need one under every coverage rule. See journal/substitute-coverage.md.
+    """
+    participants, covers_own = state.participants, round_.audit_policy.coverage is Coverage.LATEST
+    for contribution in (
+        round_.contributions.values() if covers_own else round_.list_substituted_contributions()
+    ):
         executor = participants[contribution.signed_header.body.executor_index]
-        if executor.covered_index <= contribution.accept_index and not contribution.is_reexecuted:
+        covered_index = executor.covered_indexes[contribution.is_substituted]
+        if covered_index <= contribution.accept_index and not contribution.is_reexecuted:
             yield contribution
 
 
+def list_unaudited_surplus(round_: Round) -> list[Contribution]:
+    """Return the unaudited slots of each substitute that filled more than one slot of `round_`.
+
+    No other pass covers these, so a key has at most one unaudited substituted slot in a round.
+    """
+    substituted = round_.list_substituted_contributions()
+    slot_counts = Counter(item.header.executor_index for item in substituted)
+    return [
+        item
+        for item in substituted
+        if slot_counts[item.header.executor_index] > 1 and not item.is_reexecuted
+    ]
+
+
 def _is_covered(state: LedgerState, round_: Round) -> bool:
-    match round_.audit_policy.coverage:
-        case Coverage.NONE:
-            return True
-        case Coverage.LATEST:
-            return next(iterate_uncovered(state, round_), None) is None
-        case Coverage.BLOCK:
-            audit_ids = (item.block_audit_id for item in round_.contributions.values())
-            return all(key is not None and key not in state.audits for key in audit_ids)
+    if any(iterate_uncovered(state, round_)) or list_unaudited_surplus(round_):
+        return False
+    return round_.audit_policy.coverage is not Coverage.BLOCK or all(
+        item.block_audit_id is not None and item.block_audit_id not in state.audits
+        for item in round_.contributions.values()
+        if not item.is_substituted
+    )
 
 
 def find_finality_blocker(state: LedgerState, round_: Round, time_ms: int) -> Blocker | None:

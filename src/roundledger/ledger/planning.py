@@ -9,7 +9,12 @@ from itertools import islice
 
 from roundledger.ledger.assignment import count_free_capacities, list_due_audits
 from roundledger.ledger.audits import needs_referee
-from roundledger.ledger.conditions import find_finality_blocker, is_coverage_due, iterate_uncovered
+from roundledger.ledger.conditions import (
+    find_finality_blocker,
+    is_coverage_due,
+    iterate_uncovered,
+    list_unaudited_surplus,
+)
 from roundledger.ledger.selection import list_undrawn_rounds
 from roundledger.ledger.state import Contribution, LedgerState, Round
 from roundledger.protocol.entries import (
@@ -17,7 +22,6 @@ from roundledger.protocol.entries import (
     AuditCapacity,
     AuditTarget,
 )
-from roundledger.protocol.manifest import Coverage
 
 # The queue length of the referee while the run has no auditor.
 REFEREE_AUDIT_CAPACITY = 64
@@ -36,48 +40,55 @@ def needs_beacon(state: LedgerState, time_ms: int) -> bool:
     return blocker is not None and blocker.code == "repeats"
 
 
+def _get_coverage_key(contribution: Contribution) -> tuple[int, bool]:
+    """A pass covers the earlier contributions with the same key."""
+    return contribution.header.executor_index, contribution.is_substituted
+
+
 def _find_latest_work(drawn_rounds: list[Round], uncovered: Contribution) -> Contribution:
     """Return the newest contribution whose audit would cover `uncovered`."""
-    executor_index = uncovered.header.executor_index
+    executor_index, is_substituted = key = _get_coverage_key(uncovered)
     for round_ in reversed(drawn_rounds):
         own = round_.contributions.get(executor_index)
-        if own and own.header.executor_index == executor_index:
-            return own if own.accept_index > uncovered.accept_index else uncovered
+        work = round_.list_substituted_contributions() if is_substituted else [own] if own else []
+        if candidates := [item for item in work if _get_coverage_key(item) == key]:
+            return max(uncovered, *candidates, key=lambda item: item.accept_index)
     return uncovered
 
 
 def _iterate_coverage_targets(state: LedgerState, time_ms: int) -> Iterator[AuditTarget]:
     """Serve the oldest round first, and audit each executor's newest work, which covers most."""
     drawn_rounds = [round_ for round_ in state.rounds.values() if round_.is_sample_drawn]
-    # By executor: the covered index that it reaches once its pending audits pass.
-    pending_coverage: Counter[int] = Counter()
+    # By coverage key: the covered index that it reaches once the pending audits pass.
+    pending_coverage: Counter[tuple[int, bool]] = Counter()
     pending_ids = set()
 
     def expect_pass(contribution: Contribution) -> None:
-        executor = contribution.header.executor_index
-        pending_coverage[executor] = max(pending_coverage[executor], contribution.accept_index)
+        key = _get_coverage_key(contribution)
+        pending_coverage[key] = max(pending_coverage[key], contribution.accept_index)
         pending_ids.add(contribution.contribution_id)
+
+    def add_target(contribution: Contribution) -> AuditTarget:
+        expect_pass(contribution)
+        slot = contribution.header.slot
+        return AuditTarget(slot.round_number, slot.host_index)
+
+    def needs_audit(contribution: Contribution) -> bool:
+        is_accused = contribution.header.executor_index in accused
+        return not (is_accused or contribution.contribution_id in pending_ids)
 
     for audit in state.audits.values():
         if audit.is_required:
             expect_pass(state.get_audited_contribution(audit))
     accused = {dispute.header.executor_index for dispute in state.disputes}
     for round_ in drawn_rounds:
-        if round_.audit_policy.coverage is not Coverage.LATEST:
-            continue
+        # Waiting would not let these audits cover more.
+        yield from map(add_target, filter(needs_audit, list_unaudited_surplus(round_)))
         if not is_coverage_due(state, round_, time_ms):
-            return
-        # Newest first: one audit then covers all the slots that a substitute filled.
-        for uncovered in reversed(list(iterate_uncovered(state, round_))):
-            executor_index = uncovered.header.executor_index
-            if (
-                executor_index not in accused
-                and uncovered.contribution_id not in pending_ids
-                and pending_coverage[executor_index] <= uncovered.accept_index
-            ):
-                target = _find_latest_work(drawn_rounds, uncovered)
-                expect_pass(target)
-                yield AuditTarget(target.header.slot.round_number, target.header.slot.host_index)
+            continue
+        for uncovered in filter(needs_audit, iterate_uncovered(state, round_)):
+            if pending_coverage[_get_coverage_key(uncovered)] <= uncovered.accept_index:
+                yield add_target(_find_latest_work(drawn_rounds, uncovered))
 
 
 def _iterate_best_effort_targets(state: LedgerState) -> Iterator[AuditTarget]:

@@ -51,7 +51,7 @@ def _remove_convicted(state: LedgerState, round_: Round) -> None:
 def _void_passes(state: LedgerState) -> None:
     """Remove convicted auditors' passes from non-final rounds, with the coverage they gave."""
     for participant in state.participants.values():
-        participant.covered_index = participant.final_covered_index
+        participant.covered_indexes = participant.final_covered_indexes.copy()
     for round_ in state.rounds.values():
         for contribution in round_.iterate_all_contributions():
             contribution.auditor_indexes = tuple(

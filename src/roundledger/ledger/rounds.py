@@ -6,6 +6,7 @@ A round that a rollback abandoned passes through the same functions again.
 from collections.abc import Sequence
 
 from roundledger.ledger.admission import Admission, judge_header
+from roundledger.ledger.audits import extend_coverage
 from roundledger.ledger.conditions import (
     find_finality_blocker,
     find_open_blocker,
@@ -136,11 +137,7 @@ def finalize_round(state: LedgerState, seal_index: int) -> FinalRound:
 
     for contribution in round_.iterate_all_contributions():
         state.audits.pop(contribution.contribution_id, None)  # Only best-effort audits remain.
-        if contribution.is_reexecuted:
-            executor = state.participants[contribution.header.executor_index]
-            executor.final_covered_index = max(
-                executor.final_covered_index, contribution.accept_index
-            )
+        extend_coverage(state, contribution, is_final=True)
     contributions = tuple(
         FinalContribution(
             host_index,

@@ -4,11 +4,11 @@ No draw depends on update bytes, arrival order or ledger hashes, which a submitt
 """
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from roundledger.ledger.audits import refresh_audit
 from roundledger.ledger.conditions import is_coverage_due
-from roundledger.ledger.state import LedgerState, RejectedCommandError, Round
+from roundledger.ledger.state import Contribution, LedgerState, RejectedCommandError, Round
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.beacon import hash_beacon_value
 from roundledger.protocol.digests import Digest, hash_values
@@ -58,48 +58,51 @@ def _draw_sample(state: LedgerState, round_: Round) -> None:
     }
 
 
+def _iterate_undrawn(round_: Round) -> Iterator[Contribution]:
+    """A block has no substituted slots, which a host could compute honestly to dilute its draw."""
+    for contribution in round_.contributions.values():
+        if contribution.block_audit_id is None and not contribution.is_substituted:
+            yield contribution
+
+
 def list_undrawn_rounds(state: LedgerState) -> list[Round]:
-    """Return the sealed rounds under block coverage in which some executor awaits its draw."""
+    """Return the sealed rounds under block coverage in which some host awaits its draw."""
     return [
         round_
         for round_ in state.rounds.values()
         if round_.is_sealed
         and round_.audit_policy.coverage is Coverage.BLOCK
-        and any(item.block_audit_id is None for item in round_.contributions.values())
+        and any(_iterate_undrawn(round_))
     ]
 
 
 def _draw_blocks(state: LedgerState) -> None:
-    """Draw one contribution for each executor whose block has ended.
+    """Draw one contribution for each host whose block has ended.
 
-    Executors' blocks end in different rounds, so the audit load is even. A sampled contribution
-    does not replace the draw, or its executor would know the rest of its block to be safer.
+    Hosts' blocks end in different rounds, so the audit load is even. A sampled contribution
+    does not replace the draw, or its host would know the rest of its block to be safer.
     """
     rounds = list_undrawn_rounds(state)
-    slots: defaultdict[int, list[tuple[Round, int]]] = defaultdict(list)
-    for round_ in rounds:
-        for host_index, contribution in sorted(round_.contributions.items()):
-            if contribution.block_audit_id is None:
-                slots[contribution.header.executor_index].append((round_, host_index))
+    blocks: defaultdict[int, list[Round]] = defaultdict(list)
     # After an amendment, a round can be due before an earlier one. The leader reveals until no
-    # undrawn round is due, so any due round must end its executors' blocks.
-    due_executors = {
-        contribution.header.executor_index
-        for round_ in rounds
-        if is_coverage_due(state, round_, state.time_ms)
-        for contribution in round_.contributions.values()
-        if contribution.block_audit_id is None
-    }
-    for executor_index, candidates in slots.items():
-        first, last_number = candidates[0][0], rounds[-1].round_number
-        phase = state.participants[executor_index].rank_key - first.round_number
+    # undrawn round is due, so any due round must end its hosts' blocks.
+    due_hosts = set()
+    for round_ in rounds:
+        host_indexes = sorted(item.header.slot.host_index for item in _iterate_undrawn(round_))
+        for host_index in host_indexes:
+            blocks[host_index].append(round_)
+        if is_coverage_due(state, round_, state.time_ms):
+            due_hosts.update(host_indexes)
+    for host_index, block in blocks.items():
+        first, last_number = block[0], rounds[-1].round_number
+        phase = state.participants[host_index].rank_key - first.round_number
         end_number = first.round_number + phase % first.audit_policy.coverage_rounds
-        if end_number <= last_number or executor_index in due_executors:
-            draw = _draw_number(state, "block", last_number, executor_index) % len(candidates)
-            _select_contribution(state, *candidates[draw], AuditReason.COVERAGE)
-            block = [round_.contributions[host_index] for round_, host_index in candidates]
-            for contribution in block:
-                contribution.block_audit_id = block[draw].contribution_id
+        if end_number <= last_number or host_index in due_hosts:
+            drawn_round = block[_draw_number(state, "block", last_number, host_index) % len(block)]
+            _select_contribution(state, drawn_round, host_index, AuditReason.COVERAGE)
+            drawn_id = drawn_round.contributions[host_index].contribution_id
+            for round_ in block:
+                round_.contributions[host_index].block_audit_id = drawn_id
 
 
 def _draw_repeats(state: LedgerState) -> None:

@@ -39,10 +39,10 @@ class Participant(Struct, array_like=True, gc=False):
     # A pseudorandom number, not of the participant's choosing, for assigning audits.
     rank_key: int
     credited_round_count: int = 0
-    # The highest accept index among the contributions it executed that passed an audit, and the
-    # same over final rounds alone, where passes can no longer be voided.
-    covered_index: int = 0
-    final_covered_index: int = 0
+    # By `Contribution.is_substituted`: the highest accept index among the contributions it executed
+    # that passed an audit, and the same over final rounds alone, where no pass can be voided.
+    covered_indexes: list[int] = field(default_factory=lambda: [0, 0])
+    final_covered_indexes: list[int] = field(default_factory=lambda: [0, 0])
 
 
 class Contribution(Struct, array_like=True, gc=False):
@@ -66,6 +66,12 @@ class Contribution(Struct, array_like=True, gc=False):
     @property
     def is_reexecuted(self) -> bool:
         return self.is_passed_by_referee or bool(self.auditor_indexes)
+
+    @property
+    def is_substituted(self) -> bool:
+        """An executor can fake one kind of work only, so a pass never covers the other kind."""
+        header = self.signed_header.body
+        return header.executor_index != header.slot.host_index
 
 
 class Audit(Struct):
@@ -163,6 +169,10 @@ class Round(Struct):
 
     def list_unfilled_hosts(self) -> list[int]:
         return sorted(self.host_indexes - self.contributions.keys())
+
+    def list_substituted_contributions(self) -> list[Contribution]:
+        filled = filter(None, map(self.contributions.get, self.substitutions))
+        return [contribution for contribution in filled if contribution.is_substituted]
 
     def abandon_contribution(self, host_index: int) -> None:
         contribution = self.contributions.pop(host_index)

@@ -27,12 +27,15 @@ PartsPerMillion = Annotated[int, msgspec.Meta(ge=0, le=MILLION)]
 
 
 class Coverage(StrEnum):
-    """The rule that makes every executor's work subject to an audit before it is final."""
+    """The rule that makes every host's own slots subject to an audit before they are final.
+
+    Substituted slots follow `LATEST` under every rule, separately from their executor's own.
+    """
 
     NONE = "none"
-    # The executor passed an audit of this contribution or of one accepted later.
+    # The host passed an audit of this slot or of an own slot accepted later.
     LATEST = "latest"
-    # The beacon draws one contribution per executor from each block of rounds. With few auditors
+    # The beacon draws one contribution per host from each block of rounds. With few auditors
     # that halves a timed cheater's escapes. It is off because a host that starts to cheat within
     # a block finalizes fakes; choose it if hardware is reliable. See journal/coverage-rule.md.
     BLOCK = "block"

@@ -13,6 +13,10 @@ from tests.simulation.checkers import require_condition, require_equal
 MAX_CONSECUTIVE_REVEALS = 5
 
 
+def _get_coverage_key(header):
+    return header.executor_index, header.executor_index == header.slot.host_index
+
+
 class AuditChecker:
     def __init__(self, run, lineage, oracle, honest_indexes, counts):
         self._run = run
@@ -103,7 +107,7 @@ class AuditChecker:
                 auditor_count = 1 if header in self._headers_with_single_passes else 2
                 has_passed = self._has_passed(header, auditor_count)
                 require_condition(has_passed, "P6", "%s lacks a pass of host %d", subject, host)
-            is_covered = self._is_covered(header, policy.coverage)
+            is_covered = self._is_covered(header, round_, policy.coverage)
             require_condition(is_covered, "P6", "%s lacks coverage of host %d", subject, host)
             if header.executor_index not in self._honest_indexes and self._oracle.is_fake(header):
                 is_unseen = self._honest_indexes.isdisjoint(self._list_auditors(header))
@@ -140,16 +144,21 @@ class AuditChecker:
             header in self._irrevocable_passes or len(self._list_auditors(header)) >= auditor_count
         )
 
-    def _is_covered(self, header, coverage):
-        if coverage is Coverage.NONE or self._has_passed(header):
+    def _is_covered(self, header, round_, coverage):
+        if self._has_passed(header):
             return True
+        key = _get_coverage_key(header)
+        if header.executor_index != header.slot.host_index:
+            if list(map(_get_coverage_key, round_.headers.values())).count(key) > 1:
+                return False
+            coverage = Coverage.LATEST
         accept_indexes = self._lineage.accept_indexes
         # A block consists of rounds that were non-final at the same time.
         first_round = header.slot.round_number - self._policy.history_bound + 1
-        return any(
+        return coverage is Coverage.NONE or any(
             self._has_passed(other)
             for other, accept_index in accept_indexes.items()
-            if other.executor_index == header.executor_index
+            if _get_coverage_key(other) == key
             and (
                 accept_index > accept_indexes[header]
                 if coverage is Coverage.LATEST

@@ -214,7 +214,7 @@ class LedgerModel:
         self._apply_command(entries.Accept(tuple(headers)))
 
     def _trace_contribution(self, round_number: int, host_index: int) -> TracedContribution:
-        covered_index = self._state.participants[host_index].covered_index
+        covered_index = self._state.participants[host_index].covered_indexes[False]
         previous, previous_index = self._previous.get(host_index, (None, 0))
         contribution = TracedContribution(
             round_number,
