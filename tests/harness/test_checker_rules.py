@@ -14,6 +14,7 @@ from roundledger.protocol.orders import AmendAuditPolicy
 from tests.ledger.script import AUDITORS, SAMPLE_ONLY, LedgerScript
 
 FIRST_AUDITOR, SECOND_AUDITOR, THIRD_AUDITOR = AUDITORS
+SUBSTITUTE = 1
 
 
 def interpret_ledger(script):
@@ -34,9 +35,9 @@ def complete_audits(script, auditor_index):
         script.pass_audit(audit)
 
 
-def check_finalization(script, expected_final_round):
+def check_finalization(script, expected_final_round, round_number=1):
     script.time_ms += script.state.policy.window_ms
-    script.append(entries.Finalize(script.state.rounds[1].seal_index))
+    script.append(entries.Finalize(script.state.rounds[round_number].seal_index))
     assert script.state.final_round == expected_final_round
     assert interpret_ledger(script).final.round_number == expected_final_round
 
@@ -91,9 +92,37 @@ def test_header_that_is_accepted_twice_needs_a_pass_for_each_draw(is_abandoned_d
         if is_abandoned_draw_passed or audit is not abandoned_audit:
             script.pass_audit(audit)
     check_finalization(script, 1)
-    script.append(entries.Finalize(script.state.rounds[2].seal_index))
-    final_rounds = script.state.final_round, interpret_ledger(script).final.round_number
-    assert final_rounds == (1 + is_abandoned_draw_passed,) * 2
+    check_finalization(script, 1 + is_abandoned_draw_passed, round_number=2)
+
+
+@pytest.mark.parametrize(
+    ("substituted_hosts", "audited_slots", "expected_final_round"),
+    [
+        ([2], [(3, SUBSTITUTE)], 1),
+        ([2], [(3, 2)], 2),
+        ([2, 3], [(2, 2), (3, 2)], 1),
+        ([2, 3], [(2, 2), (2, 3)], 2),
+    ],
+)
+def test_coverage_of_substituted_slots(substituted_hosts, audited_slots, expected_final_round):
+    script = LedgerScript(host_count=300, audit={"sample_ppm": 0})
+    script.run_rounds(3)
+    script.convict_participant(0)
+    script.run_rounds()
+    for host_indexes in (substituted_hosts, [2]):
+        round_ = script.open_round()
+        for host_index in host_indexes:
+            appointment = entries.Appointment(host_index, SUBSTITUTE)
+            script.apply(entries.AppointSubstitutes(round_.open_index, (appointment,)))
+            script.apply(entries.Accept((script.build_header(host_index, "honest", SUBSTITUTE),)))
+        script.accept_hosts(round_.list_unfilled_hosts())
+        script.close_round()
+    targets = tuple(entries.AuditTarget(*slot) for slot in audited_slots)
+    script.apply(entries.AssignAudits((entries.AuditCapacity(FIRST_AUDITOR, 64),), targets, ()))
+    for audit in list(script.state.audits.values()):
+        script.pass_audit(audit)
+    check_finalization(script, 1)
+    check_finalization(script, expected_final_round, round_number=2)
 
 
 def raise_repeat_rate_of_kept_passes():

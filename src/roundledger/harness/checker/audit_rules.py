@@ -1,6 +1,6 @@
 """The conditions of P6, and the passes that meet them."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import chain, takewhile
 
@@ -89,10 +89,20 @@ class AuditRules:
             yield Violation(Check.REQUIRED_AUDITS, description)
         for description in self.draws.describe_missing_audits(attempt, log_index):
             yield Violation(Check.BEACON_DRAWS, description)
-        if attempt.audit_policy.coverage == Coverage.LATEST:
-            slots = attempt.slots.items()
-            if hosts := [host for host, item in slots if not self._is_covered(item, log_index)]:
-                yield Violation(Check.REQUIRED_AUDITS, f"no pass covers host {min(hosts)}")
+        for description in self._describe_missing_coverage(attempt, log_index):
+            yield Violation(Check.REQUIRED_AUDITS, description)
+
+    def _describe_missing_coverage(self, attempt: RoundAttempt, log_index: int) -> Iterator[str]:
+        slots, is_latest = attempt.slots, attempt.audit_policy.coverage == Coverage.LATEST
+        own_hosts = [host for host, item in slots.items() if item.is_own and is_latest]
+        if hosts := [host for host in own_hosts if not self._is_covered(slots[host], log_index)]:
+            yield f"no pass covers host {min(hosts)}"
+        substituted = {host: item for host, item in slots.items() if not item.is_own}
+        slot_counts = Counter(item.header.executor_index for item in substituted.values())
+        for host, item in substituted.items():
+            is_only_slot = slot_counts[item.header.executor_index] == 1
+            if not (self._is_covered if is_only_slot else self._is_passed)(item, log_index):
+                yield f"no pass covers the substitute of host {host}"
 
     def _describe_backlog(self, attempt: RoundAttempt, log_index: int) -> Iterator[str]:
         policy, slots = attempt.audit_policy, attempt.slots
@@ -121,6 +131,10 @@ class AuditRules:
         )
 
     def _is_covered(self, accepted: AcceptedHeader, log_index: int) -> bool:
+        """Return whether it has a pass, or a later slot of the same kind and executor has."""
         newest_first = reversed(self._accepted_by_executor[accepted.header.executor_index])
-        later = takewhile(lambda item: item.accept_index >= accepted.accept_index, newest_first)
-        return any(self._is_passed(item, log_index) for item in later)
+        later = takewhile(lambda item: item.accept_index > accepted.accept_index, newest_first)
+        return any(
+            item.is_own == accepted.is_own and self._is_passed(item, log_index)
+            for item in chain([accepted], later)
+        )

@@ -49,7 +49,7 @@ class BeaconDraws:
         if attempt.audit_policy.coverage == Coverage.BLOCK:
             for host, accepted in attempt.slots.items():
                 is_covered = accepted.block_draw and accepted.block_draw.is_reexecuted
-                if accepted.header.executor_index == host and not is_covered:
+                if accepted.is_own and not is_covered:
                     yield f"no pass covers the block of host {host}"
 
     def forget_round(self, round_number: int) -> None:
@@ -94,7 +94,7 @@ class BeaconDraws:
         for attempt in (item for item in sealed if item.audit_policy.coverage == Coverage.BLOCK):
             is_due = self._is_block_due(attempt, sealed[-1].round_number, time_ms)
             for host, accepted in sorted(attempt.slots.items()):
-                if accepted.block_draw is None and accepted.header.executor_index == host:
+                if accepted.block_draw is None and accepted.is_own:
                     blocks[accepted.header.executor_index].append((attempt, host))
                     last_round = attempt.round_number
                     if is_due:

@@ -48,6 +48,10 @@ class AcceptedHeader:
     block_draw: "AcceptedHeader | None" = None
 
     @property
+    def is_own(self) -> bool:
+        return self.header.executor_index == self.header.slot.host_index
+
+    @property
     def is_reexecuted(self) -> bool:
         return self.is_cleared or bool(self.auditors)
 
