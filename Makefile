@@ -3,7 +3,7 @@ BIN := .venv/bin
 INSTALLED := .venv/.installed
 COMPILED := .venv/.compiled
 TRAINING := src/roundledger/training
-PRINT_CORE_COUNT := from roundledger.network import runtime; print(runtime.count_usable_cores())
+PRINT_WORKER_COUNT := from roundledger.network import runtime; print(runtime.count_usable_cores() + 1)
 
 .PHONY: install demo test test-full test-integration lint
 
@@ -24,10 +24,10 @@ demo: install
 	$(BIN)/roundledger demo
 
 # Under PYTHONDONTWRITEBYTECODE, each process that a test starts would compile the sources again.
-# xdist's own count ignores the affinity mask.
+# xdist's own count ignores the affinity mask. One more worker uses the time that others wait.
 test: install
 	$(BIN)/python -m compileall -q src
-	$(BIN)/pytest --numprocesses $$($(BIN)/python -c '$(PRINT_CORE_COUNT)') --ignore tests/integration
+	$(BIN)/pytest --numprocesses $$($(BIN)/python -c '$(PRINT_WORKER_COUNT)') --ignore tests/integration
 
 # The tests on real processes, with 600 hosts. They need about 10 GB in the temporary directory.
 test-full: install

@@ -9,6 +9,11 @@ import pytest
 from hypothesis import HealthCheck, settings
 
 import roundledger
+from roundledger.network import runtime
+
+# Idle BLAS threads spin, on the cores that the other test processes need.
+runtime.limit_blas_threads()
+runtime.skip_exit_collection()
 
 settings.register_profile("explore", deadline=None, suppress_health_check=[HealthCheck.too_slow])
 settings.register_profile("fixed", settings.get_profile("explore"), derandomize=True)

@@ -61,9 +61,10 @@ def _run_command(name: str, arguments: list[str]) -> None:
     import typer
 
     from roundledger.cli.output import print_error
-    from roundledger.network.runtime import limit_blas_threads
+    from roundledger.network.runtime import limit_blas_threads, skip_exit_collection
 
     limit_blas_threads()
+    skip_exit_collection()
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")
     module_name, attribute = COMMANDS[name][0].split(":")

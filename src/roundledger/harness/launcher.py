@@ -7,7 +7,7 @@ import signal
 import sys
 import threading
 
-from roundledger.network.runtime import raise_file_limit
+from roundledger.network import runtime
 
 
 def _exit_when_closed(descriptor: int) -> None:
@@ -25,7 +25,9 @@ def main() -> None:
         fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGKILL)
         fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_ASYNC)
     threading.Thread(target=_exit_when_closed, args=(descriptor,), daemon=True).start()
-    raise_file_limit()
+    runtime.raise_file_limit()
+    runtime.scale_garbage_collector(connection_count=0)  # Imports leave no garbage to collect.
+    runtime.skip_exit_collection()
     runpy.run_module(module, run_name="__main__", alter_sys=True)
 
 

@@ -1,5 +1,6 @@
 """Process-wide settings for a process that holds thousands of connections."""
 
+import atexit
 import ctypes
 import gc
 import os
@@ -74,6 +75,11 @@ def scale_garbage_collector(connection_count: int) -> None:
     """Let a request on every connection fit below the threshold that starts a collection."""
     object_count = _MIN_YOUNG_OBJECTS + _OBJECTS_PER_REQUEST * connection_count
     gc.set_threshold(min(object_count, _MAX_YOUNG_OBJECTS), 20, 20)
+
+
+def skip_exit_collection() -> None:
+    """Leave cyclic garbage to the kernel at exit. Collecting Numba's modules takes 0.25 s."""
+    atexit.register(gc.freeze)
 
 
 def tune_garbage_collector() -> None:
