@@ -10,6 +10,8 @@ from roundledger.client.participant import Departure
 from roundledger.harness.behaviors import CorruptOperation, Equivocate, Leave, Straggle
 from roundledger.harness.behaviors.base import FakeCreated
 from roundledger.harness.scripted import ParticipantEnded
+from roundledger.protocol.api.stripes import UPLOAD_STRIPE, StripeUpload
+from roundledger.protocol.encoding import decode
 from roundledger.protocol.history import Offence
 from tests.client.scenarios import (
     AUDITOR_INDEXES,
@@ -114,8 +116,47 @@ def test_host_abandons_a_stale_base_at_once():
     assert_final_lineage(cluster, [[0]] * 2)
 
 
-def test_restarted_cloned_and_sleeping_hosts_are_not_convicted_on_a_lossy_network():
-    cluster = create_cluster(last_round=8, start_host_count=3)
+async def wait_for_commit(cluster, round_number):
+    """Read the replicas' own states, because the observer's poll can be lost."""
+    replicas = [cluster.nodes[name] for name in cluster.run.manifest.list_replica_names()]
+    await wait_until(lambda: any(node.state.head_round == round_number for node in replicas))
+
+
+def track_lost_uploads(network, on_arrival):
+    """Return the (round number, host index) of each upload request that has not arrived.
+
+    A request is also lost if `on_arrival` returns False for that pair.
+    """
+    lost_slots, transmit = {}, network.transmit
+
+    def receive_upload(future, *arguments):
+        if future not in lost_slots or on_arrival(lost_slots[future]):
+            lost_slots.pop(future, None)
+            network.receive_request(future, *arguments)
+
+    def transmit_message(source, target, receive, future, *arguments):
+        if receive == network.receive_request and arguments[-2] is UPLOAD_STRIPE:
+            slot = decode(arguments[-1], StripeUpload).header.body.slot
+            lost_slots[future], receive = (slot.round_number, slot.host_index), receive_upload
+        transmit(source, target, receive, future, *arguments)
+
+    network.transmit = transmit_message
+    return lost_slots.values()
+
+
+@pytest.mark.parametrize("does_upload_arrive", [False, True])
+def test_restarted_cloned_and_sleeping_hosts_are_not_convicted_on_a_lossy_network(
+    does_upload_arrive, seed=0
+):
+    """Host 2 sleeps from its upload of round 2 until round 5 is committed."""
+    cluster = create_cluster(seed, last_round=8, start_host_count=3)
+    sleeper_name, has_woken = format_participant_name(2), asyncio.Event()
+
+    def pause_sleeper(slot):
+        if slot != (2, 2) or has_woken.is_set():
+            return True
+        cluster.processes[sleeper_name].pause()
+        return does_upload_arrive
 
     async def run_scenario():
         cluster.network.loss_rate = cluster.network.duplication_rate = 0.02
@@ -127,17 +168,50 @@ def test_restarted_cloned_and_sleeping_hosts_are_not_convicted_on_a_lossy_networ
         await wait_until(lambda: cluster.list_events(HeaderSigned, 0), interval_ms=1)
         cluster.kill_process(format_participant_name(0))
         cluster.start_participant(0)
-        await wait_until(lambda: len(cluster.list_events(HeaderSigned, 2)) == 2, interval_ms=1)
-        sleeper = cluster.processes[format_participant_name(2)]
-        sleeper.pause()
-        await cluster.wait_for_state(lambda state: state.head_round == 5)
-        sleeper.resume()
+        await wait_for_commit(cluster, 5)
+        has_woken.set()
+        cluster.processes[sleeper_name].resume()
         return await wait_for_completion(cluster)
 
+    lost_slots = track_lost_uploads(cluster.network, pause_sleeper)
     assert not cluster.loop.run(run_scenario()).convictions
     headers = {event.header for event in cluster.list_events(HeaderSigned)}
     assert len(headers) == len({header.slot for header in headers})
-    assert_final_lineage(cluster, [range(3)] * 2 + [range(2)] * 3 + [range(3)] * 3)
+    absent_slots = {(number, 2) for number in range(3 if does_upload_arrive else 2, 6)}
+    # A host takes silence from two of three aggregators for overload, and backs off.
+    absent_slots |= {slot for slot, count in Counter(lost_slots).items() if count >= 2} - {
+        (final_round.commit.round_number, contribution.host_index)
+        for final_round in cluster.observer.final_rounds
+        for contribution in final_round.contributions
+    }
+    assert_final_lineage(
+        cluster,
+        [[i for i in range(3) if (number, i) not in absent_slots] for number in range(1, 9)],
+    )
+
+
+@pytest.mark.parametrize("round_fraction", [0.1, 0.5, 0.8])
+def test_woken_host_fills_the_open_round_although_its_first_poll_is_lost(round_fraction):
+    cluster = create_cluster(last_round=4, start_host_count=2)
+    sleeper_name = format_participant_name(1)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        for index in range(2):
+            cluster.start_participant(index)
+        await wait_until(lambda: cluster.list_events(SlotEnded, 1))
+        cluster.processes[sleeper_name].pause()
+        await wait_for_commit(cluster, 3)
+        await asyncio.sleep(round_fraction * ROUND_MS / 1000)
+        # The host now reads the reply that announced round 2, and polls again.
+        cluster.network.block([sleeper_name], cluster.node_names)
+        cluster.processes[sleeper_name].resume()
+        await asyncio.sleep(0.01)
+        cluster.network.heal()
+        await wait_for_completion(cluster)
+
+    cluster.loop.run(run_scenario())
+    assert_final_lineage(cluster, [[0, 1], [0], [0], [0, 1]])
 
 
 @pytest.mark.parametrize("is_silent", [False, True])

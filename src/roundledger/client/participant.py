@@ -20,21 +20,13 @@ from roundledger.client.events import (
 )
 from roundledger.client.executor import Executor
 from roundledger.client.host import Host
+from roundledger.client.polling import DutyPoller
 from roundledger.client.responder import DisputeResponder
 from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
 from roundledger.concurrency import TaskScope
-from roundledger.protocol.api.common import MAX_WAIT_MS
-from roundledger.protocol.api.participation import (
-    ENROLL,
-    POLL_DUTIES,
-    Duties,
-    EnrollRequest,
-    PollRequest,
-    Presence,
-)
+from roundledger.protocol.api.participation import ENROLL, Duties, EnrollRequest, Presence
 from roundledger.protocol.contributions import Header
-from roundledger.protocol.digests import Digest
 from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.rpc import Transport
 from roundledger.protocol.signatures import SigningKey
@@ -44,8 +36,6 @@ from roundledger.protocol.signatures import SigningKey
 HEDGE_ROUND_FRACTION = 1 / 50
 MIN_HEDGE_MS = 50
 MAX_HEDGE_MS = 3_000
-# In hedge delays: the longest poll while no deadline is known.
-MAX_IDLE_POLL_HEDGES = 16
 # A shorter suspicion would send the first delta read of every round to the same dead machine.
 MIN_SUSPICION_ROUNDS = 4
 # After an outage, the deadline approaches again while a host still waits for its next attempt.
@@ -92,7 +82,6 @@ class Participant:
         self.manifest = manifest
         self._enrollment = enrollment
         self._is_auditor = settings.is_auditor and enrollment.invite.body.is_auditor
-        self._idle_wait_ms: float = 0
         self._progress: ProgressChanged | None = None
         self._dispute_tasks: dict[Header, asyncio.Task[None]] = {}
 
@@ -121,14 +110,13 @@ class Participant:
         """
         context = self._context
         presence = context.sign_statement(Presence(context.participant_index, 0, False))
-        request = PollRequest(presence)
+        poller = DutyPoller(context.session, presence)
         async with TaskScope() as scope:
             while True:
-                duties = await context.session.call_replica(POLL_DUTIES, request)
+                duties = await poller.fetch_duties(None)
                 self._update_disputes(duties, scope)
                 if not duties.disputes:
                     return
-                request = self._build_next_poll(request, duties, None)
 
     async def _poll_duties(self, scope: TaskScope) -> Departure:
         context, settings = self._context, self._context.settings
@@ -140,9 +128,9 @@ class Participant:
         presence = context.sign_statement(
             Presence(context.participant_index, capacity, settings.accepts_substitution)
         )
-        request = PollRequest(presence)
+        poller = DutyPoller(context.session, presence)
         while True:
-            duties = await context.session.call_replica(POLL_DUTIES, request)
+            duties = await poller.fetch_duties(host.held_weights_digest)
             self._report_progress(duties)
             if duties.is_convicted:
                 return Departure.CONVICTED
@@ -152,31 +140,6 @@ class Participant:
             if auditor:
                 auditor.update_duties(duties)
             self._update_disputes(duties, scope)
-            request = self._build_next_poll(request, duties, host.held_weights_digest)
-
-    def _build_next_poll(
-        self, request: PollRequest, duties: Duties, held_weights_digest: Digest | None
-    ) -> PollRequest:
-        wait_ms = self._choose_wait_ms(duties)
-        return PollRequest(
-            request.presence,
-            duties.position.log_index,
-            duties.version,
-            wait_ms,
-            held_weights_digest,
-        )
-
-    def _choose_wait_ms(self, duties: Duties) -> int:
-        """End a poll when news is due, because only an overdue reply reveals a silent replica."""
-        assignment, hedge_ms = duties.assignment, self._context.session.min_hedge_ms
-        if assignment and assignment.remaining_ms:
-            self._idle_wait_ms = 0
-            wait_ms = assignment.remaining_ms + hedge_ms
-        else:
-            # The next round is overdue, and the longer that lasts, the less a poll is worth.
-            doubled_ms = 2 * max(hedge_ms, self._idle_wait_ms)
-            wait_ms = self._idle_wait_ms = min(doubled_ms, MAX_IDLE_POLL_HEDGES * hedge_ms)
-        return min(MAX_WAIT_MS, int(wait_ms))
 
     def _update_disputes(self, duties: Duties, scope: TaskScope) -> None:
         context = self._context
