@@ -3,7 +3,7 @@ import gc
 import socket
 import ssl
 import struct
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 import aiohappyeyeballs
 import pytest
@@ -15,6 +15,7 @@ from roundledger.network.http_transport import HttpTransport
 from roundledger.network.peer_transport import PeerTransport
 from roundledger.network.settings import PeerSettings
 from roundledger.network.tls import (
+    LIMITS_KEY_EXCHANGE,
     ServerTrust,
     check_listener,
     create_server_context,
@@ -84,6 +85,26 @@ def test_ordinary_client_verifies_with_the_root_certificate(tmp_path):
             writer.close()
 
     asyncio.run(scenario())
+
+
+@pytest.mark.skipif(not LIMITS_KEY_EXCHANGE, reason="this OpenSSL prefers a post-quantum hybrid")
+@pytest.mark.parametrize("curve", ["prime256v1", "secp384r1", "secp521r1"])
+@pytest.mark.parametrize("is_server_foreign", [False, True])
+def test_no_peer_can_select_an_expensive_key_exchange(tmp_path, curve, is_server_foreign):
+    server_context = build_context(tmp_path, RunAuthority(RUN_ID, OWNER_SEED))
+    client_context = get_client_context.__wrapped__(TRUST)
+    (server_context if is_server_foreign else client_context).set_ecdh_curve(curve)
+    to_client, to_server = ssl.MemoryBIO(), ssl.MemoryBIO()
+    client = client_context.wrap_bio(to_client, to_server, server_hostname="127.0.0.1")
+    server = server_context.wrap_bio(to_server, to_client, server_side=True)
+    refusal = pytest.raises(ssl.SSLError, match="no suitable key share")
+    with nullcontext() if curve == "prime256v1" else refusal:
+        for session in client, server:
+            with suppress(ssl.SSLWantReadError):
+                session.do_handshake()
+        # Both complete, so no second round trip was needed.
+        client.do_handshake()
+        server.do_handshake()
 
 
 def test_plaintext_is_refused_off_loopback_before_any_connection():

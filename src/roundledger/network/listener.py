@@ -19,7 +19,7 @@ from roundledger.network.tls_stream import StreamProtocol, TlsStream
 # The kernel lowers this to net.core.somaxconn.
 LISTEN_BACKLOG = 65_535
 _MAX_ACCEPTS_PER_ITERATION = 100
-# A handshake takes about 4 ms of CPU, and consensus heartbeats must pass during a burst of them.
+# Consensus heartbeats must pass during a burst of handshakes.
 _MAX_HANDSHAKES_PER_ITERATION = 8
 _HANDSHAKE_MS_PER_ITERATION = 30
 _ACCEPT_RETRY_SECONDS = 1

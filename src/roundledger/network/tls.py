@@ -11,6 +11,12 @@ from urllib.parse import urlsplit
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.signatures import PublicKey
 
+# Every TLS 1.3 peer supports P-256. Without a limit, the client's first choice sets the cost of a
+# handshake, and P-384 takes ten times as long. See journal/outage-recovery.md.
+KEY_EXCHANGE_CURVE = "prime256v1"
+# Later versions prefer a post-quantum hybrid, which is fast too and which the limit would exclude.
+LIMITS_KEY_EXCHANGE = ssl.OPENSSL_VERSION_INFO < (3, 5)
+
 
 @dataclass(frozen=True)
 class ServerTrust:
@@ -76,6 +82,8 @@ def format_address(host: str, port: int) -> str:
 def _create_context(protocol: int) -> ssl.SSLContext:
     context = ssl.SSLContext(protocol)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
+    if LIMITS_KEY_EXCHANGE:
+        context.set_ecdh_curve(KEY_EXCHANGE_CURVE)
     if protocol == ssl.PROTOCOL_TLS_SERVER:
         context.num_tickets = 0  # asyncio clients cannot resume a session.
     return context
