@@ -2,6 +2,8 @@
 
 import asyncio
 from collections import Counter
+from functools import partial
+from itertools import product
 
 import pytest
 
@@ -122,44 +124,38 @@ async def wait_for_commit(cluster, round_number):
     await wait_until(lambda: any(node.state.head_round == round_number for node in replicas))
 
 
-def track_lost_uploads(network, on_arrival):
-    """Return the (round number, host index) of each upload request that has not arrived.
+class LossyRun:
+    """Three hosts on a network that loses and duplicates 2% of the messages.
 
-    A request is also lost if `on_arrival` returns False for that pair.
+    Host 0 restarts, host 1 has a clone, and host 2 sleeps from its upload of round 2 until round 5
+    is committed. A slot is a pair of a round number and a host index.
     """
-    lost_slots, transmit = {}, network.transmit
 
-    def receive_upload(future, *arguments):
-        if future not in lost_slots or on_arrival(lost_slots[future]):
-            lost_slots.pop(future, None)
-            network.receive_request(future, *arguments)
+    def __init__(self, seed, does_upload_arrive, are_node_links_lossy):
+        self.cluster = cluster = create_cluster(seed, last_round=8, start_host_count=3)
+        self.sleep_slots = {(number, 2) for number in range(3 if does_upload_arrive else 2, 6)}
+        # By call: the slot of each upload request that has not arrived.
+        self.lost_uploads = {}
+        self._does_upload_arrive = does_upload_arrive
+        self._are_node_links_lossy = are_node_links_lossy
+        self._has_woken = False
+        self._transmit, cluster.network.transmit = cluster.network.transmit, self._transmit_message
+        assert not cluster.loop.run(self._run_scenario()).convictions
+        headers = {event.header for event in cluster.list_events(HeaderSigned)}
+        assert len(headers) == len({header.slot for header in headers})
+        self.final_slots = {
+            (final_round.commit.round_number, contribution.host_index)
+            for final_round in cluster.observer.final_rounds
+            for contribution in final_round.contributions
+        }
 
-    def transmit_message(source, target, receive, future, *arguments):
-        if receive == network.receive_request and arguments[-2] is UPLOAD_STRIPE:
-            slot = decode(arguments[-1], StripeUpload).header.body.slot
-            lost_slots[future], receive = (slot.round_number, slot.host_index), receive_upload
-        transmit(source, target, receive, future, *arguments)
+    def assert_lineage_without(self, slots):
+        rosters = [[host for host in range(3) if (n, host) not in slots] for n in range(1, 9)]
+        assert_final_lineage(self.cluster, rosters)
 
-    network.transmit = transmit_message
-    return lost_slots.values()
-
-
-@pytest.mark.parametrize("does_upload_arrive", [False, True])
-def test_restarted_cloned_and_sleeping_hosts_are_not_convicted_on_a_lossy_network(
-    does_upload_arrive, seed=0
-):
-    """Host 2 sleeps from its upload of round 2 until round 5 is committed."""
-    cluster = create_cluster(seed, last_round=8, start_host_count=3)
-    sleeper_name, has_woken = format_participant_name(2), asyncio.Event()
-
-    def pause_sleeper(slot):
-        if slot != (2, 2) or has_woken.is_set():
-            return True
-        cluster.processes[sleeper_name].pause()
-        return does_upload_arrive
-
-    async def run_scenario():
-        cluster.network.loss_rate = cluster.network.duplication_rate = 0.02
+    async def _run_scenario(self):
+        cluster = self.cluster
+        cluster.network.duplication_rate = 0.02
         cluster.start_nodes()
         start_auditors(cluster)
         for index in range(3):
@@ -169,25 +165,48 @@ def test_restarted_cloned_and_sleeping_hosts_are_not_convicted_on_a_lossy_networ
         cluster.kill_process(format_participant_name(0))
         cluster.start_participant(0)
         await wait_for_commit(cluster, 5)
-        has_woken.set()
-        cluster.processes[sleeper_name].resume()
+        self._has_woken = True
+        cluster.processes[format_participant_name(2)].resume()
         return await wait_for_completion(cluster)
 
-    lost_slots = track_lost_uploads(cluster.network, pause_sleeper)
-    assert not cluster.loop.run(run_scenario()).convictions
-    headers = {event.header for event in cluster.list_events(HeaderSigned)}
-    assert len(headers) == len({header.slot for header in headers})
-    absent_slots = {(number, 2) for number in range(3 if does_upload_arrive else 2, 6)}
+    def _transmit_message(self, source, target, receive, future, *arguments):
+        network, is_node_link = self.cluster.network, {source, target} <= self.cluster.nodes.keys()
+        network.loss_rate = 0.02 if self._are_node_links_lossy or not is_node_link else 0
+        if receive == network.receive_request and arguments[-2] is UPLOAD_STRIPE:
+            slot = decode(arguments[-1], StripeUpload).header.body.slot
+            self.lost_uploads[future] = slot.round_number, slot.host_index
+            receive = partial(self._receive_upload, self.lost_uploads[future])
+        self._transmit(source, target, receive, future, *arguments)
+
+    def _receive_upload(self, slot, future, *arguments):
+        if slot == (2, 2) and not self._has_woken:
+            self.cluster.processes[format_participant_name(2)].pause()
+            if not self._does_upload_arrive:
+                return
+        self.lost_uploads.pop(future, None)
+        self.cluster.network.receive_request(future, *arguments)
+
+
+@pytest.mark.parametrize("does_upload_arrive", [False, True])
+def test_restarted_cloned_and_sleeping_hosts_fill_their_slots_on_lossy_links(
+    does_upload_arrive, seed=0
+):
+    run = LossyRun(seed, does_upload_arrive, are_node_links_lossy=False)
     # A host takes silence from two of three aggregators for overload, and backs off.
-    absent_slots |= {slot for slot, count in Counter(lost_slots).items() if count >= 2} - {
-        (final_round.commit.round_number, contribution.host_index)
-        for final_round in cluster.observer.final_rounds
-        for contribution in final_round.contributions
+    unreachable = {slot for slot, count in Counter(run.lost_uploads.values()).items() if count >= 2}
+    run.assert_lineage_without(run.sleep_slots | (unreachable - run.final_slots))
+
+
+def test_accepted_slots_are_kept_when_links_between_nodes_are_lossy_too(seed=0):
+    """A message that the log loses can delay a round's announcement until near its deadline."""
+    run = LossyRun(seed, does_upload_arrive=False, are_node_links_lossy=True)
+    accepted = {
+        (event.slot.round_number, event.slot.host_index)
+        for event in run.cluster.list_events(SlotEnded)
+        if event.outcome is SlotOutcome.ACCEPTED
     }
-    assert_final_lineage(
-        cluster,
-        [[i for i in range(3) if (number, i) not in absent_slots] for number in range(1, 9)],
-    )
+    unconfirmed = set(product(range(1, 9), range(3))) - accepted
+    run.assert_lineage_without(run.sleep_slots | (unconfirmed - run.final_slots))
 
 
 @pytest.mark.parametrize("round_fraction", [0.1, 0.5, 0.8])
