@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+import time
 from contextlib import asynccontextmanager, closing, suppress
 from dataclasses import dataclass
 
@@ -82,6 +83,35 @@ class EchoService(Service):
             raise NotFoundError("no such digest")
         data = memoryview(OBJECTS[read.chunk_index])
         return ByteRange(data[read.offset :][: read.max_bytes], len(data))
+
+
+class StallFreeLoop(asyncio.SelectorEventLoop):
+    """Real sockets, with a clock that gains at most `MAX_STEP_SECONDS` between two readings.
+
+    A stall of the process therefore expires no timeout of a client or server on this loop.
+    """
+
+    MAX_STEP_SECONDS = 0.02
+
+    def __init__(self):
+        self._time = self._last_reading = time.monotonic()
+        super().__init__()
+        self._keep_clock_running()
+
+    def time(self):
+        reading = time.monotonic()
+        self._time += min(reading - self._last_reading, self.MAX_STEP_SECONDS)
+        self._last_reading = reading
+        return self._time
+
+    def _keep_clock_running(self):
+        self.call_later(self.MAX_STEP_SECONDS / 2, self._keep_clock_running)
+
+
+def run_without_stalls(coroutine):
+    """For a test in which a timeout of a few seconds must not expire."""
+    with asyncio.Runner(loop_factory=StallFreeLoop) as runner:
+        return runner.run(coroutine)
 
 
 async def wait_until(condition):

@@ -28,6 +28,7 @@ from tests.network.support import (
     ItemRead,
     build_request,
     read_response,
+    run_without_stalls,
     send_raw_request,
     start_http,
     wait_until,
@@ -269,7 +270,7 @@ def test_capped_transfer_outlasts_its_timeout_while_it_progresses(option):
             assert await fixture.call(ECHO, request, timeout_ms=2000) == request
             assert loop.time() - start_time > 2.9
 
-    uvloop.run(scenario())
+    run_without_stalls(scenario())
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="names a Linux socket option")

@@ -41,6 +41,7 @@ from tests.network.support import (
     connect_peer,
     read_response,
     run_server,
+    run_without_stalls,
     start_http,
     wait_until,
 )
@@ -191,7 +192,7 @@ def test_request_rate(open_connections):
             assert (response.status, response.headers["Retry-After"]) == (503, "1")
             assert b"max_requests_per_second=4" in response.body
 
-    uvloop.run(scenario())
+    run_without_stalls(scenario())
 
 
 def test_json_time(open_connections):
@@ -313,7 +314,7 @@ def test_slow_clients_are_disconnected_but_long_polls_are_not(open_connections):
             fixture.service.gate.set()
             assert (await long_poll).is_gated
 
-    uvloop.run(scenario())
+    run_without_stalls(scenario())
 
 
 def test_binding_delays_a_request_until_it_has_capacity():

@@ -21,6 +21,7 @@ from tests.network.support import (
     build_identity,
     build_peer_contexts,
     connect_peer,
+    run_without_stalls,
     start_peer,
     wait_until,
 )
@@ -120,7 +121,7 @@ def test_small_calls_pass_a_slow_large_one_that_outlasts_its_timeout(is_upload):
             reply = await large_call
             assert bytes(reply.payload if is_upload else reply.data) == OBJECTS[0]
 
-    uvloop.run(scenario())
+    run_without_stalls(scenario())
 
 
 def test_cancelled_large_calls_are_discarded():

@@ -33,6 +33,7 @@ from tests.network.support import (
     TRUST,
     Echo,
     build_identity,
+    run_without_stalls,
     start_http,
     wait_until,
 )
@@ -203,7 +204,7 @@ def test_cancelled_call_keeps_its_connection_if_the_reply_is_small(tmp_path, rep
             assert await fixture.call(ECHO, Echo(b"next")) == Echo(b"next")
             assert (pool._open_connections == {connection}) == (reply_bytes < MAX_DRAINED_BYTES)
 
-    asyncio.run(scenario())
+    run_without_stalls(scenario())
 
 
 def test_server_notices_a_client_that_leaves_before_its_handshake(tmp_path, monkeypatch):
