@@ -2,9 +2,11 @@ import asyncio
 
 import pytest
 
+from roundledger.protocol.api.nodes import REEXECUTE_STRIPE
 from roundledger.protocol.encoding import encode
 from roundledger.protocol.errors import ConfigurationError
-from roundledger.protocol.replies import UnavailableError
+from roundledger.protocol.replies import InvalidRequestError, UnavailableError
+from roundledger.protocol.rpc import Service
 from roundledger.server.aggregator.data_format import check_format
 from roundledger.storage.snapshot import write_snapshot
 from roundledger.training.aggregation import StripeSum
@@ -122,6 +124,41 @@ async def test_bytes_that_no_member_has_are_reexecuted():
     await cluster.wait_for_history()
     assert sum(cluster.get_metric(i, "reexecuted_updates_total") for i in cluster.indexes) >= 8
     await cluster.check_all_rounds(1)
+
+
+@run_simulated
+async def test_lost_final_rounds_are_reexecuted_in_shares():
+    cluster = await Cluster(host_count=30, cache_bytes=1).start()
+    await cluster.run_rounds(4, is_finalized=True)
+    for index in cluster.indexes:
+        cluster.crash_node(index)
+        cluster.disks[index].wipe()
+    await cluster.start()
+    await cluster.wait_for_history()
+    counts = [cluster.get_metric(index, "reexecuted_updates_total") for index in cluster.indexes]
+    assert 4 * 30 <= sum(counts) < 2 * 4 * 30
+    for index in cluster.indexes:
+        await cluster.check_all_rounds(index)
+
+
+@run_simulated
+async def test_a_lost_final_fake_is_sent_to_the_referee_once(caplog):
+    cluster = await Cluster(host_count=1, stripe_groups=((0,),)).start()
+    await cluster.run_rounds(1, is_finalized=True)
+    referee, requests = Service(lambda: cluster.state.position), []
+
+    async def refuse_request(request):
+        requests.append(request)
+        raise InvalidRequestError("executor 0 signed a false header")
+
+    referee.bind(REEXECUTE_STRIPE, refuse_request)
+    cluster.network.attach("referee-0", referee)
+    cluster.crash_node(0)
+    cluster.disks[0].wipe()
+    cluster.start_node(0)
+    await asyncio.sleep(30)
+    assert len(requests) == 1
+    assert "the final update of host_index=0 is false" in caplog.text
 
 
 @run_simulated

@@ -19,17 +19,21 @@ from roundledger.client.context import RunResources
 from roundledger.client.executor import ComputePool
 from roundledger.client.session import Session
 from roundledger.harness.cluster import LocalCluster, reserve_port
+from roundledger.harness.loadtest.node_faults import NodeFaults
+from roundledger.harness.loadtest.runner import run_scenario
 from roundledger.harness.scripted import ParticipantSpec, ScriptedParticipant
 from roundledger.network.http_transport import HttpTransport
 from roundledger.owner.creation import create_run
 from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
 from roundledger.protocol.replies import UnavailableError
+from roundledger.server.aggregator.archive import INDEX_OBJECT_NAME
 from roundledger.server.aggregator.s3_archive import S3Archive
 from roundledger.server.aggregator.settings import AggregatorSettings, ArchiveSettings
 from roundledger.server.config import NodeSettings
 from roundledger.storage.local_files import write_file
 from roundledger.verify.export import export_run
 from roundledger.verify.replay import replay_export
+from tests.loadtest.support import read_small_scenario
 from tests.simulation.loop import wait_until
 
 HOST_COUNT = 8
@@ -186,6 +190,26 @@ def test_an_archived_run_exports_and_replays(archive_settings, tmp_path):
 
     asyncio.run(run_and_export())
     assert replay_export(tmp_path / "export").final_rounds == ROUND_COUNT
+
+
+def test_a_group_that_loses_every_disk_recovers_under_load(archive_settings, tmp_path, monkeypatch):
+    """The wipe waits until the archive has a round. Referees re-execute those that it lacks."""
+    resolve_targets, archive = NodeFaults.resolve_targets, S3Archive(archive_settings, tmp_path)
+
+    async def resolve_after_archival(faults, targets):
+        key = f"{faults.cluster.run.run_id.hex()}/stripe-0/{1:010}/{INDEX_OBJECT_NAME}"
+        async with asyncio.timeout(120):
+            while await archive.read_object(key, max_bytes=1) is None:  # noqa: ASYNC110
+                await asyncio.sleep(0.1)
+        return await resolve_targets(faults, targets)
+
+    monkeypatch.setattr(NodeFaults, "resolve_targets", resolve_after_archival)
+    scenario = read_small_scenario("group-loss")
+    nodes = replace(scenario.run.nodes, aggregator=AggregatorSettings(archive=archive_settings))
+    report = run_scenario(replace(scenario, run=replace(scenario.run, nodes=nodes)), tmp_path)
+    assert (report.violation_messages, report.skipped_faults) == ([], [])
+    assert report.final_rounds == scenario.run.rounds.last_round
+    assert report.convicted_participants == []
 
 
 def test_an_nginx_cache_absorbs_the_downloads(tmp_path, reserve_ports):

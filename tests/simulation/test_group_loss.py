@@ -76,6 +76,8 @@ def test_non_final_rounds_are_reexecuted_in_order_and_expose_a_fake(seed=0):
     cluster = create_cluster(
         seed, recipe=build_decoder_recipe(2), last_round=5, start_host_count=HOST_COUNT + 1
     )
+    # The audits of round 4 need the delta of round 3, which the fake makes irreproducible.
+    cluster.archive = MemoryArchive()
 
     async def run_scenario():
         cluster.start_nodes()

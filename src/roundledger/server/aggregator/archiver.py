@@ -2,13 +2,21 @@
 
 Every member compares the archive's bytes with its own before it deletes them. One member, chosen
 by round number, uploads; the others do so only if an object stays missing or wrong.
+
+A delta is copied at its commit. Audits need it even if a rollback abandons it, and no re-execution
+reproduces the delta of a round with a false update.
 """
 
 import asyncio
 
 from roundledger.protocol.digests import Digest, hash_object
 from roundledger.protocol.replies import UnavailableError
-from roundledger.server.aggregator.archive import ARCHIVE_BLOCK_BYTES, Archive, format_block_name
+from roundledger.server.aggregator.archive import (
+    ARCHIVE_BLOCK_BYTES,
+    Archive,
+    format_block_name,
+    format_delta_name,
+)
 from roundledger.server.aggregator.history import HistoryKeeper
 from roundledger.server.aggregator.history_store import FinalIndex, Location, build_result_objects
 from roundledger.server.aggregator.states import StateStore
@@ -30,6 +38,24 @@ class Archiver:
         # By round number: the digests of the verified objects, and when the last was verified.
         self._block_digests: dict[int, list[Digest]] = {}
         self._progress_times: dict[int, float] = {}
+        # The round number and digest of each non-final delta that the archive has.
+        self._copied_deltas: set[tuple[int, Digest]] = set()
+
+    async def reconcile_deltas(self) -> None:
+        stripe = self._stripe
+        held_deltas = [
+            (number, digest)
+            for number, round_ in stripe.ledger.state.rounds.items()
+            for commit in (round_.commit, *stripe.ledger.list_abandoned_commits(number))
+            if commit and stripe.rounds.holds(number, digest := commit.results[stripe.index].delta)
+        ]
+        self._copied_deltas.intersection_update(held_deltas)
+        for number, digest in held_deltas:
+            if (number, digest) not in self._copied_deltas:
+                await stripe.wait_for_distribution()
+                delta = bytes(await stripe.read_delta(number, digest))
+                await self._copy_object(number, format_delta_name(digest), delta)
+                self._copied_deltas.add((number, digest))
 
     async def reconcile(self) -> None:
         while round_numbers := self._list_due_rounds():
@@ -100,9 +126,12 @@ class Archiver:
         history, round_number = self._stripe.history, index.commit.round_number
         objects = build_result_objects(index, await history.read_deltas(round_number))
         for name, data in objects.items():
-            key = history.format_archive_key(round_number, name)
-            if await self._archive.read_object(key, len(data)) != data:
-                await self._write_verified(key, data)
+            await self._copy_object(round_number, name, data)
+
+    async def _copy_object(self, round_number: int, name: str, data: bytes) -> None:
+        key = self._stripe.history.format_archive_key(round_number, name)
+        if await self._archive.read_object(key, len(data)) != data:
+            await self._write_verified(key, data)
 
     async def _write_verified(self, key: str, data: bytes) -> None:
         await self._archive.write_object(key, data)

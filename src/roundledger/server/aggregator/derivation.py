@@ -189,7 +189,9 @@ class Deriver:
             self._record_mismatch(commit)
             await self._discard_inputs(held.commit, commit)
             raise VerificationError(f"round {commit.round_number} differs from its commit")
-        if commit.round_number > stripe.ledger.state.final_round:
+        # A final round that was re-executed has no other source of its delta.
+        has_uploads = commit.round_number in stripe.rounds.list_rounds()
+        if commit.round_number > stripe.ledger.state.final_round or has_uploads:
             with suppress(RequestError):  # Repair stores it when the disk has space again.
                 await self._store_delta(commit)
         return held

@@ -41,6 +41,17 @@ COMPACTED_RECORD_BYTES = 256 * 1024
 MAX_CONCURRENT_ROUNDS = 8
 
 
+async def fetch_delta(stripe: Stripe, round_number: int, digest: Digest) -> bytes:
+    """Return a delta of any lineage from another member, or else from the archive."""
+    try:
+        return await stripe.peers.fetch_object(round_number, digest)
+    except RequestError:
+        history = stripe.history
+        if delta := await history.find_archived_delta(round_number, digest, stripe.delta_bytes):
+            return delta
+        raise
+
+
 class HistoryKeeper:
     def __init__(self, stripe: Stripe) -> None:
         self._stripe = stripe
@@ -52,6 +63,8 @@ class HistoryKeeper:
         self._listed_round = 0
         # With an archive: the complete rounds whose updates are on this disk.
         self.unarchived_rounds: set[int] = set()
+        # The incomplete rounds for which an attempt has failed.
+        self.failed_rounds: set[int] = set()
 
     async def reconcile(self) -> None:
         stripe = self._stripe
@@ -87,7 +100,11 @@ class HistoryKeeper:
             await self._complete_round(round_number, temporary_name)
         except RECOVERABLE_ERRORS as error:
             failures[round_number] = str(error)
+            if round_number not in self.failed_rounds:
+                self.failed_rounds.add(round_number)
+                stripe.changes.notify()
             return
+        self.failed_rounds.discard(round_number)
         stripe.incomplete_rounds.discard(round_number)
         if stripe.history.archive:
             self.unarchived_rounds.add(round_number)
@@ -193,13 +210,7 @@ class HistoryKeeper:
         stripe = self._stripe
         with suppress(StorageError):
             return bytes(stripe.deltas.get(digest) or await stripe.read_delta(round_number, digest))
-        try:
-            return await stripe.peers.fetch_object(round_number, digest)
-        except RequestError:
-            history = stripe.history
-            if delta := await history.find_archived_delta(round_number, digest, stripe.delta_bytes):
-                return delta
-            raise
+        return await fetch_delta(stripe, round_number, digest)
 
     async def _write_compacted(
         self, commit: StripeCommit, temporary_name: str, *, uses_local_copy: bool

@@ -12,6 +12,7 @@ from roundledger.server.aggregator.derivation import Deriver
 from roundledger.server.aggregator.downloads import DownloadHandler
 from roundledger.server.aggregator.history import HistoryKeeper
 from roundledger.server.aggregator.pending import PendingUpdates
+from roundledger.server.aggregator.reexecution import Reexecutor
 from roundledger.server.aggregator.repair import Repairer
 from roundledger.server.aggregator.screening import StatisticsProvider
 from roundledger.server.aggregator.scrubber import Scrubber
@@ -56,7 +57,8 @@ class GroupMember:
         self.deriver = deriver = Deriver(stripe, states)
         self.pending = PendingUpdates(stripe, shared.witness, shared.reportable, shared.backlog)
         self.uploads = UploadHandler(stripe, self.pending, shared.witness)
-        self.repairer = Repairer(shared.context, stripe, deriver)
+        self._keeper, self._reexecutor = HistoryKeeper(stripe), Reexecutor(shared.context, stripe)
+        self.repairer = Repairer(stripe, deriver, self._keeper, self._reexecutor)
         weights = WeightsBuilder(stripe, states, deriver, shared.rebuild_permits)
         self.downloads = DownloadHandler(stripe, deriver, weights, shared.read_permits)
         self.statistics = StatisticsProvider(stripe, deriver, shared.measurement_permits)
@@ -66,8 +68,7 @@ class GroupMember:
         self.pending.restore(await self.stripe.rounds.recover())
 
     async def run(self) -> None:
-        stripe = self.stripe
-        keeper = HistoryKeeper(stripe)
+        stripe, keeper = self.stripe, self._keeper
         reconcilers = [
             self.pending.reconcile,
             self.deriver.reconcile,
@@ -77,7 +78,8 @@ class GroupMember:
             keeper.reconcile,
         ]
         if archive := stripe.history.archive:
-            reconcilers.append(Archiver(stripe, self.states, keeper, archive).reconcile)
+            archiver = Archiver(stripe, self.states, keeper, archive)
+            reconcilers += archiver.reconcile, archiver.reconcile_deltas
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(stripe.rounds.run())
             tasks.create_task(self.pending.relay.run())
@@ -112,7 +114,7 @@ class GroupMember:
             "damaged_files_total": self.stripe.damage_count,
             "result_mismatches_total": self.deriver.mismatch_count,
             "fetched_updates_total": self.repairer.fetched_count,
-            "reexecuted_updates_total": self.repairer.reexecuted_count,
+            "reexecuted_updates_total": self._reexecutor.reexecuted_count,
         }
 
     async def _notify_reporter(self) -> None:

@@ -1,38 +1,40 @@
-"""Obtains the updates and deltas of non-final rounds that the ledger names and this disk lacks."""
+"""Obtains the updates and deltas that the ledger names and this disk lacks.
+
+Final rounds are `HistoryKeeper`'s, unless neither the group nor the archive has them.
+"""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from itertools import islice
 
-from roundledger.concurrency import run_concurrently
-from roundledger.ledger.state import Round
-from roundledger.protocol.api.nodes import REEXECUTE_STRIPE, ReexecuteRequest
+from roundledger.ledger.state import Round, build_commit_checkpoint
 from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.replies import NotFoundError, RequestError, UnavailableError
-from roundledger.protocol.rpc import NodeRole
 from roundledger.server.aggregator.derivation import Deriver
 from roundledger.server.aggregator.endpoints import FETCH_UPDATES, FetchReply, FetchRequest
+from roundledger.server.aggregator.history import HistoryKeeper, fetch_delta
+from roundledger.server.aggregator.reexecution import Reexecutor
 from roundledger.server.aggregator.round_store import StoredObject
 from roundledger.server.aggregator.stripe import Stripe
 from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS
-from roundledger.server.node import NodeContext
 
 # An update is accepted once a majority has it, so its relay to this member may still be in flight.
 # Repair therefore waits until a round has received nothing for this long.
 RELAY_GRACE_MS = 100
-MAX_CONCURRENT_REEXECUTIONS = 8
 
 
 class Repairer:
-    def __init__(self, context: NodeContext, stripe: Stripe, deriver: Deriver) -> None:
+    def __init__(
+        self, stripe: Stripe, deriver: Deriver, keeper: HistoryKeeper, reexecutor: Reexecutor
+    ) -> None:
         self._stripe = stripe
         self._deriver = deriver
-        self._referee_names = NodeRole.REFEREE.select_names(context.node_urls)
+        self._keeper = keeper
+        self._reexecutor = reexecutor
         self.fetched_count = 0
-        self.reexecuted_count = 0
 
     async def handle_fetch(self, request: FetchRequest) -> FetchReply:
         rounds, round_number = self._stripe.rounds, request.round_number
@@ -48,6 +50,7 @@ class Repairer:
         grown_rounds = dict(self._get_file_sizes().items() - file_sizes.items())
         # Fetching what a slow disk has yet to write would store it twice.
         growing_rounds = grown_rounds.keys() | self._stripe.rounds.unwritten_counts.keys()
+        await self._repair_final_round()
         failures = []
         for round_ in reversed(list(ledger.state.rounds.values())):
             try:
@@ -67,31 +70,63 @@ class Repairer:
         stripe, round_number = self._stripe, round_.round_number
         if round_.phase is Phase.ABANDONED or stripe.holds_updates(round_):
             return
-        absent = (
+        accepted = (
             item.signed_header
             for item in round_.contributions.values()
-            if not stripe.rounds.holds(round_number, item.header.update_digest)
-            and item.accept_index <= log_index
+            if item.accept_index <= log_index
         )
-        missing = list(islice(absent, stripe.batch_count))
-        answer_count = 1
-        for name in stripe.peers.sort_by_health(stripe.peers.peer_names):
-            if missing and not self._is_final(round_):
-                with suppress(RequestError):
-                    missing = await self._fetch_updates(name, round_number, missing)
-                    answer_count += 1
+        missing, answer_count = await self._copy_updates(round_number, accepted)
         if missing:
             # Peers also lack the updates of a round that they know to be final.
             await stripe.ledger.synchronize()
-        if missing and not self._is_final(round_):
-            if answer_count < stripe.peers.majority:
-                raise UnavailableError(f"only {answer_count} members of the group answered")
-            await run_concurrently(
-                map(self._reexecute_update, missing[:MAX_CONCURRENT_REEXECUTIONS])
-            )
+        if missing := [
+            item for item in missing if stripe.ledger.state.find_contribution(item.body)
+        ]:
+            base = stripe.ledger.state.get_stripe_weights(missing[0].body)
+            await self._reexecute_updates(missing, base, answer_count)
 
-    def _is_final(self, round_: Round) -> bool:
-        return round_.round_number <= self._stripe.ledger.state.final_round
+    async def _repair_final_round(self) -> None:
+        """Re-execute the final round that the deriver needs next, if no copy of it is left."""
+        stripe, round_number = self._stripe, self._deriver.get_derived_round() + 1
+        if round_number not in self._keeper.failed_rounds:
+            return
+        content = await stripe.ledger.fetch_round(round_number)
+        if await stripe.history.find_archived_index(stripe.extract_commit(content.commit)):
+            return
+        missing, answer_count = await self._copy_updates(round_number, content.headers)
+        if missing and round_number in self._keeper.failed_rounds:
+            parent = (
+                await stripe.ledger.fetch_commit(round_number - 1) if round_number > 1 else None
+            )
+            base = build_commit_checkpoint(stripe.ledger.state.manifest, parent)
+            await self._reexecute_updates(missing, base.stripe_weights, answer_count)
+
+    async def _copy_updates(
+        self, round_number: int, headers: Iterable[SignedHeader]
+    ) -> tuple[list[SignedHeader], int]:
+        """Fetch a batch. Return the headers that it still lacks, and how many members answered."""
+        stripe, was_final = self._stripe, self._is_final(round_number)
+        absent = (h for h in headers if not stripe.rounds.holds(round_number, h.body.update_digest))
+        missing, answer_count = list(islice(absent, stripe.batch_count)), 1
+        for name in stripe.peers.sort_by_health(stripe.peers.peer_names):
+            if missing and self._is_final(round_number) == was_final:
+                with suppress(RequestError):
+                    missing = await self._fetch_updates(name, round_number, missing)
+                    answer_count += 1
+        return missing, answer_count
+
+    async def _reexecute_updates(
+        self, headers: Sequence[SignedHeader], stripe_weights: tuple[Digest, ...], answer_count: int
+    ) -> None:
+        peers = self._stripe.peers
+        if answer_count < peers.majority:
+            raise UnavailableError(f"only {answer_count} members of the group answered")
+        if headers[0].body.slot.round_number > self._deriver.get_derived_round() + 1:
+            raise UnavailableError("its re-execution needs the weights of the round before it")
+        await self._reexecutor.reexecute_share(headers, stripe_weights)
+
+    def _is_final(self, round_number: int) -> bool:
+        return round_number <= self._stripe.ledger.state.final_round
 
     async def _fetch_updates(
         self, name: str, round_number: int, headers: Sequence[SignedHeader]
@@ -111,20 +146,6 @@ class Repairer:
             self.fetched_count += len(found)
         return [header for header, data in pairs if not data]
 
-    async def _reexecute_update(self, header: SignedHeader) -> None:
-        stripe, state = self._stripe, self._stripe.ledger.state
-        if state.find_contribution(header.body) is None:
-            return
-        request = ReexecuteRequest(header, state.get_stripe_weights(header.body), stripe.index)
-        work_ms = state.policy.audit_timeout_ms
-        reply = await stripe.peers.try_members(
-            self._referee_names,
-            lambda name: stripe.peers.call(name, REEXECUTE_STRIPE, request, work_ms=work_ms),
-        )
-        round_number = header.body.slot.round_number
-        await stripe.rounds.store([StoredObject(round_number, header, reply.payload)])
-        self.reexecuted_count += 1
-
     async def _repair_deltas(self, round_: Round, log_index: int) -> None:
         stripe, round_number = self._stripe, round_.round_number
         if (commit := round_.commit) and commit.commit_index <= log_index:
@@ -140,8 +161,6 @@ class Repairer:
 
     async def _copy_delta(self, round_: Round, digest: Digest) -> None:
         stripe, round_number = self._stripe, round_.round_number
-        if not (stripe.rounds.holds(round_number, digest) or self._is_final(round_)):
-            delta = stripe.deltas.get(digest) or await stripe.peers.fetch_object(
-                round_number, digest
-            )
+        if not (stripe.rounds.holds(round_number, digest) or self._is_final(round_number)):
+            delta = stripe.deltas.get(digest) or await fetch_delta(stripe, round_number, digest)
             await stripe.rounds.store([StoredObject(round_number, digest, delta)])

@@ -20,9 +20,12 @@ MAX_CACHED_EXECUTIONS = 8
 class Evaluator:
     """Downloads its inputs on demand, so a referee that only bisects holds no weights."""
 
-    def __init__(self, context: NodeContext, max_reexecutions: int) -> None:
+    def __init__(
+        self, context: NodeContext, max_reexecutions: int, retry_timeout_ms: int | None = None
+    ) -> None:
         manifest = context.run.manifest
         session = Session(context.transport, manifest.list_replica_names(), context.random)
+        session.retry_timeout_ms = retry_timeout_ms
         self._downloader = Downloader(session, manifest)
         self._resources = RunResources(context.run, context.node_urls)
         self._execution_permits = asyncio.Semaphore(max_reexecutions)

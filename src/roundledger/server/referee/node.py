@@ -48,6 +48,9 @@ class Referee:
         self._follower = LedgerFollower(context, NodeRole.REFEREE)
         self._router = ExchangeRouter(self._follower)
         self._evaluator = Evaluator(context, settings.max_reexecutions)
+        # Other jobs may wait for weights that only a repair can restore, and so may the repair of
+        # another stripe. Repairs therefore have their own permits, and do not wait for weights.
+        self._repair_evaluator = Evaluator(context, settings.max_reexecutions, retry_timeout_ms=0)
         self._program = self._evaluator.program
         self._counts = Counter(games=0, aborted_games=0, verdicts=0)
         self.service = Service(lambda: self._follower.state.position)
@@ -66,7 +69,8 @@ class Referee:
         return self._follower.is_current
 
     def collect_metrics(self) -> dict[str, float]:
-        counts = {**self._counts, "reexecutions": self._evaluator.reexecution_count}
+        total = self._evaluator.reexecution_count + self._repair_evaluator.reexecution_count
+        counts = {**self._counts, "reexecutions": total}
         return {f"roundledger_referee_{name}_total": count for name, count in counts.items()}
 
     async def _schedule_jobs(self, group: asyncio.TaskGroup) -> None:
@@ -154,7 +158,7 @@ class Referee:
         header = request.header.body
         if request.stripe_index >= self._program.recipe.stripe_count:
             raise InvalidRequestError(f"the run has no stripe_index={request.stripe_index}")
-        execution = await self._evaluator.execute_slot(header.slot, request.stripe_weights)
+        execution = await self._repair_evaluator.execute_slot(header.slot, request.stripe_weights)
         result = execution.compute_result(self._run.run_id, header.slot)
         if result != get_claimed_result(header):
             await self._propose_verdict(Verdict(request.header, (), result))
