@@ -70,3 +70,20 @@ The number of seeds, of 200 unrestricted ones, in which the first version report
 The last figure showed a weak check: it obliged a node to remember late headers, but not refused
 ones. A test that names one catching seed would break at every change of timing. The tests instead
 search 40 seeds, and give the rarer bugs a narrower scenario in which 25% to 100% of seeds caught them.
+
+## What 100,800 seeds reached
+
+At commit beb612e, seeds 1,000,000 to 1,100,799 took 37 CPU-hours, or 1.3 s each, and reached the
+situations below. None failed these checks, nor did 23,800 other seeds at commit d8054fb.
+[The independent check](independent-check.md) says what a second checker found.
+
+| Situation | Seeds | Situation | Seeds |
+|---|---|---|---|
+| Rollback | 58,065 | Power loss of all nodes | 30,234 |
+| Rollback of four or more rounds | 3,703 | The same with a machine gone for good | 3,635 |
+| Conviction during re-derivation | 5,215 | Bit flip | 22,754 |
+| Dispute | 49,306 | Empty disk | 14,820 |
+| Slot filled by a substitute | 14,211 | Old disk | 14,350 |
+| History bound | 42,305 | Full disk | 13,213 |
+| Backlog bound | 19,211 | Referee killed in a dispute | 3,071 |
+| Advisory | 737 | Offline replay | 20,176 |
