@@ -112,9 +112,12 @@ def test_two_volunteers_audit_each_other(tmp_path):
     with start_cluster(tmp_path), ExitStack() as stack:
         volunteers = []
         for index, invitation in enumerate(owner.create_invitations(2, is_auditor=True)):
-            options = ("--audit", "--state-directory", tmp_path / f"state-{index}", "--json")
-            command = start_command(log_path, "join", format_invitation(invitation), *options)
-            volunteers.append(stack.enter_context(command))
+            options = ("--state-directory", tmp_path / f"state-{index}", "--json")
+            join = (log_path, "join", format_invitation(invitation), *options)
+            if index == 0:  # No round opens before the second host enrolls.
+                with start_command(*join) as host:
+                    wait_for_line(host, "Add --audit")
+            volunteers.append(stack.enter_context(start_command(*join, "--audit")))
         for report in map(read_report, volunteers):
             assert (report["outcome"], report["credited_rounds"]) == ("run_complete", LAST_ROUND)
             assert report["passed_audits"] >= 1

@@ -99,6 +99,8 @@ class ParticipantRunner:
             invitation, directory, settings=settings, limits=self._limits, on_event=view.show_event
         ) as participant:
             view.show_start(participant.manifest, volunteer.get_key_path(directory, invitation))
+            if invitation.invite.body.is_auditor and not settings.is_auditor:
+                view.show_unused_auditor_role()
             return await participant.run()
 
     async def _run_audit(self, round_number: int, host_index: int) -> bool:

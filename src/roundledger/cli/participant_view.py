@@ -54,6 +54,13 @@ class ParticipantView:
         self._print_line(f"Connected to {manifest.name!r}. The self-test passed.")
         self._print_line(f"Your key is {key_path}; the invite works with this key only.")
 
+    def show_unused_auditor_role(self) -> None:
+        self._print_line(
+            "The invite has the auditor role too. Add --audit to use it: "
+            "no round becomes final while all auditors are absent.",
+            "yellow",
+        )
+
     def show_event(self, event: ParticipantEvent) -> None:
         match event:
             case events.Enrolled():

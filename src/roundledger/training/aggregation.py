@@ -11,7 +11,7 @@ from roundledger.protocol.checkpoints import Checkpoint, StripeResult
 from roundledger.protocol.digests import Digest, create_hasher, hash_object
 from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.errors import DecodingError
-from roundledger.protocol.recipe import CHUNK_PARAMETERS, Recipe
+from roundledger.protocol.recipe import CHUNK_PARAMETERS, WEIGHT_BYTES, Recipe
 from roundledger.training.codecs import create_codec
 from roundledger.training.codecs.base import (
     BLOCK_PARAMETERS,
@@ -38,8 +38,8 @@ def serialize_weights(weights: Int32Array) -> memoryview:
 
 def deserialize_weights(data: Buffer) -> Int32Array:
     """Return a read-only array that shares the memory of `data`, if that is aligned."""
-    if len(data) % 4:
-        raise DecodingError(f"weights have {len(data)} bytes, which is not a multiple of 4")
+    if len(data) % WEIGHT_BYTES:
+        raise DecodingError(f"weights have {len(data)} bytes, not a multiple of {WEIGHT_BYTES}")
     return view_read_only(np.frombuffer(data, "<i4"))
 
 

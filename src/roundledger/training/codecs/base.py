@@ -111,15 +111,6 @@ class Codec(ABC):
             )
         return array
 
-    def _pair_blocks(
-        self, payloads: list[ByteArray], totals: Accumulator
-    ) -> Iterator[tuple[ByteArray, Accumulator]]:
-        """Yield each block of `totals` with its part of every payload in turn."""
-        for parameter_slice, byte_slice in self.iterate_blocks(len(totals)):
-            block = totals[parameter_slice]
-            for payload in payloads:
-                yield payload[byte_slice], block
-
     @abstractmethod
     def _get_record_bytes(self, value_count: int) -> int: ...
 

@@ -47,8 +47,9 @@ class TernaryCodec(Codec):
         return _find_defect(payload, parameter_count, squared_cap)
 
     def _accumulate(self, payloads: list[ByteArray], totals: Accumulator, sign: int) -> None:
-        for payload, block in self._pair_blocks(payloads, totals):
-            _accumulate_chunks(payload, block, sign)
+        for parameter_slice, byte_slice in self.iterate_blocks(len(totals)):
+            for payload in payloads:
+                _accumulate_chunks(payload[byte_slice], totals[parameter_slice], sign)
 
 
 @jit

@@ -62,7 +62,7 @@ class DecoderProgram(Program):
     SETTINGS: ClassVar[Mapping[str, Setting]] = {
         "local_steps": Setting(4, 1, 256, "SGD steps per contribution"),
         "batch_size": Setting(4, 1, 32, "Windows of text per step"),
-        "shard_count": Setting(32, 1, 2**20, "Slices of the text; host i reads i % shard_count"),
+        "shard_count": Setting(32, 1, 2**20, "Slices of the text; about one per host is best"),
         "width": Setting(64, 16, 256, "Width of the residual stream, a power of two"),
         "layer_count": Setting(2, 1, 8, "Transformer layers"),
         "context_length": Setting(32, 16, 256, "Bytes per window, a power of two"),
