@@ -55,6 +55,7 @@ def measure_dispute(fixture: GameFixture, transcript: Transcript) -> dict[str, f
     start = time.thread_time()
     for bodies in exchanges:
         moves = {index: decode(body, MoveRequest) for index, body in bodies.items()}
+        # As in `ExchangeRouter`, later moves repeat a verified credential.
         if game.exchange_count == 0:
             for index, move in moves.items():
                 verify_signature(run_id, move.credential, fixture.public_keys[index])

@@ -100,15 +100,28 @@ def test_two_different_lies_about_one_operation_convict_both():
     assert list_findings(fixture, game) == [(EXECUTOR, name), (CHALLENGER, name)]
 
 
-def replace_claim(fixture, answer, claim_index, **changes):
-    claims = list(answer.claims)
-    body = claims[claim_index].body
-    claims[claim_index] = fixture.keyed_run.sign_as(body.party_index, replace(body, **changes))
-    return ClaimsAnswer(tuple(claims))
+def replace_claim(fixture, answer, **changes):
+    return ClaimsAnswer(
+        fixture.keyed_run.sign_as(CHALLENGER, replace(answer.claim.body, **changes))
+    )
 
 
-def remove_signatures(fixture, answer):
-    return ClaimsAnswer(tuple(replace(claim, signature=bytes(64)) for claim in answer.claims))
+def replace_states(fixture, answer, first=None, last=None):
+    """Replace either end of the claim's states with a tuple of digests."""
+    digests = answer.claim.body.state_digests
+    ends = digests[:1] if first is None else first, digests[-1:] if last is None else last
+    return replace_claim(fixture, answer, state_digests=(*ends[0], *digests[1:-1], *ends[1]))
+
+
+def change_story(fixture, answer):
+    """Keep to the commitment, but not to the claim of the previous exchange."""
+    counts = answer.claim.body.operation_counts
+    is_whole_step = (counts[0], counts[-1]) == (0, fixture.program.count_operations(1))
+    return answer if is_whole_step else replace_states(fixture, answer, last=(bytes(32),))
+
+
+def remove_signature(fixture, answer):
+    return ClaimsAnswer(replace(answer.claim, signature=bytes(64)))
 
 
 INVALID_ANSWERS = {
@@ -121,28 +134,24 @@ INVALID_ANSWERS = {
         lambda f, a: CommitmentAnswer(a.step_digests[::-1]),
         "cannot open",
     ),
-    "missing claim": (ClaimsQuestion, lambda f, a: ClaimsAnswer(a.claims[1:]), "claims for"),
-    "other end state": (
+    "no states": (ClaimsQuestion, partial(replace_claim, state_digests=()), "contradicts"),
+    "extra state": (
         ClaimsQuestion,
-        lambda f, a: replace_claim(f, a, -1, state_digest=bytes(32)),
+        lambda f, a: replace_states(f, a, first=a.claim.body.state_digests[:1] * 2),
         "contradicts",
     ),
-    "other step": (
-        ClaimsQuestion,
-        lambda f, a: replace_claim(f, a, 1, step_index=0),
-        "contradicts",
-    ),
+    "other start": (ClaimsQuestion, partial(replace_states, first=(bytes(32),)), "contradicts"),
+    "other end": (ClaimsQuestion, partial(replace_states, last=(bytes(32),)), "contradicts"),
+    "changed story": (ClaimsQuestion, change_story, "contradicts"),
+    "other counts": (ClaimsQuestion, partial(replace_claim, operation_counts=(0,)), "contradicts"),
+    "other step": (ClaimsQuestion, partial(replace_claim, step_index=0), "contradicts"),
     "other slot": (
         ClaimsQuestion,
-        lambda f, a: replace_claim(f, a, 1, slot=replace(f.slot, round_number=2)),
+        lambda f, a: replace_claim(f, a, slot=replace(f.slot, round_number=2)),
         "contradicts",
     ),
-    "other party": (
-        ClaimsQuestion,
-        lambda f, a: replace_claim(f, a, 1, party_index=EXECUTOR),
-        "contradicts",
-    ),
-    "unsigned claims": (ClaimsQuestion, remove_signatures, "signature is not valid"),
+    "other party": (ClaimsQuestion, partial(replace_claim, party_index=EXECUTOR), "contradicts"),
+    "unsigned claim": (ClaimsQuestion, remove_signature, "signature is not valid"),
     "truncated witness": (WitnessQuestion, lambda f, a: WitnessAnswer(a.witness[:-1]), "malformed"),
     "other input": (
         WitnessQuestion,

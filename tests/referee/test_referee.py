@@ -16,6 +16,7 @@ from roundledger.protocol.history import Offence
 from roundledger.protocol.manifest import Policy
 from roundledger.protocol.merkle import compute_merkle_root
 from roundledger.protocol.replies import InvalidRequestError
+from roundledger.protocol.signatures import verify_signature
 from roundledger.training.dataset import WholeDataset
 from roundledger.training.sequential import SequentialRun
 from tests.client.scenarios import build_decoder_recipe, create_cluster, wait_for_completion
@@ -75,6 +76,24 @@ def test_cheater_is_convicted_by_one_operation_and_no_download():
     assert [proof.operation_name for proof in verdict.fraud_proofs] == ["step2/seed"]
     metrics = scenario.cluster.nodes["referee-0"].collect_metrics()
     assert (verdict.reexecution, metrics["roundledger_referee_reexecutions_total"]) == (None, 0)
+
+
+def test_game_verifies_one_credential_per_party_and_one_claim(monkeypatch):
+    domains = []
+
+    def record_verification(run_id, signed, public_key):
+        domains.append(signed.body.DOMAIN)
+        return verify_signature(run_id, signed, public_key)
+
+    for module in ("dispute.game", "server.referee.exchanges"):
+        monkeypatch.setattr(f"roundledger.{module}.verify_signature", record_verification)
+
+    async def play_scenario(cluster, auditor):
+        auditor.start_responding(await auditor.open_challenge(1, 0))
+        return await wait_for_offences(cluster, 1)
+
+    assert Scenario(faulty_step=2).run(play_scenario) == {0: Offence.FALSE_OPERATION}
+    assert domains == ["party-credential", "party-credential", "trace-claim"]
 
 
 @pytest.mark.parametrize(
@@ -213,6 +232,29 @@ def test_only_a_party_can_make_its_move():
         return await wait_for_offences(cluster, 1)
 
     assert Scenario(faulty_step=2).run(play_scenario) == {0: Offence.FALSE_OPERATION}
+
+
+def test_verified_credential_admits_no_forged_one():
+    async def play_scenario(cluster, auditor):
+        await cluster.wait_for_state(lambda state: state.head_round)
+        # The silent executor keeps the game open.
+        cluster.kill_process("participant-0")
+        task = await auditor.open_challenge(1, 0)
+        digest, referees = hash_header(cluster.run.run_id, task.header.body), ["referee-0"]
+        read = disputes.QuestionRead(digest, CHALLENGER, wait_ms=1_000)
+        question = (await auditor.session.call(referees, disputes.GET_QUESTION, read)).question
+        credential = disputes.PartyCredential(CHALLENGER, digest)
+
+        async def submit_move(signer_index):
+            signed = cluster.keyed_run.sign_as(signer_index, credential)
+            move = disputes.MoveRequest(signed, question, disputes.CommitmentAnswer(()))
+            await auditor.session.call(referees, disputes.SUBMIT_MOVE, move)
+
+        await submit_move(CHALLENGER)
+        with pytest.raises(InvalidRequestError, match="signature is not valid"):
+            await submit_move(CHALLENGER - 1)
+
+    Scenario(faulty_step=2).run(play_scenario)
 
 
 def test_lost_bytes_are_recomputed_unless_the_header_is_false():

@@ -93,7 +93,8 @@ def list_true_statements():
         for step_index in range(fixture.program.step_count):
             last_count = fixture.program.count_operations(step_index)
             counts = tuple(sorted({0, 1, 2, last_count - 1, last_count}))
-            claims += party.answer_question(ClaimsQuestion(step_index, counts)).claims
+            for order in (counts, counts[::-1]):
+                claims.append(party.answer_question(ClaimsQuestion(step_index, order)).claim)
             for index in counts[:-1]:
                 name = fixture.program.graph.get_operation(step_index, index).name
                 answer = party.answer_question(WitnessQuestion(step_index, index))
@@ -105,11 +106,10 @@ def list_true_statements():
 @given(data=st.data())
 def test_no_combination_of_true_claims_is_a_fraud_proof(data):
     fixture, (claims, witnesses) = get_decoder_fixture(), list_true_statements()
-    index = data.draw(st.integers(0, len(claims) - 1))
-    # The next state, the one after it, and the next state of the other slot.
-    distance = data.draw(st.sampled_from([1, 2, len(claims) // 2 + 1]) | st.integers())
+    claim = data.draw(st.sampled_from(claims))
+    index = data.draw(st.sampled_from(claim.body.operation_counts))
     for name, witness in witnesses:
-        proof = FraudProof(name, claims[index], claims[(index + distance) % len(claims)], witness)
+        proof = FraudProof(name, index, claim, witness)
         with pytest.raises(VerificationError):
             verify_fraud_proof(
                 fixture.run.run_id, fixture.program, proof, fixture.public_keys[EXECUTOR]

@@ -118,8 +118,8 @@ def forge_command(case, command):
             return entries.Accept(tuple(replace(item, signature=bytes(64)) for item in headers))
         case "redemption signature", entries.Enroll(enrollment):
             return entries.Enroll(replace(enrollment, invite_key_signature=bytes(64)))
-        case "not consecutive", entries.RecordVerdict(verdict):
-            proofs = tuple(replace(item, after=item.before) for item in verdict.fraud_proofs)
+        case "has no state at", entries.RecordVerdict(verdict):
+            proofs = tuple(replace(item, operation_index=1000) for item in verdict.fraud_proofs)
             return entries.RecordVerdict(replace(verdict, fraud_proofs=proofs))
         case "referee's re-execution", entries.RecordVerdict(verdict) if (
             verdict.header.body.executor_index == LATE_CHEATER
@@ -138,7 +138,7 @@ def forge_command(case, command):
     [
         "header signature",
         "redemption signature",
-        "not consecutive",
+        "has no state at",
         "referee's re-execution",
         "final_slot",
         "do not give the checkpoint",

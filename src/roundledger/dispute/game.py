@@ -10,7 +10,7 @@ A missing or invalid answer ends the game without a fraud proof. It convicts and
 the referee then executes the whole slot.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import TypeVar
 
 from roundledger.dispute.proofs import compute_next_state
@@ -51,6 +51,11 @@ def _get_answer(answers: Answers, party_index: int, answer_type: type[AnswerT]) 
     return answer
 
 
+def _find_divergence(first: Sequence[Digest], second: Sequence[Digest]) -> int:
+    """Return the index of the last state before two traces that start alike first differ."""
+    return next(index for index in range(len(first)) if first[index + 1] != second[index + 1])
+
+
 class Game:
     """Put `question` to `asked_parties` and pass the answers to `advance`, until it is None."""
 
@@ -77,11 +82,9 @@ class Game:
             self._executor: get_claimed_result(header),
             self._challenger: challenge.result,
         }
-        # By party index, then by operation count within the disputed step.
-        self._committed_states: dict[int, dict[int, Digest]] = {}
-        self._claims: dict[int, dict[int, Signed[TraceClaim]]] = {
-            party_index: {} for party_index in self._results
-        }
+        # By party index: its states at both ends of the disputed interval, and its latest claim.
+        self._end_states: dict[int, tuple[Digest, ...]] = {}
+        self._claims: dict[int, Signed[TraceClaim]] = {}
 
     @property
     def asked_parties(self) -> tuple[int, ...]:
@@ -117,45 +120,40 @@ class Game:
     def _find_step(self, answers: Answers) -> ClaimsQuestion:
         traces = {party: self._open_commitment(party, answers) for party in self._results}
         # The ledger opens a dispute only between different results, so such a step exists.
-        step_index = next(
-            index
-            for index in range(self._program.step_count)
-            if traces[self._executor][index + 1] != traces[self._challenger][index + 1]
-        )
-        operation_count = self._program.count_operations(step_index)
-        self._committed_states = {
-            party: {0: trace[step_index], operation_count: trace[step_index + 1]}
-            for party, trace in traces.items()
+        step_index = _find_divergence(*traces.values())
+        self._end_states = {
+            party: trace[step_index : step_index + 2] for party, trace in traces.items()
         }
-        split_points = split_interval(0, operation_count, self._run.manifest.policy.dispute_arity)
-        return ClaimsQuestion(step_index, (0, *split_points, operation_count))
+        return self._ask_about_interval(step_index, 0, self._program.count_operations(step_index))
 
-    def _record_claims(self, party_index: int, question: ClaimsQuestion, answers: Answers) -> None:
-        claims = _get_answer(answers, party_index, ClaimsAnswer).claims
-        if len(claims) != len(question.operation_counts):
-            raise VerificationError(f"party {party_index} sent {len(claims)} claims for {question}")
-        for count, signed in zip(question.operation_counts, claims, strict=True):
-            claim = signed.body
-            digest = self._committed_states[party_index].get(count, claim.state_digest)
-            if claim != TraceClaim(party_index, self._slot, question.step_index, count, digest):
-                raise VerificationError(
-                    f"the claim of party {party_index} for operation_count={count} contradicts "
-                    "the question or its commitment"
-                )
-            self._claims[party_index][count] = signed
+    def _ask_about_interval(self, step_index: int, start: int, stop: int) -> ClaimsQuestion:
+        """Every claim repeats both ends, so the last one is all that a fraud proof needs."""
+        split_points = split_interval(start, stop, self._run.manifest.policy.dispute_arity)
+        return ClaimsQuestion(step_index, (start, *split_points, stop))
+
+    def _record_claim(
+        self, party_index: int, question: ClaimsQuestion, answers: Answers
+    ) -> tuple[Digest, ...]:
+        self._claims[party_index] = signed = _get_answer(answers, party_index, ClaimsAnswer).claim
+        counts, digests = question.operation_counts, signed.body.state_digests
+        if (
+            signed.body != TraceClaim(party_index, self._slot, question.step_index, counts, digests)
+            or len(digests) != len(counts)
+            or (digests[0], digests[-1]) != self._end_states[party_index]
+        ):
+            raise VerificationError(
+                f"the claim of party {party_index} for operation_counts={counts} contradicts "
+                "the question or its earlier answers"
+            )
+        return digests
 
     def _narrow_interval(self, question: ClaimsQuestion, answers: Answers) -> Question:
-        for party_index in self._results:
-            self._record_claims(party_index, question, answers)
-        executor, challenger = self._claims[self._executor], self._claims[self._challenger]
-        stop = min(
-            count
-            for count, claim in executor.items()
-            if claim.body.state_digest != challenger[count].body.state_digest
-        )
-        start = max(count for count in executor if count < stop)
-        if split_points := split_interval(start, stop, self._run.manifest.policy.dispute_arity):
-            return ClaimsQuestion(question.step_index, split_points)
+        states = {party: self._record_claim(party, question, answers) for party in self._results}
+        index = _find_divergence(*states.values())
+        self._end_states = {party: digests[index : index + 2] for party, digests in states.items()}
+        start, stop = question.operation_counts[index : index + 2]
+        if stop - start > 1:
+            return self._ask_about_interval(question.step_index, start, stop)
         return WitnessQuestion(question.step_index, start)
 
     def _build_proofs(self, question: WitnessQuestion, answers: Answers) -> tuple[FraudProof, ...]:
@@ -165,15 +163,14 @@ class Game:
         name = self._program.graph.get_operation(question.step_index, index).name
         if witness is None:
             raise VerificationError(f"the witness of {name!r} exceeds {MAX_WITNESS_BYTES} bytes")
-        agreed_claim = self._claims[self._challenger][index].body
-        next_state = compute_next_state(self._program, agreed_claim, witness)
+        agreed_claim = self._claims[self._challenger].body
+        next_state = compute_next_state(self._program, agreed_claim, index, witness)
         proofs = tuple(
-            FraudProof(name, claims[index], claims[index + 1], witness)
-            for claims in self._claims.values()
-            if claims[index + 1].body.state_digest != next_state
+            FraudProof(name, index, self._claims[party_index], witness)
+            for party_index, (_, claimed_state) in self._end_states.items()
+            if claimed_state != next_state
         )
-        # The other claims only steered the search, and checking them would triple the game's cost.
+        # The other claims only steered the search, and a signature costs as much as the operation.
         for proof in proofs:
-            for claim in (proof.before, proof.after):
-                verify_signature(self._run.run_id, claim, self._public_keys[proof.party_index])
+            verify_signature(self._run.run_id, proof.claim, self._public_keys[proof.party_index])
         return proofs

@@ -47,10 +47,7 @@ class Party:
             case CommitmentQuestion():
                 return CommitmentAnswer(self._step_digests)
             case ClaimsQuestion(step_index, operation_counts):
-                trace = self._trace_step(step_index)
-                return ClaimsAnswer(
-                    tuple(self._sign_claim(trace, count) for count in operation_counts)
-                )
+                return ClaimsAnswer(self._sign_claim(step_index, operation_counts))
             case WitnessQuestion(step_index, operation_index):
                 witness = encode(self._trace_step(step_index).build_witness(operation_index))
                 return WitnessAnswer(witness if len(witness) <= MAX_WITNESS_BYTES else None)
@@ -67,11 +64,10 @@ class Party:
             )
         return self._step_trace
 
-    def _sign_claim(self, trace: StepTrace, operation_count: int) -> Signed[TraceClaim]:
-        if operation_count >= len(trace.state_digests):
-            raise VerificationError(
-                f"step {trace.step_index} has no state at operation_count={operation_count}"
-            )
-        digest = trace.state_digests[operation_count]
-        claim = TraceClaim(self.party_index, self.slot, trace.step_index, operation_count, digest)
+    def _sign_claim(self, step_index: int, operation_counts: tuple[int, ...]) -> Signed[TraceClaim]:
+        state_digests = self._trace_step(step_index).state_digests
+        if (count := max(operation_counts, default=0)) >= len(state_digests):
+            raise VerificationError(f"step {step_index} has no state at operation_count={count}")
+        digests = tuple(state_digests[count] for count in operation_counts)
+        claim = TraceClaim(self.party_index, self.slot, step_index, operation_counts, digests)
         return self.signing_key.sign(self.run_id, claim)

@@ -9,12 +9,15 @@ from roundledger.training.program import Program
 from roundledger.training.trace import OperationWitness, execute_operation
 
 
-def compute_next_state(program: Program, claim: TraceClaim, encoded_witness: bytes) -> Digest:
-    """Return the digest of the state one operation after `claim`."""
+def compute_next_state(
+    program: Program, claim: TraceClaim, operation_index: int, encoded_witness: bytes
+) -> Digest:
+    """Return the digest of the state that an operation produces from its state in `claim`."""
     witness = decode_canonical(encoded_witness, OperationWitness)
-    position = (claim.step_index, claim.operation_count)
+    position = (claim.step_index, operation_index)
+    state_digest = claim.get_state_digest(operation_index)
     try:
-        return execute_operation(program, claim.slot, *position, claim.state_digest, witness)
+        return execute_operation(program, claim.slot, *position, state_digest, witness)
     except VerificationError:
         raise
     except Exception as error:
@@ -26,29 +29,20 @@ def compute_next_state(program: Program, claim: TraceClaim, encoded_witness: byt
 def verify_fraud_proof(
     run_id: Digest, program: Program, proof: FraudProof, public_key: PublicKey
 ) -> None:
-    """Raise unless `public_key` signed two claims that cannot both be true.
+    """Raise unless `public_key` signed two consecutive states that cannot both be true.
 
     A true state has exactly one witness, and the operation maps it to the next true state. No
     proof therefore exists against a party that signed only true claims.
     """
-    before = verify_signature(run_id, proof.before, public_key)
-    after = verify_signature(run_id, proof.after, public_key)
-    next_claim = TraceClaim(
-        before.party_index,
-        before.slot,
-        before.step_index,
-        before.operation_count + 1,
-        after.state_digest,
-    )
-    if after != next_claim:
-        raise VerificationError("the claims are not consecutive states of one party, slot and step")
-    operation_name = program.graph.get_operation(before.step_index, before.operation_count).name
+    claim, index = verify_signature(run_id, proof.claim, public_key), proof.operation_index
+    claimed_digest = claim.get_state_digest(index + 1)
+    operation_name = program.graph.get_operation(claim.step_index, index).name
     if proof.operation_name != operation_name:
         raise VerificationError(
             f"the proof has operation_name={proof.operation_name!r}, expected {operation_name!r}"
         )
-    if compute_next_state(program, before, proof.witness) == after.state_digest:
-        raise VerificationError(f"the claims about operation {operation_name!r} are consistent")
+    if compute_next_state(program, claim, index, proof.witness) == claimed_digest:
+        raise VerificationError(f"the claim about operation {operation_name!r} is consistent")
 
 
 def verify_equivocation_proof(

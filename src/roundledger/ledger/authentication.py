@@ -29,9 +29,7 @@ def iterate_signed_statements(command: entries.Command) -> Iterator[tuple[Signed
             yield challenge.body.header, challenge.body.header.body.executor_index
         case entries.RecordVerdict(verdict):
             yield verdict.header, verdict.header.body.executor_index
-            for fraud_proof in verdict.fraud_proofs:
-                yield fraud_proof.before, fraud_proof.party_index
-                yield fraud_proof.after, fraud_proof.party_index
+            yield from ((proof.claim, proof.party_index) for proof in verdict.fraud_proofs)
         case entries.RecordEquivocation(proof):
             yield proof.first, proof.first.body.executor_index
             yield proof.second, proof.second.body.executor_index

@@ -8,6 +8,7 @@ from roundledger.protocol.audits import SlotResult
 from roundledger.protocol.contributions import SignedHeader, Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Label, Record, Unsigned
+from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.signatures import Signed, Statement
 
 # Replicas log every fraud proof. A dispute about a larger operation ends in a re-execution.
@@ -15,6 +16,9 @@ MAX_WITNESS_BYTES = 4 * 1024 * 1024
 # A canonical `training.trace.OperationWitness`: the opening of a state, and the input values and
 # dataset chunks of the next operation. Only nodes that run the program decode it.
 EncodedWitness = Annotated[bytes, msgspec.Meta(max_length=MAX_WITNESS_BYTES)]
+# Both ends of an interval and its split points at the largest `Policy.dispute_arity`.
+MAX_CLAIMED_STATES = 257
+OperationCounts = Annotated[tuple[Unsigned, ...], msgspec.Meta(max_length=MAX_CLAIMED_STATES)]
 
 
 class EquivocationProof(Record, frozen=True):
@@ -31,28 +35,37 @@ class EquivocationProof(Record, frozen=True):
 
 
 class TraceClaim(Statement, frozen=True):
-    """A party's claim about the state after the first `operation_count` operations of a step."""
+    """A party's claim about the states after the first `operation_counts` operations of a step."""
 
     DOMAIN = "trace-claim"
 
     party_index: Unsigned
     slot: Slot
     step_index: Unsigned
-    operation_count: Unsigned
-    state_digest: Digest
+    operation_counts: OperationCounts
+    state_digests: Annotated[tuple[Digest, ...], msgspec.Meta(max_length=MAX_CLAIMED_STATES)]
+
+    def get_state_digest(self, operation_count: int) -> Digest:
+        for count, digest in zip(self.operation_counts, self.state_digests, strict=False):
+            if count == operation_count:
+                return digest
+        raise VerificationError(
+            f"the claim of party {self.party_index} has no state at "
+            f"operation_count={operation_count}"
+        )
 
 
 class FraudProof(Record, frozen=True):
-    """Shows that one operation does not lead from one signed claim of a party to its next."""
+    """Shows that one operation does not lead from one state of a signed claim to the next."""
 
     operation_name: Label
-    before: Signed[TraceClaim]
-    after: Signed[TraceClaim]
+    operation_index: Unsigned
+    claim: Signed[TraceClaim]
     witness: EncodedWitness
 
     @property
     def party_index(self) -> int:
-        return self.after.body.party_index
+        return self.claim.body.party_index
 
 
 class Verdict(Record, frozen=True):

@@ -127,7 +127,7 @@ def _verify_fraud(evidence: proof_files.FraudEvidence, run: Run) -> Findings:
         "fraud",
         run,
         f"Participant {proof.party_index} (key {public_key.hex()}) signed a false result of "
-        f"operation {proof.operation_name} for {_describe_slot(proof.after.body.slot)}.",
+        f"operation {proof.operation_name} for {_describe_slot(proof.claim.body.slot)}.",
         checks_run=("manifest", "enrollment", "signatures", "operation"),
         checks_not_run=("conviction",),
     )

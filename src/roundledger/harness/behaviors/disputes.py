@@ -110,12 +110,9 @@ class ContradictCommitment(Behavior, frozen=True, tag="contradict_commitment"):
 class _ContradictingTransport(TransportWrapper):
     def edit_message(self, message: RequestT) -> RequestT:
         if isinstance(message, MoveRequest) and isinstance(message.answer, ClaimsAnswer):
-            claims = [
-                structs.replace(
-                    item.body, state_digest=hash_bytes("other-state", item.body.state_digest)
-                )
-                for item in message.answer.claims
-            ]
-            answer = ClaimsAnswer(tuple(map(self.context.sign_statement, claims)))
+            claim = message.answer.claim.body
+            digests = tuple(hash_bytes("other-state", digest) for digest in claim.state_digests)
+            other_claim = structs.replace(claim, state_digests=digests)
+            answer = ClaimsAnswer(self.context.sign_statement(other_claim))
             return structs.replace(message, answer=answer)
         return message

@@ -1,18 +1,17 @@
 """Referee endpoints. A party polls every referee for questions and posts signed answers."""
 
-from typing import Annotated
-
-import msgspec
-
 from roundledger.protocol.api.common import Reply
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Message, Record, Unsigned
-from roundledger.protocol.evidence import MAX_WITNESS_BYTES, EncodedWitness, TraceClaim
+from roundledger.protocol.evidence import (
+    MAX_WITNESS_BYTES,
+    EncodedWitness,
+    OperationCounts,
+    TraceClaim,
+)
 from roundledger.protocol.rpc import DEFAULT_MAX_REQUEST_BYTES, Endpoint, NodeRole, Route
 from roundledger.protocol.signatures import Signed, Statement
 
-# Both ends of an interval and its split points at the largest `Policy.dispute_arity`.
-MAX_CLAIMS_PER_MOVE = 257
 MAX_MOVE_BYTES = MAX_WITNESS_BYTES + DEFAULT_MAX_REQUEST_BYTES
 
 
@@ -21,10 +20,10 @@ class CommitmentQuestion(Record, frozen=True, tag="commitment"):
 
 
 class ClaimsQuestion(Record, frozen=True, tag="claims"):
-    """Asks for one signed claim about the state after each of `operation_counts` operations."""
+    """Asks for one signed claim about the states after each of `operation_counts` operations."""
 
     step_index: Unsigned
-    operation_counts: Annotated[tuple[Unsigned, ...], msgspec.Meta(max_length=MAX_CLAIMS_PER_MOVE)]
+    operation_counts: OperationCounts
 
 
 class WitnessQuestion(Record, frozen=True, tag="witness"):
@@ -39,7 +38,7 @@ class CommitmentAnswer(Record, frozen=True, tag="commitment"):
 
 
 class ClaimsAnswer(Record, frozen=True, tag="claims"):
-    claims: Annotated[tuple[Signed[TraceClaim], ...], msgspec.Meta(max_length=MAX_CLAIMS_PER_MOVE)]
+    claim: Signed[TraceClaim]
 
 
 class WitnessAnswer(Record, frozen=True, tag="witness"):

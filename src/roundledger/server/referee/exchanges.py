@@ -2,6 +2,7 @@
 
 import asyncio
 from dataclasses import dataclass, field
+from hmac import compare_digest
 
 from roundledger.dispute.game import Game
 from roundledger.ledger.authentication import get_public_key
@@ -9,12 +10,13 @@ from roundledger.protocol.api.common import Reply
 from roundledger.protocol.api.disputes import (
     Answer,
     MoveRequest,
+    PartyCredential,
     Question,
     QuestionRead,
     QuestionReply,
 )
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.signatures import verify_signature
+from roundledger.protocol.signatures import Signed, verify_signature
 from roundledger.server.follower import LedgerFollower
 from roundledger.server.polls import ParkedPolls
 from roundledger.server.waiting import ChangeNotifier
@@ -28,6 +30,8 @@ class _Exchange:
     asked_parties: tuple[int, ...] = ()
     # By party index.
     answers: dict[int, Answer] = field(default_factory=dict)
+    # By party index. Verifying one with every move would cost more than the rest of the game.
+    verified_credentials: dict[int, Signed[PartyCredential]] = field(default_factory=dict)
 
 
 class ExchangeRouter:
@@ -68,9 +72,13 @@ class ExchangeRouter:
         if party_index not in follower.state.participants:
             await follower.synchronize()
         state = follower.state
-        verify_signature(state.run_id, credential, get_public_key(state, party_index))
-        if self._find_question(header_digest, party_index) == move.question:
-            self._exchanges[header_digest].answers[party_index] = move.answer
+        exchange = self._exchanges.get(header_digest)
+        verified = exchange.verified_credentials.get(party_index) if exchange else None
+        if not (verified and compare_digest(verified.signature, credential.signature)):
+            verify_signature(state.run_id, credential, get_public_key(state, party_index))
+        if exchange and self._find_question(header_digest, party_index) == move.question:
+            exchange.verified_credentials[party_index] = credential
+            exchange.answers[party_index] = move.answer
             self._changes.notify()
         return Reply(state.position)
 

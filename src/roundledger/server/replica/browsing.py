@@ -35,14 +35,14 @@ def _summarize_final_slot(round_number: int, contribution: FinalContribution) ->
 
 
 def _summarize_fraud_proof(proof: FraudProof) -> browsing.FalseOperation:
-    claim = proof.after.body
+    claim, index = proof.claim.body, proof.operation_index
     return browsing.FalseOperation(
         party_index=claim.party_index,
         step_index=claim.step_index,
-        operation_index=claim.operation_count - 1,
+        operation_index=index,
         operation_name=proof.operation_name,
-        input_state_digest=proof.before.body.state_digest,
-        claimed_state_digest=claim.state_digest,
+        input_state_digest=claim.get_state_digest(index),
+        claimed_state_digest=claim.get_state_digest(index + 1),
         witness_bytes=len(proof.witness),
     )
 
