@@ -85,11 +85,12 @@ export function verifySignatures(run, commands) {
       verifyStatement("challenge", challenge, challengerIndex);
       verifyHeader(header);
     },
+    confirm: (challenge) => handlersByTag.dispute(challenge),
     verdict([header, fraudProofs]) {
       verifyHeader(header);
-      for (const [, before, after] of fraudProofs) {
-        const [[partyIndex]] = after;
-        for (const claim of [before, after]) verifyStatement("trace-claim", claim, partyIndex);
+      for (const [, , claim] of fraudProofs) {
+        const [[partyIndex]] = claim;
+        verifyStatement("trace-claim", claim, partyIndex);
       }
     },
   };

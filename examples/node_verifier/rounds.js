@@ -106,6 +106,9 @@ export function findContributions(run, commands, finalizeIndexes) {
       const [challengerIndex, [header], result] = challenge;
       getAudits(hashHeader(header)).challenges.push({ challengerIndex, result });
     },
+    confirm([[[, [header]]]]) {
+      getAudits(hashHeader(header)).challenges = [];
+    },
     equivocation([[[first], [second]]]) {
       const [slot, executorIndex] = first;
       if (isEqual([slot, executorIndex], second.slice(0, 2)) && !isEqual(first, second)) {
@@ -119,8 +122,8 @@ export function findContributions(run, commands, finalizeIndexes) {
       if (reexecution && !isEqual(reexecution, headerResult)) {
         indexes.push(executorIndex, ...audits.auditorIndexes);
       }
-      for (const { challengerIndex, result } of audits.challenges.splice(0)) {
-        if (reexecution && !isEqual(reexecution, result)) indexes.push(challengerIndex);
+      for (const { challengerIndex, result } of reexecution ? audits.challenges.splice(0) : []) {
+        if (!isEqual(reexecution, result)) indexes.push(challengerIndex);
       }
       convictParticipants(indexes);
     },

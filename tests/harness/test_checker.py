@@ -469,7 +469,15 @@ CASES = {
         ("honest request", add_error, "get_status", "invalid"),
         *(
             ("which exists", add_error, name, "not_found")
-            for name in ("get_inclusion_proof", "get_participant", "submit_challenge")
+            for name in ("get_inclusion_proof", "get_participant")
+        ),
+        # After the rollback, a second auditor challenges the abandoned header.
+        (
+            "which exists",
+            add_error,
+            "submit_challenge",
+            "not_found",
+            lambda r: not r.position.epoch,
         ),
         *(("of committed round", deny_object, name) for name in ("get_weights", "get_updates")),
         ("undocumented", add_error, "get_status", "internal"),

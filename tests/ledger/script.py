@@ -15,7 +15,7 @@ from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.contributions import Header, Slot, hash_header
 from roundledger.protocol.digests import hash_values
 from roundledger.protocol.encoding import encode
-from roundledger.protocol.evidence import EquivocationProof, Verdict
+from roundledger.protocol.evidence import EquivocationProof, FraudProof, TraceClaim, Verdict
 from roundledger.protocol.manifest import AuditPolicy, Coverage, Policy
 from roundledger.protocol.orders import Order
 from roundledger.protocol.signatures import Signed
@@ -182,6 +182,12 @@ class LedgerScript:
 
     def reexecute_header(self, header):
         self.apply(entries.RecordVerdict(Verdict(header, (), compute_result(header.body.slot))))
+
+    def build_proved_verdict(self, header):
+        """The transition does not check fraud proofs."""
+        claim = TraceClaim(header.body.executor_index, header.body.slot, 0, (), ())
+        proof = FraudProof("operation", 0, Signed(claim, SIGNATURE), b"")
+        return entries.RecordVerdict(Verdict(header, (proof,), None))
 
     def convict_participant(self, index):
         """Convict by an equivocation on a slot that no round holds."""

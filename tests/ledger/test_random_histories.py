@@ -45,14 +45,19 @@ def run_audits(script, generator):
         if get_claimed_result(header.body) == compute_result(header.body.slot):
             script.pass_audit(audit)
         else:
-            script.append(script.build_challenge(audit.assignees[-1], header))
+            command = script.build_challenge(audit.assignees[-1], header)
+            if script.append(entries.ConfirmChallenge(command.challenge)).rejection:
+                script.append(command)
         if generator.random() < 0.03:
             script.append(script.build_challenge(FALSE_CHALLENGER, header, "false"))
 
 
 def settle_dispute(script, generator):
     if script.state.disputes and generator.random() < 0.3:
-        script.reexecute_header(generator.choice(script.state.disputes).challenge.body.header)
+        header = generator.choice(script.state.disputes).challenge.body.header
+        is_fake = get_claimed_result(header.body) != compute_result(header.body.slot)
+        if not is_fake or script.append(script.build_proved_verdict(header)).rejection:
+            script.reexecute_header(header)
 
 
 def finalize_rounds(script, _generator):

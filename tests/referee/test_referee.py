@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from roundledger.harness.behaviors import CorruptOperation, DelayMoves, SkipRounds
+from roundledger.harness.behaviors import CorruptOperation, DelayMoves, PassFakes, SkipRounds
 from roundledger.harness.faulty_program import corrupt_operation
 from roundledger.protocol.api import disputes
 from roundledger.protocol.api.nodes import REEXECUTE_STRIPE, ReexecuteRequest
@@ -25,7 +25,7 @@ from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.loop import SimulatedLoop, wait_until
 from tests.support.runs import TEST_TEXT, build_test_run
 
-CHALLENGER = 50
+CHALLENGER, SECOND_AUDITOR = 50, 60
 MOVE_TIMEOUT_SECONDS = 10
 
 
@@ -127,18 +127,38 @@ def test_silence_or_a_lying_challenger_leads_to_reexecution(
     assert scenario.verdicts[0].reexecution is not None
 
 
-def test_challenger_that_lies_after_the_executor_clears_nothing():
-    """Only a re-execution would find its lie, and nothing uses a challenger's result."""
+@pytest.mark.parametrize(
+    ("challenger_lies", "second_behaviors", "other_offences", "reexecution_count"),
+    [
+        (False, [], {}, 0),
+        (True, [], {CHALLENGER: Offence.FALSE_CHALLENGE}, 1),
+        (False, [PassFakes(step_index=2)], {SECOND_AUDITOR: Offence.FALSE_PASS}, 1),
+    ],
+    ids=["honest", "lying challenger", "colluding second auditor"],
+)
+def test_second_auditor_checks_a_challenger_that_won_by_a_fraud_proof(
+    challenger_lies, second_behaviors, other_offences, reexecution_count
+):
     scenario = Scenario(faulty_step=2)
 
     async def play_scenario(cluster, auditor):
-        auditor.program = corrupt_operation(auditor.program, 3, 0)
-        auditor.start_responding(await auditor.open_challenge(1, 0))
+        if challenger_lies:
+            auditor.program = corrupt_operation(auditor.program, 3, 0)
+        task = await auditor.open_challenge(1, 0)
+        auditor.start_responding(task)
+        assert await wait_for_offences(cluster, 1) == {0: Offence.FALSE_OPERATION}
+        assert scenario.verdicts[0].reexecution is None
+        cluster.start_participant(
+            SECOND_AUDITOR, behaviors=second_behaviors, is_host=False, is_auditor=True
+        )
+        await cluster.wait_for_state(
+            lambda state: all(audit.signed_header != task.header for audit in state.audits.values())
+        )
         return await wait_for_offences(cluster, 1)
 
-    assert scenario.run(play_scenario) == {0: Offence.FALSE_OPERATION}
-    assert scenario.verdicts[0].reexecution is None
-    assert 0 not in scenario.cluster.observer.state.rounds[1].host_indexes
+    assert scenario.run(play_scenario) == {0: Offence.FALSE_OPERATION} | other_offences
+    verdicts = [item for item in scenario.verdicts if item.header.body.executor_index == 0]
+    assert sum(item.reexecution is not None for item in verdicts) == reexecution_count
 
 
 def test_lying_second_challenger_is_convicted_although_it_never_plays():

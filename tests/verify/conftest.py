@@ -61,6 +61,8 @@ async def train_with_incidents(cluster):
     cluster.start_nodes()
     challenger = await ManualAuditor(cluster, CHALLENGER).enroll()
     false_challenger = await ManualAuditor(cluster, FALSE_CHALLENGER).enroll()
+    # Without another enrolled auditor, the referee would check the result of `challenger`.
+    await ManualAuditor(cluster, FALSE_CHALLENGER + 1).enroll()
     false_challenger.program = corrupt_operation(false_challenger.program, 0, 0)
     for index in range(HOST_COUNT):
         cluster.start_participant(index, behaviors=behaviors.get(index, ()))

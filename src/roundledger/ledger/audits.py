@@ -13,11 +13,19 @@ def refresh_audit(state: LedgerState, contribution: Contribution) -> None:
     contribution_id, header = contribution.contribution_id, contribution.header
     reason, pass_count = contribution.audit_reason, len(contribution.auditor_indexes)
     state.undrawn_repeats.pop(contribution_id, None)
+    # A dispute exposes step digests, so only the referee can finish this audit.
+    is_disputed = bool(state.list_disputes(header))
+    if not is_disputed and any(
+        challenge.challenger_index not in state.convictions
+        for challenge in contribution.unconfirmed_challenges
+    ):
+        audit = Audit(contribution_id, contribution.signed_header, AuditReason.REPEAT)
+        state.audits.setdefault(contribution_id, audit)
+        return
     if (
         reason is None
+        or is_disputed
         or contribution.is_passed_by_referee
-        # A dispute exposes step digests, so only the referee can finish this audit.
-        or state.list_disputes(header)
         # A repeat can still expose an auditor who colluded with a convicted executor.
         or (header.executor_index in state.convictions and not pass_count)
     ):
@@ -43,9 +51,14 @@ def extend_coverage(state: LedgerState, contribution: Contribution, is_final: bo
 
 
 def get_excluded_auditors(state: LedgerState, audit: Audit) -> set[int]:
-    header = audit.signed_header.body
-    earlier_auditors = state.get_audited_contribution(audit).auditor_indexes
-    return {header.slot.host_index, header.executor_index, *earlier_auditors}
+    header, contribution = audit.signed_header.body, state.get_audited_contribution(audit)
+    excluded = {header.slot.host_index, header.executor_index, *contribution.auditor_indexes}
+    if challenges := contribution.unconfirmed_challenges:
+        if contribution.auditor_indexes:
+            # A pass contradicts the challengers, and only the referee can convict either side.
+            return set(state.participants)
+        excluded.update(challenge.challenger_index for challenge in challenges)
+    return excluded
 
 
 def needs_referee(state: LedgerState, audit: Audit, live_auditors: Set[int]) -> bool:

@@ -24,7 +24,7 @@ def iterate_signed_statements(command: entries.Command) -> Iterator[tuple[Signed
             yield from ((header, header.body.executor_index) for header in headers)
         case entries.RecordPasses(passes):
             yield from ((audit_pass, audit_pass.body.auditor_index) for audit_pass in passes)
-        case entries.OpenDispute(challenge):
+        case entries.OpenDispute(challenge) | entries.ConfirmChallenge(challenge):
             yield challenge, challenge.body.challenger_index
             yield challenge.body.header, challenge.body.header.body.executor_index
         case entries.RecordVerdict(verdict):

@@ -1,6 +1,6 @@
 """Challenges, verdicts and equivocation: who is convicted, and on what evidence."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from roundledger.ledger.audits import extend_coverage, refresh_audit
 from roundledger.ledger.rollback import apply_convictions
@@ -14,7 +14,7 @@ from roundledger.ledger.state import (
 from roundledger.protocol.audits import Challenge, get_claimed_result
 from roundledger.protocol.contributions import Header
 from roundledger.protocol.entries import OpenDispute, RecordVerdict
-from roundledger.protocol.evidence import EquivocationProof, Verdict
+from roundledger.protocol.evidence import EquivocationProof, FraudProof, Verdict
 from roundledger.protocol.history import Advisory, Conviction, Offence
 
 
@@ -27,12 +27,34 @@ def _list_contributions(state: LedgerState, header: Header) -> list[Contribution
     return [candidate for candidate in candidates if candidate and candidate.header == header]
 
 
+def _list_records(state: LedgerState, header: Header) -> list[Contribution | Dispute]:
+    return [*_list_contributions(state, header), *state.list_disputes(header)]
+
+
 def _list_passing_auditors(state: LedgerState, header: Header) -> tuple[int, ...]:
-    sources: list[Contribution | Dispute] = [
-        *_list_contributions(state, header),
-        *state.list_disputes(header),
-    ]
-    return tuple(sorted({index for source in sources for index in source.auditor_indexes}))
+    records = _list_records(state, header)
+    return tuple(sorted({index for record in records for index in record.auditor_indexes}))
+
+
+def _list_unconfirmed_challenges(state: LedgerState, header: Header) -> tuple[Challenge, ...]:
+    records = _list_records(state, header)
+    return tuple(
+        dict.fromkeys(item for record in records for item in record.unconfirmed_challenges)
+    )
+
+
+def _list_challenges(state: LedgerState, header: Header) -> tuple[Challenge, ...]:
+    """Return the challenges of `header` whose results nobody has checked in full."""
+    open_challenges = (dispute.challenge.body for dispute in state.list_disputes(header))
+    return (*_list_unconfirmed_challenges(state, header), *open_challenges)
+
+
+def _set_unconfirmed_challenges(
+    state: LedgerState, header: Header, challenges: tuple[Challenge, ...]
+) -> None:
+    for contribution in _list_contributions(state, header):
+        contribution.unconfirmed_challenges = challenges
+        refresh_audit(state, contribution)
 
 
 def _is_assigned(state: LedgerState, challenge: Challenge) -> bool:
@@ -89,11 +111,30 @@ def open_dispute(state: LedgerState, command: OpenDispute) -> None:
             is_assigned=_is_assigned(state, challenge),
             is_final=final_slot is not None,
             auditor_indexes=auditors,
+            unconfirmed_challenges=_list_unconfirmed_challenges(state, header),
             last_held_round=state.last_opened_round,
         )
     )
     for contribution in _list_contributions(state, header):
         refresh_audit(state, contribution)
+
+
+def is_confirmation(state: LedgerState, challenge: Challenge) -> bool:
+    """Return whether `challenge` answers the audit of a won challenge with the same result."""
+    results = {item.result for item in _list_unconfirmed_challenges(state, challenge.header.body)}
+    return (
+        results == {challenge.result}
+        and challenge.challenger_index in state.active_auditors
+        and _is_assigned(state, challenge)
+    )
+
+
+def confirm_challenge(state: LedgerState, challenge: Challenge) -> None:
+    if not is_confirmation(state, challenge):
+        raise RejectedCommandError(
+            f"auditor {challenge.challenger_index} has no audit that this result confirms"
+        )
+    _set_unconfirmed_challenges(state, challenge.header.body, ())
 
 
 def _is_header_false(verdict: Verdict) -> bool:
@@ -112,9 +153,9 @@ def _iterate_offences(
         final_auditors = command.final_slot.auditor_indexes if command.final_slot else ()
         for auditor_index in (*_list_passing_auditors(state, header), *final_auditors):
             yield auditor_index, Offence.FALSE_PASS, None
-    for dispute in state.list_disputes(header):
-        if verdict.reexecution not in (None, dispute.challenge.body.result):
-            yield dispute.challenge.body.challenger_index, Offence.FALSE_CHALLENGE, None
+    for challenge in _list_challenges(state, header):
+        if verdict.reexecution not in (None, challenge.result):
+            yield challenge.challenger_index, Offence.FALSE_CHALLENGE, None
 
 
 def _list_convictions(state: LedgerState, command: RecordVerdict) -> list[Conviction]:
@@ -128,11 +169,15 @@ def _list_convictions(state: LedgerState, command: RecordVerdict) -> list[Convic
     return list(convictions.values())
 
 
-def needs_reexecution(state: LedgerState, header: Header) -> bool:
-    """Return whether a fraud proof against the executor would leave another question open."""
-    disputes = state.list_disputes(header)
-    challengers_disagree = len({dispute.challenge.body.result for dispute in disputes}) > 1
-    return challengers_disagree or any(item.is_final or item.auditor_indexes for item in disputes)
+def needs_reexecution(state: LedgerState, header: Header, proofs: Iterable[FraudProof]) -> bool:
+    """Return whether `proofs` leave a question that no second auditor can answer."""
+    return (
+        all(proof.party_index != header.executor_index for proof in proofs)
+        or len({challenge.result for challenge in _list_challenges(state, header)}) > 1
+        or bool(_list_passing_auditors(state, header))
+        # The round is final, or a rollback has dropped the record that a second audit needs.
+        or not _list_contributions(state, header)
+    )
 
 
 def _needs_advisory(state: LedgerState, command: RecordVerdict) -> bool:
@@ -150,13 +195,8 @@ def check_verdict(state: LedgerState, command: RecordVerdict) -> None:
     disputes = state.list_disputes(header)
     if header.slot.round_number <= state.final_round and not (disputes or command.final_slot):
         raise RejectedCommandError("a verdict on a final round needs a dispute or a final_slot")
-    if verdict.reexecution is None:
-        if all(proof.party_index != header.executor_index for proof in verdict.fraud_proofs):
-            raise RejectedCommandError("only a re-execution can clear the executor")
-        if needs_reexecution(state, header):
-            raise RejectedCommandError(
-                "a pass, a final round or a disagreement between challengers needs a re-execution"
-            )
+    if verdict.reexecution is None and needs_reexecution(state, header, verdict.fraud_proofs):
+        raise RejectedCommandError("fraud_proofs do not settle the header without a re-execution")
     completes_audit = verdict.reexecution is not None and any(
         contribution.contribution_id in state.audits
         for contribution in _list_contributions(state, header)
@@ -173,12 +213,13 @@ def record_verdict(state: LedgerState, command: RecordVerdict) -> None:
     if _needs_advisory(state, command):
         state.advisories.append(Advisory(state.log_index, header.slot, header.executor_index))
         state.certificate_link = state.link
+    unconfirmed_challenges = () if verdict.reexecution else _list_challenges(state, header)
     state.disputes = [dispute for dispute in state.disputes if dispute.header != header]
     if verdict.reexecution == get_claimed_result(header):
         for contribution in _list_contributions(state, header):
             contribution.is_passed_by_referee = True
             extend_coverage(state, contribution)
-            refresh_audit(state, contribution)
+    _set_unconfirmed_challenges(state, header, unconfirmed_challenges)
     if convictions:
         apply_convictions(state, convictions)
 

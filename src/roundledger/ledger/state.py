@@ -58,6 +58,8 @@ class Contribution(Struct, array_like=True, gc=False):
     needs_repeat: bool | None = None
     # Under block coverage: the id of the contribution that the beacon drew from its block.
     block_audit_id: int | None = None
+    # Those that won by a fraud proof, which judges a challenger only up to one operation.
+    unconfirmed_challenges: tuple[Challenge, ...] = ()
 
     @property
     def header(self) -> Header:
@@ -102,6 +104,8 @@ class Dispute(Struct):
     is_final: bool
     # The auditors who had passed the header.
     auditor_indexes: tuple[int, ...]
+    # See `Contribution`, which the state can drop before the verdict.
+    unconfirmed_challenges: tuple[Challenge, ...]
     # The latest round opened at the time of the challenge. It holds no later round.
     last_held_round: int
 
@@ -142,7 +146,7 @@ class Round(Struct):
     # By host index.
     substitutions: dict[int, Substitution] = field(default_factory=dict)
     contributions: dict[int, Contribution] = field(default_factory=dict)
-    # By contribution id: those that left the lineage after they were selected for an audit.
+    # By contribution id: those that left the lineage after a selection or a won challenge.
     abandoned: dict[int, Contribution] = field(default_factory=dict)
 
     seal_index: int | None = None
@@ -176,7 +180,7 @@ class Round(Struct):
 
     def abandon_contribution(self, host_index: int) -> None:
         contribution = self.contributions.pop(host_index)
-        if contribution.audit_reason:
+        if contribution.audit_reason or contribution.unconfirmed_challenges:
             self.abandoned[contribution.contribution_id] = contribution
 
     def iterate_all_contributions(self) -> Iterator[Contribution]:

@@ -79,6 +79,8 @@ def _apply_command(state: LedgerState, command: Command) -> FinalRound | None:
             disputes.open_dispute(state, command)
         case entries.RecordVerdict():
             disputes.record_verdict(state, command)
+        case entries.ConfirmChallenge(challenge):
+            disputes.confirm_challenge(state, challenge.body)
         case entries.RecordEquivocation(proof):
             disputes.record_equivocation(state, proof)
         case _:

@@ -114,6 +114,12 @@ class RecordVerdict(Record, frozen=True, tag="verdict"):
     final_slot: FinalSlot | None = None
 
 
+class ConfirmChallenge(Record, frozen=True, tag="confirm"):
+    """A second auditor obtained the result of a challenge that won without a re-execution."""
+
+    challenge: Signed[Challenge]
+
+
 class RecordEquivocation(Record, frozen=True, tag="equivocation"):
     proof: EquivocationProof
 
@@ -140,6 +146,7 @@ Command = (
     | RecordPasses
     | OpenDispute
     | RecordVerdict
+    | ConfirmChallenge
     | RecordEquivocation
     | Finalize
 )

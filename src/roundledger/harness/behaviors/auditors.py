@@ -114,9 +114,14 @@ class CopyPasses(RoundRangeBehavior, frozen=True, tag="copy_passes"):
             if isinstance(outcome.command, RecordPasses):
                 passes.update((item.body.contribution_id, item) for item in outcome.command.passes)
 
-        async def copy_pass(contribution_id: int) -> None:
-            await observer.wait_for_state(lambda _: contribution_id in passes)
-            original = passes[contribution_id]
+        async def copy_pass(task: AuditTask) -> None:
+            # The repeat of a won challenge follows a conviction, and has no pass to copy.
+            executor_index = task.header.body.executor_index
+            await observer.wait_for_state(
+                lambda state: task.contribution_id in passes or executor_index in state.convictions
+            )
+            if (original := passes.get(task.contribution_id)) is None:
+                return
             step_digests = diverter.guess_step_digests(original.body.knowledge_digest)
             copied = structs.replace(original.body, auditor_index=context.participant_index)
             await diverter.send_pass("replayed_pass", original, step_digests)
@@ -125,7 +130,7 @@ class CopyPasses(RoundRangeBehavior, frozen=True, tag="copy_passes"):
         async def copy_passes() -> None:
             while task := await diverter.tasks.get():
                 if task.reason is AuditReason.REPEAT:
-                    await copy_pass(task.contribution_id)
+                    await copy_pass(task)
 
         observer.listeners.append(record_passes)
         context.jobs.append(copy_passes)

@@ -129,10 +129,8 @@ class Referee:
         await self._repeat_job(partial(self._close_dispute, dispute, game))
 
     async def _close_dispute(self, dispute: Dispute, game: Game) -> None:
-        """A proof against the challenger alone leaves the rest of the executor's trace open."""
         header, result = dispute.header, None
-        is_proved = any(proof.party_index == header.executor_index for proof in game.fraud_proofs)
-        if not is_proved or needs_reexecution(self._follower.state, header):
+        if needs_reexecution(self._follower.state, header, game.fraud_proofs):
             result = await self._compute_result(header.slot, dispute.stripe_weights)
         if result != get_claimed_result(header):
             await self._defer_rollback(dispute)
