@@ -72,6 +72,19 @@ On six cores a round took 0.65 s, and on ten 0.49 s. The run was moved to ten af
 | 10,000 | 104.3 | 230.9 | 1,056 | 1.07 | 0.79 |
 
 Replica 0 gained 8 MB directly after the first measurement's restarts, and most of the rest while the
-wiped machine caught up. The likely causes are its cache of 16 final rounds, which nothing fills until
-an aggregator restarts, and the heap's peak while it serves a whole log. Both are bounded, but neither
-was isolated. Restart times follow the import time, which depends on the machine's other load.
+wiped machine caught up. Restart times follow the import time, which depends on the machine's other load.
+
+## Where a replica's memory goes
+
+A thread in replica 0 logged `mallinfo2` and `sys.getallocatedblocks` for 2,900 rounds, in which its
+resident memory went from 72 to 109 MB.
+
+| Part | At round 100 | At round 2,800 | Cause |
+|---|---|---|---|
+| Python objects | 236,000 | 475,000 | Clearing the cache of 16 final rounds freed 155,000. It fills in one step of 9 MB, when a restarted aggregator first asks for final rounds |
+| Heap in use | 17 MB | 22 MB | Between 18 and 25 MB from round 300 on |
+| Free space within the heap | 7 MB | 24 MB | It grows in steps, at a new peak of demand |
+
+Nothing leaks, and the ratio to round 1,000 depends on whether the cache has filled by then.
+`malloc_trim` took 2 ms and returned 17 MB, of which 10 MB were resident again 30 s later. Calling it
+periodically would improve the figure more than the server, so we do not.
