@@ -59,14 +59,14 @@ CASES = {
 }
 
 
-def run_case(round_count: int, seed: int, name: str) -> dict[str, object]:
+def run_case(round_count: int | None, seed: int, name: str) -> dict[str, object]:
     audit_policy, workload = CASES[name]
     return asdict(forecast_audits(Policy(audit=audit_policy), workload, round_count, seed))
 
 
 def main() -> None:
     parser = create_parser(__doc__)
-    parser.add_argument("--rounds", type=int, default=200, help="measured rounds per case")
+    parser.add_argument("--rounds", type=int, help="measured rounds per case; default: as `plan`")
     parser.add_argument("--seed", type=int, default=0, help="of the beacon and the dropouts")
     parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES), metavar="NAME")
     options = parser.parse_args()

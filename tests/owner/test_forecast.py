@@ -1,5 +1,7 @@
 """`roundledger plan` and its model."""
 
+from pathlib import Path
+
 import pytest
 from msgspec.structs import asdict
 
@@ -33,6 +35,18 @@ def test_plain_sampling_matches_its_closed_form():
     forecast = forecast_small_run(30, coverage=Coverage.NONE, best_effort=False)
     assert (forecast.pace, forecast.finality_lag_rounds, forecast.escape_rate) == (1, 4, 0.95)
     assert forecast.persistent_fakes_finalized == pytest.approx(0.95**4 / 0.05, rel=0.25)
+
+
+def test_timing_and_screens_do_not_change_the_chance_of_the_sample():
+    audit_policy = AuditPolicy(screen_count=10, coverage=Coverage.NONE, best_effort=False)
+    forecast = forecast_audits(Policy(audit=audit_policy), Workload(60, 30, 4, 0), 200)
+    assert (forecast.escape_rate, forecast.timed_fakes_finalized) == pytest.approx((0.95, 19))
+
+
+def test_persistent_cheater_is_counted_beyond_the_end_of_a_short_trace():
+    audit_policy = AuditPolicy(screen_count=0, coverage=Coverage.NONE, best_effort=False)
+    forecast = forecast_audits(Policy(audit=audit_policy), Workload(600, 60, 4, 0), 32)
+    assert forecast.persistent_fakes_finalized == pytest.approx(0.95**4 / 0.05, rel=0.1)
 
 
 def test_only_the_latest_rule_lets_no_fake_of_a_persistent_cheater_become_final():
@@ -82,6 +96,15 @@ def test_plan_sizes_a_large_run_from_its_run_file(tmp_path):
     assert report["storage_bytes_per_day"] == 3 * 960 * 553 * report["update_bytes"]
     expected_bytes = pytest.approx(report["storage_bytes_per_day"] / 16, rel=0.001)
     assert report["aggregator_storage_bytes_per_day"] == expected_bytes
+
+
+def test_documented_forecast_is_what_plan_prints():
+    report = run_json("plan", "--hosts", 600, "--audits-per-round", 75)
+    row = (
+        "| 75 | Default | {pace:.2f} | {rollback_depth_rounds:.1f} | {escape_rate:.0%} | "
+        "{timed_escape_rate:.0%} | {timed_fakes_finalized:.1f} | {persistent_fakes_finalized:g} |"
+    )
+    assert row.format(**report) in (Path(__file__).parents[2] / "docs" / "audits.md").read_text()
 
 
 def test_plan_describes_a_run_of_one_host():

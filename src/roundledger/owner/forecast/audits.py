@@ -68,13 +68,15 @@ def forecast_audits(
     before, *rounds = trace[warm_up_count - 1 : last_round]
 
     contributions = [item for round_ in rounds for item in round_.contributions.values()]
-    escape_rate = _compute_escape_rate(contributions)
+    escape_rate = _compute_escape_rate(contributions, contributions)
     timings = (
         [item for item in contributions if item.follows_pass],
         [item for item in contributions if item.follows_sample],
     )
     timed_rates = [
-        _compute_escape_rate(items) for items in timings if len(items) >= MIN_TIMING_COUNT
+        _compute_escape_rate(contributions, items)
+        for items in timings
+        if len(items) >= MIN_TIMING_COUNT
     ]
     timed_rate = max([escape_rate, *timed_rates])
     scheduled_ms = round_count * policy.round_ms
@@ -88,7 +90,7 @@ def forecast_audits(
         escape_rate=escape_rate,
         timed_escape_rate=timed_rate,
         timed_fakes_finalized=timed_rate / (1 - timed_rate) if timed_rate < 1 else None,
-        persistent_fakes_finalized=fmean(_iterate_persistent_counts(trace, measured_rounds)),
+        persistent_fakes_finalized=_estimate_persistent_count(trace, measured_rounds),
         ledger_bytes_per_round=round(scale * ledger_bytes / round_count),
     )
 
@@ -105,17 +107,35 @@ def _scale_down(policy: Policy, workload: Workload, scale: float) -> tuple[Polic
     )
 
 
-def _compute_escape_rate(contributions: Iterable[TracedContribution]) -> float:
-    escapes = [
-        item.audit_ms == math.inf
-        for item in contributions
-        if item.first_reason is not AuditReason.SCREEN
-    ]
-    return fmean(escapes) if escapes else 0
+def _compute_escape_rate(
+    contributions: Sequence[TracedContribution], candidates: Iterable[TracedContribution]
+) -> float:
+    """Return the chance that one of `candidates` escapes, if no screen selects it.
+
+    No timing and no screen changes the chance of being sampled, so all `contributions` give it.
+    That removes noise which `timed_fakes_finalized` would multiply by 400.
+    """
+    sampled = [item for item in contributions if item.first_reason is AuditReason.SAMPLE]
+    reasons = (AuditReason.SAMPLE, AuditReason.SCREEN)
+    others = [item.audit_ms == math.inf for item in candidates if item.first_reason not in reasons]
+    escape_count: float = sum(item.audit_ms == math.inf for item in sampled)
+    escape_count += (len(contributions) - len(sampled)) * fmean(others or [0])
+    return escape_count / len(contributions)
 
 
-def _iterate_persistent_counts(trace: Sequence[TracedRound], first_rounds: range) -> Iterator[int]:
-    """For each contribution of `first_rounds`, count the final fakes if cheating starts there."""
+def _estimate_persistent_count(trace: Sequence[TracedRound], first_rounds: range) -> float:
+    """The trace can end before a cheater is caught. Its further fakes are taken as geometric."""
+    outcomes = list(_iterate_persistent_outcomes(trace, first_rounds))
+    escapes = [(fake_count, is_caught) for fake_count, is_caught in outcomes if fake_count]
+    caught_count = sum(is_caught for _, is_caught in escapes)
+    further_count = sum(fake_count - 1 for fake_count, _ in escapes) / max(1, caught_count)
+    return len(escapes) / len(outcomes) * (1 + further_count)
+
+
+def _iterate_persistent_outcomes(
+    trace: Sequence[TracedRound], first_rounds: range
+) -> Iterator[tuple[int, bool]]:
+    """Yield (final fakes, is caught) for cheating from each contribution of `first_rounds` on."""
     histories: defaultdict[int, list[TracedContribution]] = defaultdict(list)
     for round_ in trace:
         for host_index, contribution in round_.contributions.items():
@@ -125,4 +145,5 @@ def _iterate_persistent_counts(trace: Sequence[TracedRound], first_rounds: range
         for start in reversed(range(len(history))):
             caught_ms = min(caught_ms, history[start].audit_ms)
             if history[start].round_number in first_rounds:
-                yield bisect_left(history, caught_ms, start, key=lambda item: item.final_ms) - start
+                stop = bisect_left(history, caught_ms, start, key=lambda item: item.final_ms)
+                yield stop - start, caught_ms < math.inf
