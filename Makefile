@@ -25,9 +25,11 @@ demo: install
 
 # Under PYTHONDONTWRITEBYTECODE, each process that a test starts would compile the sources again.
 # xdist's own count ignores the affinity mask. One more worker uses the time that others wait.
+# Without work stealing, one worker runs the simulator's tests alone at the end.
 test: install
 	$(BIN)/python -m compileall -q src
-	$(BIN)/pytest --numprocesses $$($(BIN)/python -c '$(PRINT_WORKER_COUNT)') --ignore tests/integration
+	$(BIN)/pytest --numprocesses $$($(BIN)/python -c '$(PRINT_WORKER_COUNT)') \
+		--dist worksteal --ignore tests/integration
 
 # The tests on real processes, with 600 hosts. They need about 10 GB in the temporary directory.
 test-full: install

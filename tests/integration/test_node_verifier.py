@@ -20,8 +20,11 @@ __all__ = ["finished_run", "root"]  # Fixtures.
 
 
 @pytest.fixture(scope="module")
-def run_node(pytestconfig):
-    directory = pytestconfig.rootpath / "examples" / "node_verifier"
+def run_node(pytestconfig, tmp_path_factory):
+    """Each test process installs into its own copy, because `npm ci` deletes node_modules."""
+    copy_root, relative_path = tmp_path_factory.mktemp("node"), "examples/node_verifier"
+    directory = shutil.copytree(pytestconfig.rootpath / relative_path, copy_root / relative_path)
+    (copy_root / "docs").symlink_to(pytestconfig.rootpath / "docs")
     subprocess.run(["npm", "ci", "--no-audit", "--no-fund"], cwd=directory, check=True)
     return lambda *arguments: subprocess.run(
         ["node", *arguments], cwd=directory, capture_output=True, text=True, check=False
