@@ -99,6 +99,13 @@ def test_draft_init_and_bulk_invites(tmp_path):
     assert "600 was never invited" in run_failing("revoke", path, 600, "--output", tmp_path / "x")
 
 
+@pytest.mark.parametrize("option", ["--name", "--text"])
+def test_option_that_a_run_file_cannot_hold_is_refused(tmp_path, option):
+    latin1_argument = b"caf\xe9".decode(errors="surrogateescape")
+    assert "is not UTF-8" in run_failing("init", tmp_path, "--draft", option, latin1_argument)
+    assert not list(tmp_path.iterdir())
+
+
 def test_empty_run_file_is_not_signed_as_the_defaults(tmp_path):
     (tmp_path / "run.toml").touch()
     assert "run.toml is empty" in run_failing("init", tmp_path)

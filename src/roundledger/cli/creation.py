@@ -112,6 +112,10 @@ def _apply_overrides(defaults: RunSettings, overrides: dict[str, object]) -> Run
 
     document = msgspec.to_builtins(defaults)
     for dotted_name, value in overrides.items():
+        try:
+            msgspec.json.encode(value)
+        except UnicodeEncodeError as error:
+            raise ConfigurationError(f"options: {dotted_name}={value!r} is not UTF-8") from error
         table_name, _, name = dotted_name.rpartition(".")
         (document[table_name] if table_name else document)[name] = value
     return convert_settings(document, type(defaults), "options")
