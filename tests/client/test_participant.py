@@ -7,7 +7,7 @@ from itertools import product
 
 import pytest
 
-from roundledger.client.events import HeaderSigned, SlotEnded, SlotOutcome
+from roundledger.client.events import HeaderSigned, SlotEnded, SlotOutcome, SlotStarted
 from roundledger.client.participant import Departure
 from roundledger.harness.behaviors import CorruptOperation, Equivocate, Leave, Straggle
 from roundledger.harness.behaviors.base import FakeCreated
@@ -231,6 +231,8 @@ def test_woken_host_fills_the_open_round_although_its_first_poll_is_lost(round_f
 
     cluster.loop.run(run_scenario())
     assert_final_lineage(cluster, [[0, 1], [0], [0], [0, 1]])
+    # An execution cannot be interrupted, so one for round 2 would delay that of round 4.
+    assert [event.slot.round_number for event in cluster.list_events(SlotStarted, 1)] == [1, 4]
 
 
 @pytest.mark.parametrize("is_silent", [False, True])

@@ -99,6 +99,17 @@ def test_hedging_stops_when_every_node_is_slow(loop, transport, session):
     assert transport.called_names == ["a"] * 10
 
 
+@pytest.mark.parametrize("latency_ms", [1, 200], ids=["reply first", "timer first"])
+def test_pause_of_the_client_does_not_count_as_latency(loop, transport, session, latency_ms):
+    transport.latencies_ms["a"] = latency_ms
+    process = loop.create_process("client")
+    call = process.start(session.call_replica(GET_STATUS, Read()))
+    loop.call_later(0.0005, process.pause)
+    loop.call_later(10, process.resume)
+    loop.run_until_complete(call)
+    assert session.estimate_slow_latency_ms(GET_STATUS.name) < 10
+
+
 def test_slow_client_passes_a_silent_minority_before_its_deadline(loop, transport, session):
     transport.latencies_ms = dict.fromkeys(NAMES, 450)
     session.record_success("a", GET_STATUS.name, 450)

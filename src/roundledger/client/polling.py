@@ -1,7 +1,8 @@
 """The long poll for a participant's duties, and how long each request may wait."""
 
+from msgspec.structs import replace
+
 from roundledger.client.session import Session
-from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.api.common import MAX_WAIT_MS
 from roundledger.protocol.api.participation import POLL_DUTIES, Duties, PollRequest, Presence
 from roundledger.protocol.digests import Digest
@@ -18,34 +19,30 @@ class DutyPoller:
         self._session = session
         self._presence = presence
         self._known_version: int | None = None
-        # The monotonic time of the open round's deadline. None without a future deadline.
-        self._deadline_ms: int | None = None
+        self._wait_ms = 0
         self._idle_wait_ms: float = 0
 
     async def fetch_duties(self, held_weights_digest: Digest | None) -> Duties:
         """Return at once the first time, and then when the duties change or the wait ends."""
-        wait_ms = 0 if self._known_version is None else self._choose_wait_ms()
-        wait_end_ms = get_monotonic_ms() + wait_ms
+        session, pause_count = self._session, self._session.pause_count
         request = PollRequest(
             self._presence,
             known_version=self._known_version,
-            wait_ms=wait_ms,
+            wait_ms=self._wait_ms,
             held_weights_digest=held_weights_digest,
         )
-        duties = await self._session.call_replica(POLL_DUTIES, request)
-        self._known_version, self._deadline_ms = duties.version, None
-        if duties.assignment and duties.assignment.remaining_ms:
-            # `remaining_ms` counts from when the replica replied, which was due by `wait_end_ms`.
-            # A paused process reads that reply much later.
-            reply_time_ms = min(get_monotonic_ms(), wait_end_ms)
-            self._deadline_ms = reply_time_ms + duties.assignment.remaining_ms
+        duties = await session.call_replica(POLL_DUTIES, request)
+        if session.pause_count != pause_count:
+            # Its round and its remaining time may be from before the pause.
+            duties = await session.call_replica(POLL_DUTIES, replace(request, wait_ms=0))
+        self._known_version, self._wait_ms = duties.version, self._choose_wait_ms(duties)
         return duties
 
-    def _choose_wait_ms(self) -> int:
-        hedge_ms = self._session.min_hedge_ms
-        if self._deadline_ms is not None:
+    def _choose_wait_ms(self, duties: Duties) -> int:
+        assignment, hedge_ms = duties.assignment, self._session.min_hedge_ms
+        if assignment and assignment.remaining_ms:
             self._idle_wait_ms = 0
-            wait_ms = max(0, self._deadline_ms - get_monotonic_ms()) + hedge_ms
+            wait_ms = assignment.remaining_ms + hedge_ms
         else:
             # The next round is overdue, and the longer that lasts, the less a poll is worth.
             doubled_ms = 2 * max(hedge_ms, self._idle_wait_ms)

@@ -29,6 +29,8 @@ BACKOFF_FRACTION = 1 / 3
 DEFAULT_SUSPICION_MS = 20_000
 LATENCY_SAMPLE_COUNT = 7
 HEDGE_LATENCY_FACTOR = 3
+# A timer that is later than this shows that the process was paused.
+MAX_TIMER_DELAY_MS = 250
 # Until one attempt must have reached a live node, each gets this share of the time to the deadline.
 DEADLINE_HEDGE_FRACTION = 1 / 3
 
@@ -59,6 +61,8 @@ class Session:
         # A node that failed or is overdue is tried last for one to two times this long.
         self.suspicion_ms = DEFAULT_SUSPICION_MS
         self.position = Position(epoch=0, log_index=0)
+        # Increases when a call notices a pause. A reply that was read after one may be old.
+        self.pause_count = 0
         # Called with each failed attempt that will be retried.
         self.on_retry: Callable[[Exception], None] | None = None
         self._affinity = random.getrandbits(32) if affinity is None else affinity
@@ -155,6 +159,7 @@ class _Call(Generic[RequestT, ReplyT]):
         self._loop = asyncio.get_running_loop()
         self._outcome: asyncio.Future[ReplyT] = self._loop.create_future()
         self._timer: asyncio.TimerHandle | None = None
+        self._timer_due_ms = math.inf
         now_ms = get_monotonic_ms()
         self._wait_end_ms: float = now_ms + getattr(request, "wait_ms", 0)
         # Before this time, silence is no sign of a failure.
@@ -185,7 +190,11 @@ class _Call(Generic[RequestT, ReplyT]):
     def _cancel_timer(self) -> None:
         if self._timer:
             self._timer.cancel()
-            self._timer = None
+            self._timer, self._timer_due_ms = None, math.inf
+
+    def _detect_pause(self) -> None:
+        if get_monotonic_ms() > self._timer_due_ms + MAX_TIMER_DELAY_MS:
+            self._session.pause_count += 1
 
     def _schedule_attempt(self) -> None:
         """Start the next attempt, or set the timer to its start."""
@@ -193,8 +202,9 @@ class _Call(Generic[RequestT, ReplyT]):
         if not self._idle_nodes:
             return
         node_name = min(self._idle_nodes, key=self._idle_nodes.__getitem__)
-        delay_ms = max(self._next_attempt_ms, self._idle_nodes[node_name]) - get_monotonic_ms()
-        if delay_ms > 0:
+        due_ms = max(self._next_attempt_ms, self._idle_nodes[node_name])
+        if (delay_ms := due_ms - get_monotonic_ms()) > 0:
+            self._timer_due_ms = due_ms
             self._timer = self._loop.call_later(
                 delay_ms / 1000, self._handle_timer, node_name, self._next_attempt_ms
             )
@@ -204,6 +214,7 @@ class _Call(Generic[RequestT, ReplyT]):
     def _handle_timer(self, node_name: str, planned_ms: float) -> None:
         if self._outcome.done():
             return
+        self._detect_pause()
         if self._next_attempt_ms == planned_ms:
             self._start_attempt(node_name)
         else:
@@ -220,6 +231,7 @@ class _Call(Generic[RequestT, ReplyT]):
         self._schedule_attempt()
 
     async def _run_attempt(self, node_name: str, start_ms: float) -> None:
+        pause_count = self._session.pause_count
         try:
             reply = await self._send_request(node_name)
         except Exception as error:
@@ -228,10 +240,12 @@ class _Call(Generic[RequestT, ReplyT]):
             return
         if not self._outcome.done():
             del self._attempts[node_name]
-            # A long poll that ends early says nothing about latency.
+            self._detect_pause()
             latency_ms = get_monotonic_ms() - max(start_ms, self._reply_due_ms)
+            # A long poll that ends early says nothing about latency, and neither does a pause.
+            is_sample = latency_ms >= 0 and self._session.pause_count == pause_count
             self._session.record_success(
-                node_name, self._endpoint.name, latency_ms if latency_ms >= 0 else None
+                node_name, self._endpoint.name, latency_ms if is_sample else None
             )
             self._outcome.set_result(reply)
 
