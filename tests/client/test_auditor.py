@@ -7,7 +7,7 @@ from itertools import pairwise
 import pytest
 
 from roundledger.client.auditor import NondeterminismError
-from roundledger.client.context import ParticipantSettings
+from roundledger.client.context import ParticipantContext, ParticipantSettings
 from roundledger.client.events import AuditPassed, HeaderSigned, SlotStarted
 from roundledger.client.executor import ComputePool, Priority
 from roundledger.harness.behaviors import CorruptOperation, Straggle
@@ -97,6 +97,29 @@ def test_volunteer_audits_only_while_its_own_slot_is_done():
     assert len(audit_times) >= 3
     for start, end in zip(starts, ends, strict=True):
         assert not any(start + 0.01 < time < end for time in audit_times)
+
+
+def test_download_for_a_withdrawn_audit_does_not_block_later_audits(monkeypatch):
+    cluster = create_cluster(last_round=8, start_host_count=3)
+    load_inputs, stalled_slots = ParticipantContext.load_inputs, []
+
+    async def stall_first_load(context, slot, stripe_weights):
+        if context.participant_index == AUDITOR_INDEXES[0] and not stalled_slots:
+            stalled_slots.append(slot)
+            await asyncio.Future()
+        return await load_inputs(context, slot, stripe_weights)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        start_auditors(cluster)
+        for index in range(3):
+            cluster.start_participant(index)
+        await wait_for_completion(cluster)
+
+    monkeypatch.setattr(ParticipantContext, "load_inputs", stall_first_load)
+    cluster.loop.run(run_scenario())
+    assert stalled_slots
+    assert cluster.list_events(AuditPassed, AUDITOR_INDEXES[0])
 
 
 def test_challenge_of_choice_against_a_final_round_appends_an_advisory():

@@ -27,7 +27,9 @@ from roundledger.protocol.contributions import SignedHeader, hash_header
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import RoundledgerError, VerificationError
 from roundledger.protocol.replies import NotFoundError, RequestError
+from roundledger.training.dataset import Dataset
 from roundledger.training.execution import Execution
+from roundledger.training.weights import Weights
 
 # How long a pass may wait for others to share its request and its ledger entry.
 PASS_BATCH_DELAY_MS = 50
@@ -40,11 +42,10 @@ class NondeterminismError(RoundledgerError):
 
 
 async def audit_header(
-    context: ParticipantContext, signed_header: SignedHeader, stripe_weights: tuple[Digest, ...]
+    context: ParticipantContext, signed_header: SignedHeader, inputs: tuple[Weights, Dataset]
 ) -> Execution | None:
     """Return the execution if it matches the header. Otherwise open a challenge."""
     header = signed_header.body
-    inputs = await context.load_inputs(header.slot, stripe_weights)
     execution = await context.executor.reexecute_header(header, *inputs)
     result = execution.compute_result(context.run.run_id, header.slot)
     if result == get_claimed_result(header):
@@ -72,7 +73,8 @@ async def audit_contribution(
             checkpoint = await reader.fetch_checkpoint(
                 context.run.manifest, round_number - 1, reply.position.epoch
             )
-            return await audit_header(context, header, checkpoint.stripe_weights) is not None
+            inputs = await context.load_inputs(header.body.slot, checkpoint.stripe_weights)
+            return await audit_header(context, header, inputs) is not None
     raise NotFoundError(f"round {round_number} has no contribution of host {host_index}")
 
 
@@ -86,6 +88,8 @@ class Auditor:
         self._queue_event = asyncio.Event()
         # By contribution id: the log index up to which duties may still list a started audit.
         self._answer_indexes: dict[int, float] = {}
+        # By contribution id: the loads in progress, which end if their audit is withdrawn.
+        self._load_timeouts: dict[int, asyncio.Timeout] = {}
         self._unsent_passes: list[PresentedPass] = []
         self._pass_event = asyncio.Event()
         self._batch_event = asyncio.Event()
@@ -102,6 +106,10 @@ class Auditor:
         ]
         if self._queue:
             self._queue_event.set()
+        assigned_ids = {task.contribution_id for task in duties.audits}
+        for contribution_id, timeout in self._load_timeouts.items():
+            if contribution_id not in assigned_ids and timeout.when() is None:
+                timeout.reschedule(0)
 
     async def run(self) -> None:
         worker_count = self._context.settings.max_parallel_audits
@@ -133,7 +141,7 @@ class Auditor:
             task = await self._take_task()
             self._answer_indexes[task.contribution_id] = math.inf
             try:
-                execution = await audit_header(context, task.header, task.stripe_weights)
+                execution = await self._run_audit(task)
             except (RequestError, VerificationError) as error:
                 context.emit_event(RequestFailed(str(error)))
                 execution = None
@@ -141,6 +149,17 @@ class Auditor:
                 self._queue_pass(task, execution.step_digests)
             else:
                 self._answer_indexes[task.contribution_id] = context.session.position.log_index
+
+    async def _run_audit(self, task: AuditTask) -> Execution | None:
+        """A load retries without limit, and meanwhile blocks the host's loads as well."""
+        try:
+            async with asyncio.timeout(None) as self._load_timeouts[task.contribution_id]:
+                inputs = await self._context.load_inputs(task.header.body.slot, task.stripe_weights)
+        except TimeoutError:
+            return None
+        finally:
+            del self._load_timeouts[task.contribution_id]
+        return await audit_header(self._context, task.header, inputs)
 
     def _queue_pass(self, task: AuditTask, step_digests: tuple[Digest, ...]) -> None:
         context = self._context
