@@ -162,6 +162,19 @@ def test_snapshot_download_survives_three_rounds_and_a_rollback(scenario):
     }
 
 
+def test_interrupted_snapshot_does_not_delay_a_version_that_one_delta_reaches(scenario):
+    old_assignment = scenario.wait_for_assignment(1)
+    scenario.load_assignment(scenario.wait_for_assignment(7, epoch=1))
+    scenario.transport.delays_seconds["get_weights"] = 0.1
+    old_load = scenario.cache.load_assignment(scenario.downloader, old_assignment)
+    with pytest.raises(TimeoutError):
+        scenario.run(asyncio.wait_for(old_load, 0.2))
+    assignment = scenario.wait_for_assignment(8, epoch=1)
+    scenario.transport.byte_counts.clear()
+    scenario.load_assignment(assignment)
+    assert scenario.transport.byte_counts == {"get_delta": scenario.delta_bytes}
+
+
 @pytest.mark.parametrize(("transfers_every_delta", "delta_count"), [(False, 1), (True, 5)])
 def test_hosts_share_a_cache(scenario, transfers_every_delta, delta_count):
     cache = WeightsCache(scenario.manifest.recipe, transfers_every_delta=transfers_every_delta)

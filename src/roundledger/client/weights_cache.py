@@ -140,12 +140,13 @@ class WeightsCache:
         self, downloader: Downloader, stripe: _Stripe, target: Version, digest: Digest
     ) -> tuple[Version, list[DeltaStep]]:
         """Return a cached version and the steps from it, after fetching a snapshot if needed."""
-        if stripe.partial_snapshot:
-            with suppress(NotFoundError):
-                await _fetch_snapshot(downloader, stripe, *stripe.partial_snapshot)
         weights_bytes = get_weights_bytes(self._recipe, stripe.index)
         max_step_count = -(-weights_bytes // get_delta_bytes(self._recipe, stripe.index))
         path = self._lineage.find_path(stripe.versions, target)
+        if stripe.partial_snapshot and not (path and len(path[1]) <= max_step_count):
+            with suppress(NotFoundError):
+                await _fetch_snapshot(downloader, stripe, *stripe.partial_snapshot)
+            path = self._lineage.find_path(stripe.versions, target)
         nearby_rounds = [
             version.round_number
             for version in stripe.versions
