@@ -19,7 +19,11 @@ from tests.simulation.loop import wait_until
 HOST_COUNT = 3
 
 
-def wipe_aggregators(cluster):
+async def wipe_aggregators(cluster, host_count):
+    """Wait until the open round is full, so that it loses accepted updates too."""
+    await cluster.wait_for_state(
+        lambda state: state.open_round and len(state.open_round.contributions) == host_count
+    )
     names = NodeRole.AGGREGATOR.select_names(cluster.node_names)
     for name in names:
         cluster.kill_process(name)
@@ -61,7 +65,7 @@ def test_final_rounds_outside_the_archive_are_reexecuted(stripe_count, has_archi
             await wait_until(lambda: sum(key.endswith("index") for key in objects) >= stripe_count)
             cluster.archive.corrupts_writes = True
         await cluster.wait_for_state(lambda state: state.final_round >= 3)
-        wipe_aggregators(cluster)
+        await wipe_aggregators(cluster, HOST_COUNT)
         if has_archive:
             cluster.archive.corrupts_writes = False
         state = await wait_for_completion(cluster)
@@ -90,7 +94,7 @@ def test_non_final_rounds_are_reexecuted_in_order_and_expose_a_fake(seed=0):
         for index in AUDITOR_INDEXES:
             cluster.participants[index].pause()
         await cluster.wait_for_state(lambda state: state.head_round == 4)
-        wipe_aggregators(cluster)
+        await wipe_aggregators(cluster, HOST_COUNT + 1)
         await cluster.wait_for_state(lambda state: state.convictions)
         for index in AUDITOR_INDEXES:
             cluster.participants[index].resume()
