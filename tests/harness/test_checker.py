@@ -14,7 +14,7 @@ from roundledger.protocol import entries, orders
 from roundledger.protocol.api.participation import AuditTask, DisputeTask, OrderRequest
 from roundledger.protocol.api.reads import IncidentsReply
 from roundledger.protocol.api.stripes import ContributionStatus
-from roundledger.protocol.audits import AuditReason
+from roundledger.protocol.audits import AuditReason, SlotResult
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.history import Advisory, Conviction, Offence
@@ -142,6 +142,13 @@ def claim_reexecution_at_acceptance(history):
     reply = replace_path(reply, "position.log_index", accept_index)
     request = replace(call.decode_request(), min_log_index=0)
     history.calls.append(replace(call, request=encode(request), reply=encode(reply)))
+
+
+def disprove_winning_challenger(history):
+    (_, verdict), *_ = history.list_entries(entries.RecordVerdict)
+    (offset, _), *_ = history.list_entries(entries.ConfirmChallenge)
+    result = SlotResult(WRONG_DIGEST, WRONG_DIGEST)
+    history.entries[offset] = encode(replace_path(verdict, "command.verdict.reexecution", result))
 
 
 def assign_own_work(history):
@@ -355,6 +362,7 @@ CASES = {
         ("convicted nobody", leave_dispute_open),
         ("two versions", answer_two_headers),
         ("two versions", answer_two_headers, "stale_base"),
+        ("is_convicted is False", disprove_winning_challenger),
         ("convictions is []", report_convictions),
     ],
     Check.HONEST_WORK_KEPT: [
@@ -426,6 +434,7 @@ CASES = {
         ("reexecuted_count=9", add_reply, "get_round", "summary.reexecuted_count", 9),
         ("called re-executed", add_reply, "get_round", "reexecuted_hosts", (9,)),
         ("called re-executed", claim_reexecution_at_acceptance),
+        ("checked challenger", erase_entries, entries.ConfirmChallenge),
         ("the repeat audit", leave_repeat_pending),
     ],
     Check.BEACON_DRAWS: [

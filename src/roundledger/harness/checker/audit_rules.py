@@ -19,6 +19,8 @@ class AuditRules:
         self.draws = BeaconDraws(timeline)
         # The last round that had opened when each header under dispute was challenged.
         self.held_rounds: dict[Header, int] = {}
+        # By convicted header: its challengers, until a second auditor or the referee has answered.
+        self.unchecked_winners: dict[Header, set[int]] = {}
         self.last_assignment_index = 0
         self._accepted_by_executor: defaultdict[int, list[AcceptedHeader]] = defaultdict(list)
 
@@ -85,6 +87,11 @@ class AuditRules:
             accused = header.executor_index
             if attempt.round_number <= last_round and accused in executors | attempt.slots.keys():
                 yield Violation(Check.CHALLENGE_WINDOW, f"participant {accused} is challenged")
+        for header, winners in self.unchecked_winners.items():
+            unconvicted = winners - self._timeline.conviction_indexes.keys()
+            if header.slot.round_number == attempt.round_number and unconvicted:
+                message = f"no second auditor checked challenger {min(unconvicted)}"
+                yield Violation(Check.REQUIRED_AUDITS, message)
         for description in self._describe_backlog(attempt, log_index):
             yield Violation(Check.REQUIRED_AUDITS, description)
         for description in self.draws.describe_missing_audits(attempt, log_index):

@@ -6,6 +6,7 @@ an entry took effect, and reports a violation if one did although a precondition
 """
 
 from bisect import bisect_left
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
 from roundledger.harness.checker.timeline import NEVER
@@ -32,11 +33,13 @@ class ObservedEffects:
         # For an entry that was logged again, the log index of its next occurrence.
         self.repeat_indexes: dict[int, int] = {}
         self.last_verdict_indexes: dict[Header, int] = {}
+        # By header: the participants whose duties listed its dispute.
+        self.dispute_parties: defaultdict[Header, set[int | None]] = defaultdict(set)
         self._final_rounds: dict[int, int] = {}
         self._scan_ledger(ledger)
         for call in calls:
             if call.endpoint_name in _REVEALING_ENDPOINTS:
-                self._scan_reply(call.decode_reply())
+                self._scan_reply(call.participant_index, call.decode_reply())
         self._observed_indexes = sorted(self._final_rounds)
 
     def find_next_final_round(self, log_index: int) -> tuple[int, int]:
@@ -76,12 +79,15 @@ class ObservedEffects:
                     if not isinstance(earlier, entries.OpenRound)
                 }
 
-    def _scan_reply(self, reply: object) -> None:
+    def _scan_reply(self, participant_index: int | None, reply: object) -> None:
         if isinstance(reply, Status | Duties):
             log_index = reply.position.log_index
             earlier_round = self._final_rounds.get(log_index, 0)
             self._final_rounds[log_index] = max(reply.final_round, earlier_round)
-        if isinstance(reply, Duties) and reply.assignment:
-            self.referenced_indexes.add(reply.assignment.open_index)
+        if isinstance(reply, Duties):
+            if reply.assignment:
+                self.referenced_indexes.add(reply.assignment.open_index)
+            for task in reply.disputes:
+                self.dispute_parties[task.header.body].add(participant_index)
         if isinstance(reply, IncidentsReply):
             self.convictions.update(reply.convictions)

@@ -1,19 +1,16 @@
 """Derives the timeline from the ledger's entries, by the documented rules."""
 
-from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
 from roundledger.harness.checker.audit_rules import AuditRules
 from roundledger.harness.checker.effects import ObservedEffects
 from roundledger.harness.checker.orders import apply_order
 from roundledger.harness.checker.timeline import NEVER, Member, RoundAttempt, State, Timeline
+from roundledger.harness.checker.verdicts import VerdictRules
 from roundledger.harness.checker.violations import Check, Violation, ViolationLog
 from roundledger.protocol import entries
 from roundledger.protocol.api.reads import Phase
-from roundledger.protocol.audits import Challenge, get_claimed_result
-from roundledger.protocol.contributions import Header
-from roundledger.protocol.evidence import Verdict
-from roundledger.protocol.history import Advisory, CommittedRound, Rollback
+from roundledger.protocol.history import CommittedRound, Rollback
 from roundledger.protocol.orders import Order, ReplaceBeacon
 
 # A new round that opens within this share of its length after the last deadline keeps the cadence.
@@ -26,14 +23,11 @@ class LedgerInterpreter:
         self._effects = effects
         self._log = log
         self._rules = AuditRules(timeline)
+        self._verdicts = VerdictRules(timeline, effects, self._rules)
         # The current lineage by round number. Only its last attempt can be uncommitted.
         self._lineage = [timeline.states[0].final]
         self._final_round = 0
         self._sealed: dict[int, RoundAttempt] = {}
-        self._challenges: defaultdict[Header, list[Challenge]] = defaultdict(list)
-        self._reported_offenders: defaultdict[int, set[int]] = defaultdict(set)
-        for conviction in effects.convictions:
-            self._reported_offenders[conviction.log_index].add(conviction.participant_index)
         self._terms = timeline.states[0].terms
         self._log_index = self._time_ms = self._deadline_ms = 0
 
@@ -96,9 +90,11 @@ class LedgerInterpreter:
                 for body in (signed.body for signed in passes):
                     self._rules.record_pass(body, log_index)
             case entries.OpenDispute(challenge):
-                self._open_dispute(challenge.body)
+                self._verdicts.open_dispute(challenge.body, log_index)
+            case entries.ConfirmChallenge(challenge):
+                self._verdicts.confirm_challenge(challenge.body, log_index)
             case entries.RecordVerdict(verdict):
-                self._apply_verdict(verdict)
+                self._convict_offenders(self._verdicts.apply_verdict(verdict, log_index))
             case entries.RecordEquivocation(proof) if proof.is_conflicting:
                 self._convict_offenders({proof.first.body.executor_index})
             case entries.Finalize(seal_index) if seal_index in self._sealed:
@@ -238,50 +234,6 @@ class LedgerInterpreter:
             self._rules.draws.forget_round(round_number)
             for host_index in attempt.slots:
                 self._timeline.credit_indexes.setdefault(host_index, []).append(log_index)
-
-    def _open_dispute(self, challenge: Challenge) -> None:
-        header, challenger = challenge.header.body, challenge.challenger_index
-        if challenger in self._timeline.conviction_indexes or challenger in self._terms.revocations:
-            return
-        self._timeline.challenge_indexes.setdefault((header, challenger), self._log_index)
-        self._challenges[header].append(challenge)
-        if self._effects.last_verdict_indexes.get(header, 0) > self._log_index:
-            self._rules.held_rounds.setdefault(header, len(self._timeline.attempts) - 1)
-
-    def _apply_verdict(self, verdict: Verdict) -> None:
-        header, result = verdict.header.body, verdict.reexecution
-        reported = self._reported_offenders[self._log_index]
-        is_last = self._effects.last_verdict_indexes[header] == self._log_index
-        if result is None and not reported and not is_last:
-            # A pass or a finalization preceded this verdict, so the referee had to re-execute.
-            return
-        self._rules.held_rounds.pop(header, None)
-        challenges = self._challenges.pop(header, [])
-        acceptances = self._timeline.list_acceptances(header)
-        disproved = {proof.party_index for proof in verdict.fraud_proofs}
-        required = disproved & {header.executor_index}
-        if result is not None:
-            disproved.update(item.challenger_index for item in challenges if item.result != result)
-            if result == get_claimed_result(header):
-                for accepted in acceptances:
-                    accepted.passes.append((self._log_index, None))
-                    accepted.is_cleared |= header.slot.round_number > self._final_round
-            else:
-                self._add_advisory(header)
-                required.add(header.executor_index)
-                passes = (item for accepted in acceptances for item in accepted.passes)
-                disproved.update(auditor for _, auditor in passes if auditor is not None)
-        # The ledger may have skipped a logged pass or challenge, and then convicts nobody for it.
-        self._convict_offenders(required | (disproved & reported))
-
-    def _add_advisory(self, fake: Header) -> None:
-        advisories, slot, log_index = self._timeline.advisories, fake.slot, self._log_index
-        if (
-            slot.round_number <= self._final_round
-            and self._lineage[slot.round_number].find_header(slot.host_index, log_index) == fake
-            and all(advisory.slot != slot for advisory in advisories)
-        ):
-            advisories.append(Advisory(log_index, slot, fake.executor_index))
 
     def _convict_offenders(self, offenders: set[int]) -> None:
         timeline = self._timeline
