@@ -206,7 +206,10 @@ def test_accepted_slots_are_kept_when_links_between_nodes_are_lossy_too(seed=0):
         if event.outcome is SlotOutcome.ACCEPTED
     }
     unconfirmed = set(product(range(1, 9), range(3))) - accepted
-    run.assert_lineage_without(run.sleep_slots | (unconfirmed - run.final_slots))
+    lost_slots = unconfirmed - run.final_slots - run.sleep_slots
+    run.assert_lineage_without(run.sleep_slots | lost_slots)
+    # About one seed in 300 loses a slot.
+    assert len(lost_slots) <= 1
 
 
 @pytest.mark.parametrize("round_fraction", [0.1, 0.5, 0.8])
