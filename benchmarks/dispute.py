@@ -11,6 +11,7 @@ from random import Random
 from typing import NamedTuple
 
 from benchmarks.reporting import create_parser, print_result, summarize_samples
+from roundledger.dispute.credentials import GameCredentials
 from roundledger.dispute.game import Game
 from roundledger.dispute.proofs import verify_fraud_proof
 from roundledger.harness.faulty_program import corrupt_operation
@@ -19,7 +20,6 @@ from roundledger.protocol.audits import Challenge
 from roundledger.protocol.digests import DIGEST_BYTES
 from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.manifest import Policy
-from roundledger.protocol.signatures import verify_signature
 from tests.support.games import EXECUTOR, GameFixture, play_game
 
 
@@ -51,14 +51,13 @@ def measure_dispute(fixture: GameFixture, transcript: Transcript) -> dict[str, f
     """Time the referee alone on recorded moves: decoding, credentials and the game."""
     run_id, program = fixture.run.run_id, fixture.program
     exchanges = transcript.exchanges
-    game = Game(fixture.run, program, transcript.challenge, fixture.public_keys)
     start = time.thread_time()
+    game = Game(fixture.run, program, transcript.challenge, fixture.public_keys)
+    credentials = GameCredentials(run_id, game, fixture.public_keys, is_strict=False)
     for bodies in exchanges:
         moves = {index: decode(body, MoveRequest) for index, body in bodies.items()}
-        # As in `ExchangeRouter`, later moves repeat a verified credential.
-        if game.exchange_count == 0:
-            for index, move in moves.items():
-                verify_signature(run_id, move.credential, fixture.public_keys[index])
+        for move in moves.values():
+            credentials.verify_move(move)
         game.advance({index: move.answer for index, move in moves.items()})
     referee_seconds = time.thread_time() - start
 

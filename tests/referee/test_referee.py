@@ -18,6 +18,7 @@ from roundledger.protocol.merkle import compute_merkle_root
 from roundledger.protocol.replies import InvalidRequestError
 from roundledger.protocol.signatures import verify_signature
 from roundledger.training.dataset import WholeDataset
+from roundledger.training.execution import execute_contribution
 from roundledger.training.sequential import SequentialRun
 from tests.client.scenarios import build_decoder_recipe, create_cluster, wait_for_completion
 from tests.referee.scenarios import ManualAuditor, fetch_task, record_verdicts, wait_for_offences
@@ -78,14 +79,14 @@ def test_cheater_is_convicted_by_one_operation_and_no_download():
     assert (verdict.reexecution, metrics["roundledger_referee_reexecutions_total"]) == (None, 0)
 
 
-def test_game_verifies_one_credential_per_party_and_one_claim(monkeypatch):
+def test_game_that_ends_in_a_proof_verifies_one_signature(monkeypatch):
     domains = []
 
     def record_verification(run_id, signed, public_key):
         domains.append(signed.body.DOMAIN)
         return verify_signature(run_id, signed, public_key)
 
-    for module in ("dispute.game", "server.referee.exchanges"):
+    for module in ("dispute.game", "dispute.credentials", "server.referee.exchanges"):
         monkeypatch.setattr(f"roundledger.{module}.verify_signature", record_verification)
 
     async def play_scenario(cluster, auditor):
@@ -93,7 +94,7 @@ def test_game_verifies_one_credential_per_party_and_one_claim(monkeypatch):
         return await wait_for_offences(cluster, 1)
 
     assert Scenario(faulty_step=2).run(play_scenario) == {0: Offence.FALSE_OPERATION}
-    assert domains == ["party-credential", "party-credential", "trace-claim"]
+    assert domains == ["trace-claim"]
 
 
 @pytest.mark.parametrize(
@@ -254,27 +255,41 @@ def test_only_a_party_can_make_its_move():
     assert Scenario(faulty_step=2).run(play_scenario) == {0: Offence.FALSE_OPERATION}
 
 
-def test_verified_credential_admits_no_forged_one():
+@pytest.mark.parametrize(
+    ("timeout_share", "expected"), [(0, Offence.FALSE_OPERATION), (0.6, Offence.FALSE_HEADER)]
+)
+def test_game_that_a_forged_credential_aborted_is_repeated_unless_it_was_slow(
+    timeout_share, expected
+):
     async def play_scenario(cluster, auditor):
-        await cluster.wait_for_state(lambda state: state.head_round)
-        # The silent executor keeps the game open.
-        cluster.kill_process("participant-0")
         task = await auditor.open_challenge(1, 0)
-        digest, referees = hash_header(cluster.run.run_id, task.header.body), ["referee-0"]
-        read = disputes.QuestionRead(digest, CHALLENGER, wait_ms=1_000)
-        question = (await auditor.session.call(referees, disputes.GET_QUESTION, read)).question
+        slot, referees = task.header.body.slot, ["referee-0"]
+        digest = hash_header(cluster.run.run_id, task.header.body)
+        inputs = await auditor.load_inputs(slot, task.stripe_weights)
+        step_digests = execute_contribution(auditor.program, slot, *inputs).step_digests
         credential = disputes.PartyCredential(CHALLENGER, digest)
 
         async def submit_move(signer_index):
+            read = disputes.QuestionRead(digest, CHALLENGER, wait_ms=1_000)
+            question = (await auditor.session.call(referees, disputes.GET_QUESTION, read)).question
             signed = cluster.keyed_run.sign_as(signer_index, credential)
-            move = disputes.MoveRequest(signed, question, disputes.CommitmentAnswer(()))
+            move = disputes.MoveRequest(signed, question, disputes.CommitmentAnswer(step_digests))
             await auditor.session.call(referees, disputes.SUBMIT_MOVE, move)
 
-        await submit_move(CHALLENGER)
+        await asyncio.sleep(timeout_share * MOVE_TIMEOUT_SECONDS)
+        await submit_move(CHALLENGER - 1)
         with pytest.raises(InvalidRequestError, match="signature is not valid"):
-            await submit_move(CHALLENGER - 1)
+            await submit_move(CHALLENGER - 2)
+        await asyncio.sleep(timeout_share * MOVE_TIMEOUT_SECONDS)
+        # This answer has the wrong type, which aborts the game.
+        await submit_move(CHALLENGER - 1)
+        if not timeout_share:
+            with pytest.raises(InvalidRequestError, match="signature is not valid"):
+                await submit_move(CHALLENGER - 1)
+        auditor.start_responding(task)
+        return await wait_for_offences(cluster, 1)
 
-    Scenario(faulty_step=2).run(play_scenario)
+    assert Scenario(faulty_step=2).run(play_scenario) == {0: expected}
 
 
 def test_lost_bytes_are_recomputed_unless_the_header_is_false():

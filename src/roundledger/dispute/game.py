@@ -93,7 +93,7 @@ class Game:
         return (self._executor, self._challenger)
 
     def advance(self, answers: Answers) -> None:
-        """Complete one exchange. The caller has checked that each answer comes from its party."""
+        """Complete one exchange. The caller has passed each move to `GameCredentials`."""
         self.exchange_count += 1
         try:
             match self.question:
@@ -106,16 +106,22 @@ class Game:
         except VerificationError as error:
             self.question, self.abort_reason = None, str(error)
 
+    def is_opening(self, party_index: int, answer: Answer) -> bool:
+        """Return whether `answer` presents the step digests behind the party's commitment."""
+        return (
+            isinstance(answer, CommitmentAnswer)
+            and len(answer.step_digests) == self._program.step_count - 1
+            and compute_trace_commitment(self._run.run_id, self._slot, answer.step_digests)
+            == self._results[party_index].trace_commitment
+        )
+
     def _open_commitment(self, party_index: int, answers: Answers) -> tuple[Digest, ...]:
         """Return the party's states between steps, from the base weights to the update."""
-        step_digests = _get_answer(answers, party_index, CommitmentAnswer).step_digests
-        result = self._results[party_index]
-        if len(step_digests) != self._program.step_count - 1 or (
-            compute_trace_commitment(self._run.run_id, self._slot, step_digests)
-            != result.trace_commitment
-        ):
+        answer = _get_answer(answers, party_index, CommitmentAnswer)
+        if not self.is_opening(party_index, answer):
             raise VerificationError(f"party {party_index} cannot open its trace commitment")
-        return (self._slot.base_digest, *step_digests, result.update_digest)
+        update_digest = self._results[party_index].update_digest
+        return (self._slot.base_digest, *answer.step_digests, update_digest)
 
     def _find_step(self, answers: Answers) -> ClaimsQuestion:
         traces = {party: self._open_commitment(party, answers) for party in self._results}

@@ -2,21 +2,20 @@
 
 import asyncio
 from dataclasses import dataclass, field
-from hmac import compare_digest
 
+from roundledger.dispute.credentials import GameCredentials
 from roundledger.dispute.game import Game
 from roundledger.ledger.authentication import get_public_key
 from roundledger.protocol.api.common import Reply
 from roundledger.protocol.api.disputes import (
     Answer,
     MoveRequest,
-    PartyCredential,
     Question,
     QuestionRead,
     QuestionReply,
 )
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.signatures import Signed, verify_signature
+from roundledger.protocol.signatures import verify_signature
 from roundledger.server.follower import LedgerFollower
 from roundledger.server.polls import ParkedPolls
 from roundledger.server.waiting import ChangeNotifier
@@ -26,12 +25,11 @@ from roundledger.server.waiting import ChangeNotifier
 class _Exchange:
     """The question that one game has open. It is None while the game advances."""
 
+    credentials: GameCredentials
     question: Question | None = None
     asked_parties: tuple[int, ...] = ()
     # By party index.
     answers: dict[int, Answer] = field(default_factory=dict)
-    # By party index. Verifying one with every move would cost more than the rest of the game.
-    verified_credentials: dict[int, Signed[PartyCredential]] = field(default_factory=dict)
 
 
 class ExchangeRouter:
@@ -44,9 +42,11 @@ class ExchangeRouter:
         self._changes = ChangeNotifier()
         follower.entry_listeners.append(lambda _: self._changes.notify())
 
-    async def play_game(self, header_digest: Digest, game: Game) -> None:
+    async def play_game(
+        self, header_digest: Digest, game: Game, credentials: GameCredentials
+    ) -> None:
         """Run `game` to its end. Each exchange has its own timeout."""
-        self._exchanges[header_digest] = exchange = _Exchange()
+        self._exchanges[header_digest] = exchange = _Exchange(credentials)
         try:
             while game.question is not None:
                 exchange.question, exchange.asked_parties = game.question, game.asked_parties
@@ -72,14 +72,13 @@ class ExchangeRouter:
         if party_index not in follower.state.participants:
             await follower.synchronize()
         state = follower.state
-        exchange = self._exchanges.get(header_digest)
-        verified = exchange.verified_credentials.get(party_index) if exchange else None
-        if not (verified and compare_digest(verified.signature, credential.signature)):
-            verify_signature(state.run_id, credential, get_public_key(state, party_index))
-        if exchange and self._find_question(header_digest, party_index) == move.question:
-            exchange.verified_credentials[party_index] = credential
+        if self._find_question(header_digest, party_index) == move.question:
+            exchange = self._exchanges[header_digest]
+            exchange.credentials.verify_move(move)
             exchange.answers[party_index] = move.answer
             self._changes.notify()
+        else:
+            verify_signature(state.run_id, credential, get_public_key(state, party_index))
         return Reply(state.position)
 
     def _find_question(self, header_digest: Digest, party_index: int) -> Question | None:

@@ -7,6 +7,8 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
 
+from roundledger.concurrency import get_monotonic_ms
+from roundledger.dispute.credentials import GameCredentials
 from roundledger.dispute.game import Game
 from roundledger.ledger.authentication import get_public_key
 from roundledger.ledger.disputes import needs_reexecution
@@ -120,8 +122,14 @@ class Referee:
             index: get_public_key(self._follower.state, index)
             for index in (header.executor_index, challenge.challenger_index)
         }
-        game = Game(self._run, self._program, challenge, public_keys)
-        await self._router.play_game(hash_header(self._run.run_id, header), game)
+        # A party can forge its own credential, so only a short game is played again.
+        replay_deadline_ms = get_monotonic_ms() + self._run.manifest.policy.move_timeout_ms
+        for is_strict in (False, True):
+            game = Game(self._run, self._program, challenge, public_keys)
+            credentials = GameCredentials(self._run.run_id, game, public_keys, is_strict)
+            await self._router.play_game(hash_header(self._run.run_id, header), game, credentials)
+            if get_monotonic_ms() > replay_deadline_ms or not credentials.was_aborted_by_outsider():
+                break
         self._counts["games"] += 1
         if game.abort_reason:
             self._counts["aborted_games"] += 1
