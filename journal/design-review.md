@@ -57,6 +57,34 @@ The [rewritten tests](deterministic-tests.md) were checked by breaking the produ
 Ordering the participants of the small scenarios could have emptied their rounds. In one run of each of two
 scenarios, the final rounds held 66 and 100 contributions with the ordering, and 66 and 105 without it.
 
+## A third reading: consensus, training, the commands, verification and storage
+
+Every line of `consensus`, `training`, `cli`, `owner`, `verify` and `storage` was read. A built wheel was
+then used as the docs describe, with about 90 commands, most of them mistaken on purpose.
+
+| Finding | Found by | Change |
+|---|---|---|
+| `fetch --allow-non-final` returned before the advisory check. It wrote weights built on a proved fake, and said only "not final" | Reading; a test reproduced it | Both paths call one check |
+| After `init --from CHECKPOINT --draft`, the documented `init DIR` signed a run with random initial weights and no parent, without a warning | Use | The parent is a table of the run file, and `create_run` loads it |
+| The holder of a `both` invite who joins without `--audit` can stop finality, and was not told | Reading the docs | `join` prints a warning |
+| One host reads only one of 32 shards by default; its loss stopped at 2.7 | The dashboard | The first example and the run file say so |
+| Only `init` printed the owner key, which every downstream command needs | Use | `status` prints it |
+| An `init` option that is not UTF-8 ended in a traceback | Use | An error that names it |
+| `init` with options on a signed run advised editing `run.toml` | Use | It says that the directory is in use |
+| `verify` on an export printed a missing path twice; a mistyped command printed the whole help | Use | Messages that name the next step |
+| A decorator rewrote the signatures of `join` and `audit` | Reading | Two plain signatures, which repeat seven parameters |
+| A test asserted the absence of a phrase that no code prints | Reading | It asserts the real line |
+| Two test processes ran `npm ci` in one directory | A failure | Each has a copy |
+| The majority, the size of a weight and the first round with a fake each stood twice | Reading | One of each |
+
+`consensus` was compared with the rejoin rule clause by clause, and the codecs and the optimizer with
+their stated ranges. Neither reading found a fault. The clone detector's best 40 pairs were declarations,
+import lists and argument lists again.
+
+A training text and a run file were saved in 54 other ways. Line ends of CRLF and a byte-order mark change
+nothing. A text that differs in other bytes, such as trailing spaces or bare CR, is another dataset, as it
+must be for a byte-level model. Each refused run file got a message that names the cause.
+
 ## Left as it is
 
 - The history checker repeats ledger rules on purpose, and the NumPy operations repeat the kernels.

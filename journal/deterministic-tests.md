@@ -82,3 +82,35 @@ With `PYTHONDONTWRITEBYTECODE` set, each process that a test starts compiled the
 `make test` now compiles them once: a replica's imports take 0.46 to 0.68 s of CPU instead of 0.84 to
 1.12 s. The forecast test uses one replica instead of three. The two whole-suite times were not
 compared on equal cores.
+
+### Ten minutes on two cores
+
+`make test` had taken 13.7 minutes on two cores. Of its 920 CPU-seconds, 550 were in child processes.
+The tests with clusters start about 350 of those, and an aggregator needs 0.95 s to start: 0.35 s of
+imports, 0.2 s for Numba's import and 0.35 s for Numba's registries and the cached kernels. The
+simulator's profile is flat.
+
+| Change | Its own gain |
+|---|---|
+| `gc.freeze` at exit, so that the interpreter does not collect Numba's modules | 1.21 to 0.90 s of CPU for a process that loads the kernels and exits (medians of 7) |
+| One BLAS thread in the test processes too; the idle ones spun | 21.3 to 12.0 CPU-seconds for the decoder's and the screens' tests (one run each) |
+| A higher collection threshold during a child's imports | 1.21 to 1.14 s, which is within the noise of that measurement |
+| One more worker than cores, since tests on real processes wait for rounds | Not measured alone |
+| Work stealing; one worker had run the last 74 s alone | 8:21 to 7:30 |
+
+| Whole suite on two cores, one run each | Tests | Time | CPU-seconds | Cores |
+|---|---|---|---|---|
+| Before | 1,269 | 10:04 | 924 | Shared with other work |
+| With the first four changes | 1,303 | 8:21 | 826 | Reserved |
+| With all five | 1,338 | 7:30 | 884 | Reserved |
+
+The rows differ in their tests and in the load on the machine's other cores, and the 13.7 minutes did not
+recur. The cores are now 99% busy, so only less CPU can shorten the suite, and cores that are a third slower
+would exceed ten minutes. No assertion, limit, workload or seed changed.
+
+| Rejected | Why |
+|---|---|
+| A higher collection threshold in the test processes | 47.4 against 47.2 CPU-seconds on simulated tests |
+| Forking nodes from a process that has loaded everything | It would save about a quarter. But restarts would take no time, and all nodes would share one hash seed, so the fault tests would test less |
+| Skipping Numba's registries when a kernel is cached | About 0.25 s per process, through private interfaces |
+| Moving the attacks on real processes out of `make test` | Their simulated twins run no sockets or disks |
