@@ -38,7 +38,7 @@ SKIPPED_COMMANDS = {
 # Applied in order. Test suites and benchmarks are only checked to exist.
 SUBSTITUTIONS = {
     r"^make ": f"make --dry-run --directory '{ROOT}' ",
-    r"^(python -m (benchmarks\.\w+|tests\.simulation)).*": r"\1 --help",
+    r"^(python -m (benchmarks\.\w+|experiments\.\w+|tests\.simulation)).*": r"\1 --help",
     r"^pytest": f"cd '{ROOT}' && pytest --collect-only",
     r"^for node .* systemctl enable .*": "roundledger up run",
     r"^(roundledger up [^-].*)": r"\1 --ephemeral-ports",
@@ -102,7 +102,7 @@ def run_in_background(command, ready_phrase):
 def working_directory(tmp_path, monkeypatch):
     """Enter a directory that has the files which the commands name."""
     (tmp_path / "corpus.txt").write_bytes(TEST_TEXT)
-    for name in ("benchmarks", "docs", "examples", "scenarios", "tests"):
+    for name in ("benchmarks", "docs", "examples", "experiments", "scenarios", "tests"):
         (tmp_path / name).symlink_to(ROOT / name)
     monkeypatch.chdir(tmp_path)
     monkeypatch.setenv("PATH", str(Path(sys.executable).parent), prepend=os.pathsep)
