@@ -108,21 +108,6 @@ def has_rederived_round_two(state):
     return state.epoch and state.head_round >= 2
 
 
-def has_colluder_passed(state):
-    """A false pass is convicted only if the challenge names that header, so it must pass all."""
-    is_stopped = (
-        state.convictions.keys() == {2, 3} and state.head_round == state.policy.history_bound
-    )
-    return is_stopped and all(
-        contribution.auditor_indexes
-        for contribution in (
-            *(round_.contributions[1] for round_ in state.rounds.values()),
-            *map(state.get_audited_contribution, state.audits.values()),
-        )
-        if contribution.header.executor_index == 1
-    )
-
-
 AUDITOR_TACTICS = Attack(
     {
         0: HONEST_HOST,
@@ -144,8 +129,9 @@ AUDITOR_TACTICS = Attack(
         7: Party(
             (behaviors.PassFakes(),), "auditor", has_rederived_round_two, (Offence.FALSE_PASS,)
         ),
-        8: build_auditor(has_colluder_passed),
-        9: build_auditor(has_colluder_passed),
+        # 4 to 6 answer no repeat of a pass of 7, so the referee runs them.
+        8: build_auditor(lambda state: 7 in state.convictions),
+        9: build_auditor(lambda state: 7 in state.convictions),
     },
     AuditSettings(audit_rate=1, repeat_rate=1, screen_count=0),
     {"audit_timeout_seconds": 0.3},

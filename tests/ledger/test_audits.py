@@ -137,6 +137,34 @@ def test_referee_repeats_the_pass_of_the_only_live_auditor():
     assert script.get_finality_code() is None
 
 
+@pytest.mark.parametrize("silent_count", [1, 2])
+def test_referee_repeats_a_pass_once_every_other_auditor_has_timed_out(silent_count):
+    script = LedgerScript(audit={"repeat_ppm": MILLION}, window_ms=0)
+    script.run_rounds()
+    script.assign_audits(AUDITORS[:1])
+    script.pass_audit(*script.state.audits.values())
+    script.reveal_beacon()
+    for _ in range(silent_count):
+        script.assign_audits(AUDITORS[: 1 + silent_count])
+        assert not list_referee_audits(script.state)
+        script.time_ms += script.state.policy.audit_timeout_ms
+    script.assign_audits(AUDITORS[: 1 + silent_count])
+    script.apply(entries.Tick())
+    [task] = list_referee_audits(script.state)
+    script.reexecute_header(task.header)
+    assert script.get_finality_code() is None
+
+
+def test_referee_takes_no_audit_that_every_auditor_may_run_and_is_late_with():
+    script = LedgerScript()
+    script.run_rounds()
+    for _ in range(2 * len(AUDITORS)):
+        script.assign_audits()
+        script.time_ms += script.state.policy.audit_timeout_ms
+        script.apply(entries.Tick())
+        assert not list_referee_audits(script.state)
+
+
 def test_latest_coverage_audits_the_newest_work_once_per_executor():
     script = LedgerScript(20, audit=LATEST_OF_THREE, window_ms=0)
     script.run_rounds()

@@ -111,6 +111,10 @@ def test_plan_describes_a_run_of_one_host():
     assert "escapes 0% of the time" in run_command("plan", "--hosts", 1).stdout
 
 
+def test_plan_names_the_option_that_raises_a_low_pace():
+    assert "; raise --audits-per-round" in run_command("plan", "--hosts", 5).stdout
+
+
 @pytest.mark.parametrize("option", ["--hosts=0", "--audits-per-round=nan", "--dropout=1.0"])
 def test_plan_names_an_option_that_is_out_of_range(option):
     assert f"{option} is not in" in run_failing("plan", option)

@@ -17,6 +17,7 @@ if TYPE_CHECKING:
 
 DEFAULT_HOSTS_PER_AUDIT = 4
 DEFAULT_HOSTS_PER_AUDITOR = 100
+MIN_EXPECTED_PACE = 0.95
 
 
 def plan_run(
@@ -80,8 +81,9 @@ def _format_rows(rows: dict[str, str]) -> list[str]:
 
 def _describe_audits(forecast: AuditForecast, round_seconds: float) -> dict[str, str]:
     lag_rounds, timed_count = forecast.finality_lag_rounds, forecast.timed_fakes_finalized
+    hint = "; raise --audits-per-round" if forecast.pace < MIN_EXPECTED_PACE else ""
     return {
-        "pace": f"{forecast.pace:.0%} of the scheduled round rate",
+        "pace": f"{forecast.pace:.0%} of the scheduled round rate{hint}",
         "finality lag": f"{lag_rounds:.1f} round lengths ({lag_rounds * round_seconds:,.0f} s)",
         "rollback depth": f"{forecast.rollback_depth_rounds:.1f} rounds per conviction",
         "one-time fake": f"if inconspicuous, escapes {forecast.escape_rate:.0%} of the time, or "

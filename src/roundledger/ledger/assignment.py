@@ -7,7 +7,7 @@ Going on or off line can therefore forgo an audit, but cannot attract another.
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence, Set
 
-from roundledger.ledger.audits import get_excluded_auditors
+from roundledger.ledger.audits import get_excluded_auditors, needs_referee
 from roundledger.ledger.state import Audit, LedgerState
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.digests import hash_values
@@ -31,6 +31,7 @@ def list_due_audits(state: LedgerState, live_auditors: Set[int], time_ms: int) -
             # A screen can precede the round's first beacon value.
             and state.rounds[audit.round_number].draw_index > 0
             and not live_auditors <= {*get_excluded_auditors(state, audit), *audit.assignees[-1:]}
+            and not needs_referee(state, audit, live_auditors, time_ms)
         )
 
     return list(filter(is_due, state.audits.values()))

@@ -61,13 +61,17 @@ def get_excluded_auditors(state: LedgerState, audit: Audit) -> set[int]:
     return excluded
 
 
-def needs_referee(state: LedgerState, audit: Audit, live_auditors: Set[int]) -> bool:
-    """Return whether `audit` is required and none of `live_auditors` may run it.
+def needs_referee(state: LedgerState, audit: Audit, live_auditors: Set[int], time_ms: int) -> bool:
+    """Return whether `audit` is required, and exclusions leave it no auditor that answers.
 
-    With no live auditor, audits wait for the enrolled ones, whose work would overload a referee.
+    If no auditor is live, or all are late, audits wait, since their work would overload a referee.
     """
-    candidates = live_auditors or state.active_auditors
-    return audit.is_required and candidates <= get_excluded_auditors(state, audit)
+    if not audit.is_required:
+        return False
+    unavailable = get_excluded_auditors(state, audit)
+    if time_ms >= audit.deadline_ms and not live_auditors.isdisjoint(unavailable):
+        unavailable.update(audit.assignees)
+    return (live_auditors or state.active_auditors) <= unavailable
 
 
 def find_answered_audit(state: LedgerState, audit_pass: AuditPass) -> Audit | None:

@@ -70,8 +70,10 @@ def group_audit_tasks(state: LedgerState) -> dict[int, tuple[AuditTask, ...]]:
 
 
 def list_referee_audits(state: LedgerState) -> tuple[AuditTask, ...]:
-    live_auditors = state.audit_capacities.keys()
-    audits = (item for item in state.audits.values() if needs_referee(state, item, live_auditors))
+    live_auditors, time_ms = state.audit_capacities.keys(), state.time_ms
+    audits = (
+        item for item in state.audits.values() if needs_referee(state, item, live_auditors, time_ms)
+    )
     return _build_tasks(state, audits)
 
 

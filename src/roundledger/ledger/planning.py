@@ -106,12 +106,12 @@ def _list_capacity_changes(
     return tuple(AuditCapacity(index, capacities.get(index, 0)) for index in sorted(indexes))
 
 
-def _adds_referee_audit(state: LedgerState, live_auditors: Set[int]) -> bool:
+def _adds_referee_audit(state: LedgerState, live_auditors: Set[int], time_ms: int) -> bool:
     """Return whether logging `live_auditors` would move an audit to the referee."""
     logged_auditors = state.audit_capacities.keys()
     return live_auditors != logged_auditors and any(
-        needs_referee(state, audit, live_auditors)
-        and not needs_referee(state, audit, logged_auditors)
+        needs_referee(state, audit, live_auditors, time_ms)
+        and not needs_referee(state, audit, logged_auditors, time_ms)
         for audit in state.audits.values()
     )
 
@@ -145,7 +145,10 @@ def plan_audits(
     idle_count = 0 if is_rederiving else max(0, idle_count - len(moved_audits) - len(coverage))
     best_effort = tuple(islice(_iterate_best_effort_targets(state), idle_count))
     if not (
-        moved_audits or coverage or best_effort or _adds_referee_audit(state, capacities.keys())
+        moved_audits
+        or coverage
+        or best_effort
+        or _adds_referee_audit(state, capacities.keys(), time_ms)
     ):
         return None
     return AssignAudits(_list_capacity_changes(state, capacities), coverage, best_effort)
