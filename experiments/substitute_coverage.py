@@ -50,11 +50,12 @@ def sign_header(slot, executor_index, update_digest=DIGEST):
 
 
 class RollbackModel(LedgerModel):
-    def __init__(self, audits_per_round, leaver_count, seed):
+    def __init__(self, audits_per_round, leaver_count, fast_count, seed):
         super().__init__(POLICY, Workload(HOST_COUNT, audits_per_round, 10, DROPOUT_RATE), seed)
         self._leaver_count = leaver_count
         self._late_slots = LateSlots(self._state)
         self._speeds = [self._draw_factor() for _ in range(HOST_COUNT)]
+        self._speeds[:fast_count] = [0] * fast_count
         self._durations_ms = defaultdict(dict)
         self.depth = self.rederived_ms = self.peak_round_count = 0
         self.substituted = []
@@ -145,14 +146,14 @@ class RollbackModel(LedgerModel):
 
 
 def measure_case(case):
-    (audits_per_round, leaver_count), rule, seed = case
+    workload, rule, seed = case
     list_surplus, is_separate = RULES[rule]
     with ExitStack() as stack:
         for module in (conditions, planning):
             stack.enter_context(patch.object(module, "list_unaudited_surplus", list_surplus))
         if not is_separate:
             stack.enter_context(patch.object(Contribution, "is_substituted", False))
-        model = RollbackModel(audits_per_round, leaver_count, seed)
+        model = RollbackModel(*workload, seed)
         rounds = model.trace_rounds(LAST_ROUND)[ROLLBACK_ROUND - 1 : LAST_ROUND]
     unaudited_counts = Counter(
         (item.header.slot.round_number, item.header.executor_index)
@@ -176,8 +177,8 @@ def measure_case(case):
 
 def main():
     seeds = range(3)
-    # Audits per round, and hosts that have left.
-    cases = list(product([(150, 0), (150, 120), (75, 0)], RULES))
+    # Audits per round, hosts that have left, and hosts that compute in no time.
+    cases = list(product([(150, 0, 0), (150, 120, 40), (75, 0, 0)], RULES))
     with ProcessPoolExecutor(4) as pool:
         results = pool.map(measure_case, [(*case, seed) for case in cases for seed in seeds])
         for case in cases:

@@ -78,15 +78,22 @@ def _is_recomputation_congested(state: LedgerState, round_: Round, time_ms: int)
     )
 
 
+def _list_used_substitutes(round_: Round) -> set[int]:
+    """Return who has filled another's slot of `round_`. A second one makes both need an audit."""
+    return {item.header.executor_index for item in round_.list_substituted_contributions()}
+
+
 def _rank_substitutes(state: LedgerState, round_: Round, candidates: Iterable[int]) -> list[int]:
     """Prefer whoever filled a slot first, since the round waits for its slowest substitute.
 
-    Dedicated auditors follow. Last are hosts that missed the round, because they were slow or gone.
+    Used substitutes follow, then dedicated auditors. Last are hosts that missed the round, because
+    they were slow or gone.
     """
     first_ids: dict[int, int] = {}
     for contribution in round_.contributions.values():
         first_ids.setdefault(contribution.header.executor_index, contribution.contribution_id)
-    unused_id = state.next_contribution_id
+    first_ids |= dict.fromkeys(_list_used_substitutes(round_), state.next_contribution_id)
+    unused_id = state.next_contribution_id + 1
     return sorted(
         candidates,
         key=lambda index: (first_ids.get(index, unused_id), index in state.active_hosts, index),
@@ -112,7 +119,7 @@ def plan_substitutes(
     """Spread the overdue slots of the open round over the live `candidates` that are idle.
 
     `suspected_hosts` are expected to miss the timeout, the most likely first. Their slots do not
-    wait for it, but each takes its own candidate that has already filled a slot of this round.
+    wait for it, but each takes its own candidate that has filled only its own slot of this round.
     """
     round_ = state.open_round
     if round_ is None or len(round_.contributions) == len(round_.host_indexes):
@@ -132,6 +139,7 @@ def plan_substitutes(
     idle_candidates = {index for index in candidates if not workloads[index]}
     if not due_hosts:
         idle_candidates &= {item.header.executor_index for item in round_.contributions.values()}
+        idle_candidates -= _list_used_substitutes(round_)
         due_hosts = early_hosts[: len(idle_candidates)]
     ranking = _rank_substitutes(state, round_, idle_candidates)
     appointments = tuple(_spread_slots(state, round_, due_hosts, ranking))
