@@ -8,12 +8,13 @@ import pytest
 
 from roundledger.client.auditor import NondeterminismError
 from roundledger.client.context import ParticipantContext, ParticipantSettings
-from roundledger.client.events import AuditPassed, HeaderSigned, SlotStarted
+from roundledger.client.events import AuditPassed, ChallengeOpened, HeaderSigned, SlotStarted
 from roundledger.client.executor import ComputePool, Priority
-from roundledger.harness.behaviors import CorruptOperation, Straggle
+from roundledger.harness.behaviors import CorruptOperation, PassFakes, Straggle
 from roundledger.harness.behaviors.base import Behavior, ExecutorWrapper
 from roundledger.protocol.audits import AuditReason
-from roundledger.protocol.manifest import AuditPolicy, Coverage
+from roundledger.protocol.history import Offence
+from roundledger.protocol.manifest import MILLION, AuditPolicy, Coverage
 from roundledger.protocol.replies import NotFoundError
 from tests.client.scenarios import (
     AUDITOR_INDEXES,
@@ -120,6 +121,26 @@ def test_download_for_a_withdrawn_audit_does_not_block_later_audits(monkeypatch)
     cluster.loop.run(run_scenario())
     assert stalled_slots
     assert cluster.list_events(AuditPassed, AUDITOR_INDEXES[0])
+
+
+def test_repeat_by_an_honest_auditor_convicts_a_colluder():
+    colluder_index, honest_index, *_ = AUDITOR_INDEXES
+    audit_policy = AuditPolicy(sample_ppm=MILLION, repeat_ppm=MILLION)
+
+    async def run_scenario(cluster):
+        """Return whether the beacon gave the first audit of the fake to the colluder."""
+        cluster.start_nodes()
+        for index, behaviors in ((colluder_index, [PassFakes()]), (honest_index, [])):
+            cluster.start_participant(index, behaviors=behaviors, is_host=False, is_auditor=True)
+        cluster.start_participant(0, behaviors=[CorruptOperation(0, 0)])
+        cluster.start_participant(1)
+        state = await cluster.wait_for_state(lambda state: state.convictions)
+        assert cluster.list_events(ChallengeOpened, honest_index)
+        conviction = state.convictions.get(colluder_index)
+        return conviction and conviction.offence is Offence.FALSE_PASS and 0 in state.convictions
+
+    clusters = (create_cluster(seed, start_host_count=2, audit=audit_policy) for seed in range(20))
+    assert any(cluster.loop.run(run_scenario(cluster)) for cluster in clusters)
 
 
 def test_challenge_of_choice_against_a_final_round_appends_an_advisory():
