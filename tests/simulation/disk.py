@@ -52,9 +52,6 @@ class _MemoryFile:
             raise
         inode.synced_size, inode.truncated_bytes, inode.is_name_durable = len(inode.data), b"", True
 
-    def evict_pages(self, end_offset):
-        """The simulated disk has no page cache."""
-
     def truncate(self, size):
         self._require_open()
         self._disk.begin_write("truncate", self._name)
@@ -90,7 +87,7 @@ class MemoryDisk:
         self.boot_count = 0
         self._inodes = {}
 
-    def open_file(self, name, *, create=False):
+    def open_file(self, name, *, create=False, is_cached=True):
         if create and name not in self._inodes:
             self._inodes[name] = _Inode()
         return _MemoryFile(self, name, self._get_inode(name))

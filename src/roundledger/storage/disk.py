@@ -7,7 +7,6 @@ with `/` between directories. A file has one writer at a time and any number of 
 import fcntl
 import os
 import shutil
-import sys
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -15,6 +14,7 @@ from typing import Protocol
 
 from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
+from roundledger.storage import direct_io
 
 MAX_BUFFERS_PER_WRITE = 1024  # IOV_MAX
 
@@ -47,15 +47,15 @@ class File(Protocol):
     def truncate(self, size: int) -> None:
         """Shorten the file to `size`. The change is durable after `sync`."""
 
-    def evict_pages(self, end_offset: int) -> None:
-        """Advise the page cache that the synced bytes before `end_offset` are not needed soon."""
-
     def close(self) -> None: ...
 
 
 class Disk(Protocol):
-    def open_file(self, name: str, *, create: bool = False) -> File:
-        """Open `name`. If it is missing, create it and its directories or raise."""
+    def open_file(self, name: str, *, create: bool = False, is_cached: bool = True) -> File:
+        """Open `name`. If it is missing, create it and its directories or raise.
+
+        Unless `is_cached`, large reads and appends bypass the page cache where that is possible.
+        """
 
     def rename_file(self, source: str, target: str) -> None:
         """Replace `target` atomically and durably. Sync `source` first."""
@@ -96,6 +96,22 @@ def _create_directory(directory: Path) -> None:
         _sync_directory(path.parent)
 
 
+def _write_views(descriptor: int, views: list[memoryview], offset: int) -> int:
+    """Write all of `views` from `offset`, and return the offset of their end."""
+    view_index = 0
+    while view_index < len(views):
+        batch = views[view_index : view_index + MAX_BUFFERS_PER_WRITE]
+        written_bytes = os.pwritev(descriptor, batch, offset)
+        offset += written_bytes
+        for view in batch:
+            if written_bytes < len(view):
+                views[view_index] = view[written_bytes:]
+                break
+            written_bytes -= len(view)
+            view_index += 1
+    return offset
+
+
 class _PosixFile:
     def __init__(self, disk: "FileDisk", path: Path, descriptor: int) -> None:
         self._disk = disk
@@ -111,19 +127,8 @@ class _PosixFile:
 
     def append(self, buffers: Sequence[Buffer]) -> None:
         views = [memoryview(buffer).cast("B") for buffer in buffers if len(buffer)]
-        offset, view_index = self._size, 0
         with self._roll_back_on_failure("write", self._size):
-            while view_index < len(views):
-                batch = views[view_index : view_index + MAX_BUFFERS_PER_WRITE]
-                written_bytes = os.pwritev(self._descriptor, batch, offset)
-                offset += written_bytes
-                for view in batch:
-                    if written_bytes < len(view):
-                        views[view_index] = view[written_bytes:]
-                        break
-                    written_bytes -= len(view)
-                    view_index += 1
-        self._size = offset
+            self._size = self._write_at_end(views)
 
     def read(self, offset: int, size: int) -> bytes:
         with _translate_errors("read", self._path):
@@ -150,17 +155,16 @@ class _PosixFile:
             os.ftruncate(self._descriptor, size)
         self._size, self._synced_size = size, min(size, self._synced_size)
 
-    def evict_pages(self, end_offset: int) -> None:
-        if sys.platform == "linux" and end_offset:
-            with _translate_errors("evict", self._path):
-                os.posix_fadvise(self._descriptor, 0, end_offset, os.POSIX_FADV_DONTNEED)
-
     def close(self) -> None:
         # A late call must fail instead of reaching the next file that gets this descriptor.
         descriptor, self._descriptor = self._descriptor, -1
         if descriptor >= 0:
             with _translate_errors("close", self._path):
                 os.close(descriptor)
+
+    def _write_at_end(self, views: list[memoryview]) -> int:
+        """Return the new size."""
+        return _write_views(self._descriptor, views, self._size)
 
     @contextmanager
     def _roll_back_on_failure(self, action: str, size: int) -> Iterator[None]:
@@ -180,6 +184,39 @@ class _PosixFile:
             self._has_discarded_tail = False
 
 
+class _UncachedFile(_PosixFile):
+    """Only whole blocks bypass the cache, so the content is that of an ordinary file."""
+
+    def __init__(
+        self, disk: "FileDisk", path: Path, descriptor: int, direct_descriptor: int
+    ) -> None:
+        super().__init__(disk, path, descriptor)
+        self._direct_descriptor = direct_descriptor
+
+    def read(self, offset: int, size: int) -> bytes:
+        if size < direct_io.MIN_TRANSFER_BYTES:
+            return super().read(offset, size)
+        with _translate_errors("read", self._path):
+            return direct_io.read_range(self._direct_descriptor, offset, size)
+
+    def close(self) -> None:
+        descriptor, self._direct_descriptor = self._direct_descriptor, -1
+        with suppress(OSError):
+            os.close(descriptor)
+        super().close()
+
+    def _write_at_end(self, views: list[memoryview]) -> int:
+        if sum(map(len, views)) < direct_io.MIN_TRANSFER_BYTES:
+            return super()._write_at_end(views)
+        offset = self._size
+        with direct_io.borrow_staging_buffer() as buffer:
+            for piece in direct_io.stage_views(views, offset, buffer):
+                is_aligned = len(piece) % direct_io.ALIGNMENT_BYTES == 0
+                descriptor = self._direct_descriptor if is_aligned else self._descriptor
+                offset = _write_views(descriptor, [piece], offset)
+        return offset
+
+
 class FileDisk:
     """A `Disk` in the directory `root` of a POSIX file system."""
 
@@ -192,13 +229,16 @@ class FileDisk:
         with _translate_errors("create", root):
             _create_directory(self._root)
 
-    def open_file(self, name: str, *, create: bool = False) -> File:
+    def open_file(self, name: str, *, create: bool = False, is_cached: bool = True) -> File:
         path = self._root / name
         with _translate_errors("open", path):
             if create:
                 path.parent.mkdir(parents=True, exist_ok=True)
             flags = os.O_RDWR | (os.O_CREAT if create else 0)
-            return _PosixFile(self, path, os.open(path, flags, 0o644))
+            descriptor = os.open(path, flags, 0o644)
+            if is_cached or (direct_descriptor := direct_io.open_descriptor(path)) is None:
+                return _PosixFile(self, path, descriptor)
+            return _UncachedFile(self, path, descriptor, direct_descriptor)
 
     def rename_file(self, source: str, target: str) -> None:
         source_path, target_path = self._root / source, self._root / target

@@ -30,9 +30,11 @@ class SegmentFile:
     Exhaust `recover` before appending to a file that an earlier process wrote.
     """
 
-    def __init__(self, disk: Disk, name: str, *, create: bool = False) -> None:
+    def __init__(
+        self, disk: Disk, name: str, *, create: bool = False, is_cached: bool = True
+    ) -> None:
         self.name = name
-        self._file = disk.open_file(name, create=create)
+        self._file = disk.open_file(name, create=create, is_cached=is_cached)
         self._synced_size = 0
 
     def __enter__(self) -> Self:
@@ -142,9 +144,6 @@ class SegmentFile:
         # The sync is needed even without a torn tail: a killed process's writes are readable
         # from the page cache without being durable.
         self.truncate(min(offset, self.get_size()))
-
-    def evict_pages(self, end_offset: int) -> None:
-        self._file.evict_pages(end_offset)
 
     def close(self) -> None:
         self._file.close()

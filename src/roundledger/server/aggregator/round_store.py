@@ -8,7 +8,6 @@ import asyncio
 import re
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
-from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import chain, islice
 from typing import NamedTuple
@@ -57,8 +56,6 @@ class _RoundFile:
     arrivals: dict[Digest, list[Digest]] = field(default_factory=dict)
     # A seal whose updates are known to be in `extents`.
     held_seal_index: int | None = None
-    # No record before this offset is expected to be read again.
-    evictable_bytes: int = 0
 
     def add_record(self, identity: SignedHeader | Digest, extent: Extent) -> None:
         if isinstance(identity, bytes):
@@ -198,18 +195,6 @@ class RoundStore:
                 payloads.append(payload)
         return [*payloads, *await self.read(round_number, uncached)]
 
-    def allow_eviction(self, round_number: int, digest: Digest) -> None:
-        """Let the next write reuse the cached pages of the records before that of `digest`."""
-        file = self._files.get(round_number)
-        if file and (extent := file.extents.get(digest)):
-            file.evictable_bytes = extent.offset
-
-    async def evict_round(self, round_number: int, end_digest: Digest | None = None) -> None:
-        """Free a segment's cached pages, up to the record of `end_digest`, for later writes."""
-        with suppress(StorageError):
-            end = self.get_extents(round_number, [end_digest])[0].offset if end_digest else None
-            await asyncio.to_thread(self._evict_file, self._format_name(round_number), end)
-
     def discard(self, round_number: int, digests: Iterable[Digest]) -> None:
         """Treat objects as missing, so that repair appends new copies of them."""
         if file := self._files.get(round_number):
@@ -221,7 +206,6 @@ class RoundStore:
     async def retire(self, round_number: int, new_name: str | None = None) -> None:
         """Rename a final round's segment to `new_name`, or delete it."""
         name = self._format_name(round_number)
-        await self.evict_round(round_number)
         async with self._write_lock:
             try:
                 if new_name:
@@ -246,7 +230,8 @@ class RoundStore:
 
     def _open_file(self, round_number: int, headers: list[SignedHeader]) -> _RoundFile:
         """Open or create a segment, and add the headers that it holds to `headers`."""
-        file = _RoundFile(SegmentFile(self._disk, self._format_name(round_number), create=True))
+        name = self._format_name(round_number)
+        file = _RoundFile(SegmentFile(self._disk, name, create=True, is_cached=False))
         try:
             for record in file.segment.recover() if file.segment.get_size() else ():
                 if (data := record.payload) is not None:
@@ -260,12 +245,8 @@ class RoundStore:
             raise
         return file
 
-    def _evict_file(self, name: str, end_offset: int | None) -> None:
-        with SegmentFile(self._disk, name) as segment:
-            segment.evict_pages(segment.get_size() if end_offset is None else end_offset)
-
     def _read_extents(self, name: str, extents: Sequence[Extent]) -> list[memoryview | None]:
-        with SegmentFile(self._disk, name) as segment:
+        with SegmentFile(self._disk, name, is_cached=False) as segment:
             return read_extents(segment, extents)
 
     async def _write_batch(self, batch: list[list[StoredObject]]) -> None:
@@ -296,7 +277,6 @@ class RoundStore:
 
 def _append_objects(file: _RoundFile, objects: Sequence[StoredObject]) -> list[int]:
     records = [_build_record(stored.identity, stored.data) for stored in objects]
-    file.segment.evict_pages(file.evictable_bytes)
     offsets = file.segment.append(records, [stored.checksum for stored in objects])
     file.segment.sync()
     return offsets

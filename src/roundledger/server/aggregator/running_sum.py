@@ -35,10 +35,6 @@ class RunningSum:
         digests, self._arrival_count = arrivals[self._arrival_count :], len(arrivals)
         with suppress(DamagedRecordError):  # `correct` adds them once they are repaired.
             await self._add_updates(digests)
-        peers = self._stripe.peers
-        # The first member of the round's rotation reads every update again, for the screens.
-        if digests and peers.rotate_members(self.round_number)[0] != peers.own_name:
-            self._stripe.rounds.allow_eviction(self.round_number, digests[-1])
 
     async def correct(self, sealed_digests: Sequence[Digest]) -> StripeSum:
         """Return the sum of exactly `sealed_digests`."""

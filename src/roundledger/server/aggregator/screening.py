@@ -67,8 +67,6 @@ class StatisticsProvider:
                 headers = [content.headers[index].body for index in indexes]
                 host_indexes = [header.slot.host_index for header in headers]
                 await asyncio.to_thread(collector.add_payloads, host_indexes, payloads)
-                await stripe.rounds.evict_round(commit.round_number, headers[-1].update_digest)
-        await stripe.rounds.evict_round(commit.round_number)
         return self._replies.put(commit.seal_index, StatisticsReply(collector.build_statistics()))
 
 
