@@ -13,7 +13,7 @@ from roundledger.server.waiting import ChangeNotifier
 
 MAX_BACKLOG_BYTES_PER_STRIPE = 32 * MEBIBYTE
 # A quorum write takes about ten iterations of the event loops, so iterations have to be short.
-UPLOADS_PER_ITERATION = 12
+UPLOADS_PER_ITERATION = 32
 # A group that stores nothing must still answer its uploads, and witness their headers.
 MAX_DELAY_MS = 100
 

@@ -15,12 +15,15 @@ from roundledger.server.aggregator.endpoints import (
 )
 from roundledger.server.aggregator.stripe import Stripe
 from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS
+from roundledger.server.waiting import ChangeNotifier
 
 # The limits of the queues to one member, over all stripes. Repair fetches what they drop.
 MAX_QUEUE_BYTES = 512 * MEBIBYTE
 MAX_QUEUE_COUNT = 16_384
-# One batch travels while the previous one is synced.
-MAX_CONCURRENT_BATCHES = 2
+# A batch takes about ten iterations of two busy event loops, during which the next ones must leave.
+MAX_CONCURRENT_BATCHES = 4
+# A batch overlaps two others only if it is at least this full, because each has a fixed cost.
+MIN_OVERLAPPING_BATCH_FRACTION = 1 / 8
 
 StoreBatch = Callable[[RelayRequest], Awaitable[RelayReply]]
 
@@ -69,25 +72,31 @@ class _MemberQueue:
         self._store_batch = store_batch
         max_count = MAX_QUEUE_BYTES // (stripe.held_stripe_count * stripe.payload_bytes)
         self._max_count = max(stripe.batch_count, min(MAX_QUEUE_COUNT, max_count))
-        self._has_writes = asyncio.Event()
+        self._changes = ChangeNotifier()
+        self._batch_count = 0
         self.writes: deque[_QuorumWrite] = deque()
 
     def enqueue(self, write: _QuorumWrite) -> None:
         if len(self.writes) >= self._max_count:
             self.writes.popleft().record_vote(False)
         self.writes.append(write)
-        self._has_writes.set()
+        if self._is_batch_due():
+            self._changes.notify()
 
     async def run_sender(self) -> NoReturn:
         while True:
-            while not self.writes:
-                self._has_writes.clear()
-                await self._has_writes.wait()
+            await self._changes.wait_until(self._is_batch_due, timeout_ms=None)
+            self._batch_count += 1
             if not await self._send_batch():
                 await asyncio.sleep(self._stripe.settings.retry_interval_ms / 1000)
                 # A failing member is sent only what still needs its vote, or else one probe.
                 undecided = [write for write in self.writes if not write.is_decided]
                 self.writes = deque(undecided or list(self.writes)[-1:])
+            self._batch_count -= 1
+
+    def _is_batch_due(self) -> bool:
+        is_overlapping = self._batch_count >= 2
+        return len(self.writes) > is_overlapping * self._stripe.batch_count * MIN_OVERLAPPING_BATCH_FRACTION
 
     async def _send_batch(self) -> bool:
         stripe = self._stripe
