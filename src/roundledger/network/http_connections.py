@@ -9,7 +9,12 @@ from http import HTTPStatus
 import httptools
 
 from roundledger.network.fair_share import FairShare
-from roundledger.network.http_stream import WRITE_CHUNK_BYTES, HttpStream, MalformedHttpError
+from roundledger.network.http_stream import (
+    WRITE_CHUNK_BYTES,
+    HttpStream,
+    MalformedHttpError,
+    allocate_buffer,
+)
 from roundledger.network.listener import ConnectionPermit
 from roundledger.network.scheduler import FairScheduler
 from roundledger.network.settings import HttpSettings
@@ -99,6 +104,8 @@ class ClientConnection(HttpStream[httptools.HttpRequestParser]):
         self._permit = permit
         self._handle_request = handle_request
         self._task: asyncio.Task[None] | None = None
+        # The part of the body that `read_body` awaits. Input goes there instead of to the parser.
+        self._unread_body: memoryview | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
@@ -109,8 +116,21 @@ class ClientConnection(HttpStream[httptools.HttpRequestParser]):
         super().connection_lost(exc)
         self._release_if_unused()
 
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return self._unread_body or super().get_buffer(sizehint)
+
+    def buffer_updated(self, nbytes: int) -> None:
+        if self._unread_body:
+            self._advance_body(self._unread_body, nbytes)
+        else:
+            super().buffer_updated(nbytes)
+
     def data_received(self, data: Buffer) -> None:
-        if not self.is_discarding_input:
+        if unread := self._unread_body:
+            byte_count = min(len(unread), len(data))
+            unread[:byte_count], data = data[:byte_count], data[byte_count:]
+            self._advance_body(unread, byte_count)
+        if data and not self.is_discarding_input:
             super().data_received(data)
             if self._task is None and (self.has_head or self.parse_error is not None):
                 self._task = self.loop.create_task(self._serve_request())
@@ -134,18 +154,22 @@ class ClientConnection(HttpStream[httptools.HttpRequestParser]):
         self.transport.abort()
         self.discard_input()
 
-    async def read_body(self, body_bytes: int) -> bytes:
+    async def read_body(self, body_bytes: int) -> Buffer:
         """Return the request's body. A client below the minimum rate is disconnected."""
+        start = b"".join(self._take_chunks())
         if self.is_complete:
-            return b"".join(await self.read_chunks(body_bytes))
-        body: list[bytes] = []
+            return start
+        body = self._unread_body = allocate_buffer(body_bytes)
         self.deadline = self._compute_deadline(0)
-        while chunks := await self.read_chunks(body_bytes):
-            body += chunks
-            earned_seconds = sum(map(len, chunks)) / self.limits.settings.min_bytes_per_second
-            self.deadline = min(self.deadline + earned_seconds, self._compute_deadline(0))
+        self.data_received(start)
+        try:
+            while not self.is_complete:
+                self._check_input()
+                await self._wait_for_event()
+        finally:
+            self._unread_body = None
         self.deadline = math.inf
-        return b"".join(body)
+        return body
 
     def send_response(
         self, status: int, header_lines: bytes, body: Buffer, body_bytes: int | None = None
@@ -189,6 +213,16 @@ class ClientConnection(HttpStream[httptools.HttpRequestParser]):
         self.discard_input()
         self.deadline = self._compute_deadline(WRITE_CHUNK_BYTES if self.is_complete else 0)
         self._release_if_unused()
+
+    def _advance_body(self, unread: memoryview, byte_count: int) -> None:
+        self._unread_body = unread[byte_count:]
+        if self._unread_body:
+            earned_seconds = byte_count / self.limits.settings.min_bytes_per_second
+            self.deadline = min(self.deadline + earned_seconds, self._compute_deadline(0))
+        else:
+            self.parser = httptools.HttpRequestParser(self)  # The old one still expects the body.
+            self.is_complete = True
+            self._notify_waiter()
 
     def _compute_deadline(self, byte_count: int) -> float:
         """Allow one stall, plus the time that `byte_count` bytes take at the minimum rate."""

@@ -5,6 +5,7 @@ journal/http-engine.md for why there is no framework in between.
 """
 
 import asyncio
+import ctypes
 import threading
 from collections.abc import Callable, Mapping
 from typing import Generic, TypeVar, cast
@@ -19,6 +20,10 @@ WRITE_CHUNK_BYTES = 256 * 1024
 
 ParserT = TypeVar("ParserT", httptools.HttpRequestParser, httptools.HttpResponseParser)
 
+_allocate_bytearray = ctypes.PYFUNCTYPE(ctypes.py_object, ctypes.c_char_p, ctypes.c_ssize_t)(
+    ("PyByteArray_FromStringAndSize", ctypes.pythonapi)
+)
+
 
 class MalformedHttpError(ConnectionError):
     """The peer's message is not HTTP, or exceeds a limit."""
@@ -31,6 +36,11 @@ def format_headers(headers: Mapping[str, str]) -> bytes:
 
 def format_head(start_line: str, headers: Mapping[str, str]) -> bytes:
     return b"%b\r\n%b\r\n" % (start_line.encode(), format_headers(headers))
+
+
+def allocate_buffer(byte_count: int) -> memoryview:
+    """Unlike `bytearray(byte_count)`, this does not fill the memory with zeros."""
+    return memoryview(_allocate_bytearray(None, byte_count))
 
 
 class _ReceiveBuffer(threading.local):
@@ -87,9 +97,7 @@ class HttpStream(asyncio.BufferedProtocol, Generic[ParserT]):
         while not self._chunks and not self.is_complete:
             self._check_input()
             await self._wait_for_event()
-        chunks, self._chunks, self._buffered_bytes = self._chunks, [], 0
-        self._resume_reading()
-        return chunks
+        return self._take_chunks()
 
     async def write_buffers(self, *buffers: Buffer) -> None:
         """Write `buffers`, and wait while the peer is behind."""
@@ -186,6 +194,11 @@ class HttpStream(asyncio.BufferedProtocol, Generic[ParserT]):
     def _check_head_size(self, byte_count: int) -> None:
         if byte_count > MAX_HEAD_BYTES:
             raise MalformedHttpError(f"the head exceeds {MAX_HEAD_BYTES} bytes")
+
+    def _take_chunks(self) -> list[bytes]:
+        chunks, self._chunks, self._buffered_bytes = self._chunks, [], 0
+        self._resume_reading()
+        return chunks
 
     def _check_input(self) -> None:
         if self.parse_error is not None:

@@ -7,7 +7,6 @@ announced first, so that the kernel can copy each fragment to its final position
 """
 
 import asyncio
-import ctypes
 import socket
 import struct
 from abc import ABC, abstractmethod
@@ -16,7 +15,7 @@ from collections.abc import Sequence
 from enum import IntEnum
 from typing import cast
 
-from roundledger.network.http_stream import receive_buffer
+from roundledger.network.http_stream import allocate_buffer, receive_buffer
 from roundledger.network.peer_handshake import Handshake
 from roundledger.network.settings import PeerSettings
 from roundledger.protocol.encoding import MEBIBYTE, Buffer
@@ -30,11 +29,6 @@ MAX_MESSAGE_BYTES = 2048 * MEBIBYTE
 _PINGS_PER_SILENCE_TIMEOUT = 8
 # A receiver that keeps up never pauses the sender, which would then occupy its event loop.
 _MAX_BYTES_PER_ITERATION = 8 * MEBIBYTE
-
-# Unlike `bytearray(size)`, this function of Python's C API does not fill the memory with zeros.
-_allocate_bytearray = ctypes.PYFUNCTYPE(ctypes.py_object, ctypes.c_char_p, ctypes.c_ssize_t)(
-    ("PyByteArray_FromStringAndSize", ctypes.pythonapi)
-)
 
 
 class FrameKind(IntEnum):
@@ -63,7 +57,7 @@ class _IncomingMessage:
 
     def view_free_space(self, max_bytes: int) -> memoryview:
         if not self.data:
-            self.data = memoryview(_allocate_bytearray(None, self.total_bytes))
+            self.data = allocate_buffer(self.total_bytes)
         return self.data[self.received_bytes : self.received_bytes + max_bytes]
 
 

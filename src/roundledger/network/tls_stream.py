@@ -19,8 +19,8 @@ from roundledger.network.scheduler import FairScheduler
 from roundledger.protocol.encoding import Buffer
 
 RECORD_BYTES = 16 * 1024
-# With room for the framing, and for a request head in a record of its own.
-_MIN_READ_BYTES = RECORD_BYTES + 1024
+# Room for the framing of the records of one read, and for a request head in a record of its own.
+_FRAMING_BYTES = 1024
 # Reading pauses at this much input for a handshake. An ordinary ClientHello has less.
 _MAX_HELLO_BYTES = 4096
 
@@ -89,11 +89,10 @@ class TlsStream(asyncio.BufferedProtocol, asyncio.Transport):
 
     def get_buffer(self, sizehint: int) -> memoryview:
         if self._protocol is None:
-            return receive_buffer.view[:_MIN_READ_BYTES]
+            return receive_buffer.view[: RECORD_BYTES + _FRAMING_BYTES]
         if isinstance(self._protocol, HttpStream):
-            return receive_buffer.view[
-                : max(len(self._protocol.get_buffer(sizehint)), _MIN_READ_BYTES)
-            ]
+            plaintext_bytes = max(len(self._protocol.get_buffer(sizehint)), RECORD_BYTES)
+            return receive_buffer.view[: plaintext_bytes + _FRAMING_BYTES]
         return receive_buffer.view
 
     def buffer_updated(self, nbytes: int) -> None:

@@ -96,7 +96,10 @@ class _MemberQueue:
 
     def _is_batch_due(self) -> bool:
         is_overlapping = self._batch_count >= 2
-        return len(self.writes) > is_overlapping * self._stripe.batch_count * MIN_OVERLAPPING_BATCH_FRACTION
+        return (
+            len(self.writes)
+            > is_overlapping * self._stripe.batch_count * MIN_OVERLAPPING_BATCH_FRACTION
+        )
 
     async def _send_batch(self) -> bool:
         stripe = self._stripe
