@@ -1,10 +1,13 @@
 """Tasks, timeouts and the clock, for the asyncio code of nodes and clients alike."""
 
 import asyncio
-from collections.abc import Coroutine, Iterable
+from collections.abc import Callable, Coroutine, Iterable
 from contextlib import suppress
 from types import TracebackType
 from typing import Any, Self, TypeVar
+
+# Hashing fewer bytes takes less time than a switch to a thread.
+MAX_INLINE_BYTES = 512 * 1024
 
 T = TypeVar("T")
 
@@ -56,6 +59,11 @@ async def run_concurrently(coroutines: Iterable[Coroutine[Any, Any, T]]) -> list
     async with TaskScope() as scope:
         tasks = [scope.create_task(coroutine) for coroutine in pending]
         return [await task for task in tasks]
+
+
+async def compute_by_size(byte_count: int, compute: Callable[[], T]) -> T:
+    """Run `compute`, which processes `byte_count` bytes, on a thread unless it is brief."""
+    return compute() if byte_count <= MAX_INLINE_BYTES else await asyncio.to_thread(compute)
 
 
 async def wait_for_event(event: asyncio.Event, timeout_ms: int) -> None:

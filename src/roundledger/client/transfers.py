@@ -1,15 +1,14 @@
 """Parallel, resumable, verified downloads of immutable objects from the aggregators."""
 
 import asyncio
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
-from typing import TypeVar
 
 from msgspec import structs
 
 from roundledger.client.session import Session
-from roundledger.concurrency import run_concurrently
+from roundledger.concurrency import compute_by_size, run_concurrently
 from roundledger.protocol.api import stripes
 from roundledger.protocol.api.stripes import ByteRange, ObjectRead
 from roundledger.protocol.digests import Digest, hash_object
@@ -27,10 +26,6 @@ MIN_SNAPSHOT_RANGE_BYTES = 16 * 1024
 MIN_SNAPSHOT_RANGE_COUNT = 32
 MAX_PARALLEL_RANGES_PER_OBJECT = 3
 MAX_PARALLEL_REQUESTS = 8
-# Hashing fewer bytes takes less time than a switch to a thread.
-MAX_INLINE_BYTES = 512 * 1024
-
-T = TypeVar("T")
 
 
 @dataclass
@@ -144,11 +139,6 @@ class Downloader:
         worker_count = min(MAX_PARALLEL_RANGES_PER_OBJECT, len(missing_offsets))
         await run_concurrently(map(fetch_ranges, range(worker_count)))
         return await compute_by_size(download.total_bytes, download.assemble_ranges)
-
-
-async def compute_by_size(byte_count: int, compute: Callable[[], T]) -> T:
-    """Run `compute`, which processes `byte_count` bytes, on a thread unless it is brief."""
-    return compute() if byte_count <= MAX_INLINE_BYTES else await asyncio.to_thread(compute)
 
 
 def _verify_length(expected_bytes: int, reply: ByteRange) -> None:

@@ -15,8 +15,8 @@ from weakref import WeakKeyDictionary
 
 from roundledger.client.lineage import DeltaStep, Lineage, Version
 from roundledger.client.reader import Reader
-from roundledger.client.transfers import Download, Downloader, compute_by_size
-from roundledger.concurrency import run_concurrently
+from roundledger.client.transfers import Download, Downloader
+from roundledger.concurrency import compute_by_size, run_concurrently
 from roundledger.protocol.digests import Digest, hash_object
 from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.errors import VerificationError

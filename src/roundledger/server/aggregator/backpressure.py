@@ -12,7 +12,7 @@ from roundledger.protocol.rpc import caller_address
 from roundledger.server.waiting import ChangeNotifier
 
 MAX_BACKLOG_BYTES_PER_STRIPE = 32 * MEBIBYTE
-# A quorum write takes about ten iterations of the event loops, so iterations have to be short.
+# Waiting uploads resume at this pace, so that the backlog reflects them before it overflows.
 UPLOADS_PER_ITERATION = 32
 # A group that stores nothing must still answer its uploads, and witness their headers.
 MAX_DELAY_MS = 100
@@ -28,6 +28,7 @@ class WriteBacklog:
         self._byte_count = 0
         self._max_bytes = stripe_count * MAX_BACKLOG_BYTES_PER_STRIPE
         self._changes = ChangeNotifier()
+        self._waiting_count = 0
         self._permits = asyncio.Semaphore(UPLOADS_PER_ITERATION)
         # Waiting uploads are unauthenticated, so one address must not fill the queue of `_permits`.
         self._address_permits: WeakValueDictionary[str, asyncio.Semaphore] = WeakValueDictionary()
@@ -41,12 +42,18 @@ class WriteBacklog:
 
     async def wait_for_capacity(self) -> None:
         """Return when the body of one more upload should be read."""
+        if not self._waiting_count and self._has_capacity():
+            return
         address_permits = self._address_permits.setdefault(
             caller_address.get(), asyncio.Semaphore(UPLOADS_PER_ITERATION)
         )
-        async with address_permits, self._permits:
-            await self._changes.wait_until(self._has_capacity, MAX_DELAY_MS)
-            await asyncio.sleep(0)
+        self._waiting_count += 1
+        try:
+            async with address_permits, self._permits:
+                await self._changes.wait_until(self._has_capacity, MAX_DELAY_MS)
+                await asyncio.sleep(0)
+        finally:
+            self._waiting_count -= 1
 
     def _has_capacity(self) -> bool:
         return self._byte_count < self._max_bytes

@@ -42,8 +42,13 @@ class PendingUpdate:
     report_key: object = None
     # Whether the header has stopped being admissible.
     is_resolved: bool = False
-    # Notified when a quorum write is decided, and at the resolution.
-    changes: ChangeNotifier = field(default_factory=ChangeNotifier)
+    # Notified when a quorum write is decided.
+    write_changes: ChangeNotifier = field(default_factory=ChangeNotifier)
+    # Notified when a quorum write fails, and at the resolution.
+    outcome_changes: ChangeNotifier = field(default_factory=ChangeNotifier)
+
+    def has_outcome(self) -> bool:
+        return self.is_resolved or not (self.is_durable or self.write_count)
 
 
 class PendingUpdates:
@@ -85,12 +90,17 @@ class PendingUpdates:
             pending.log_index = log_index
         return pending
 
-    async def replicate(self, pending: PendingUpdate, update: RelayedUpdate) -> None:
-        """Return once `pending` is durable or its write has failed. Retries share one write."""
+    async def replicate(self, pending: PendingUpdate, update: RelayedUpdate, wait_ms: int) -> None:
+        """Return once `pending` is durable or its write has failed. Retries share one write.
+
+        Within `wait_ms`, a durable update also waits for its resolution.
+        """
         if not (pending.is_durable or pending.write_count):
             self._start_write(pending, update)
+        if wait_ms:
+            await pending.outcome_changes.wait_until(pending.has_outcome, wait_ms)
         while pending.write_count and not pending.is_durable:
-            await pending.changes.wait_for_change()
+            await pending.write_changes.wait_for_change()
 
     async def store_updates(self, request: RelayRequest) -> RelayReply:
         """Write verified updates to this disk, whether this node or a peer received them."""
@@ -142,7 +152,7 @@ class PendingUpdates:
         self._unjudged.pop(key, None)
         pending = self.updates.pop(key)
         pending.is_resolved = True
-        pending.changes.notify()
+        pending.outcome_changes.notify()
 
     def _observe_entry(self, outcome: Outcome) -> None:
         state = self._stripe.ledger.state
@@ -200,13 +210,15 @@ class PendingUpdates:
         else:
             pending.query_count -= 1
         self._backlog.remove_bytes(byte_count)
-        pending.changes.notify()
+        pending.write_changes.notify()
         if is_durable:
             pending.is_durable = True
             self._reportable.notify()
+        else:
+            pending.outcome_changes.notify()
 
 
 async def _wait_for_writes(entries: Iterable[PendingUpdate]) -> None:
     for pending in entries:
         while pending.write_count or pending.query_count:
-            await pending.changes.wait_for_change()
+            await pending.write_changes.wait_for_change()

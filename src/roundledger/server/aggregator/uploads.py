@@ -1,7 +1,9 @@
 """Answers the upload of one stripe of an update."""
 
 import asyncio
+from functools import partial
 
+from roundledger.concurrency import compute_by_size
 from roundledger.ledger.admission import Admission, judge_header
 from roundledger.protocol.api.common import MAX_WAIT_MS
 from roundledger.protocol.api.stripes import ContributionStatus, StripeUpload, UploadReply
@@ -22,9 +24,6 @@ from roundledger.server.aggregator.relay import RelayedUpdate
 from roundledger.server.aggregator.round_store import compute_record_checksum
 from roundledger.server.aggregator.stripe import Stripe
 from roundledger.server.aggregator.witness import HeaderWitness
-
-# A smaller payload is verified on the event loop, which costs less than the switch to a thread.
-MIN_THREAD_PAYLOAD_BYTES = 256 * 1024
 
 # A node that is behind the ledger can reach these wrongly.
 _PROVISIONAL_ADMISSIONS = (Admission.ROUND_NOT_OPEN, Admission.STALE_BASE, Admission.NOT_ELIGIBLE)
@@ -88,10 +87,7 @@ class UploadHandler:
     async def _process_upload(self, upload: StripeUpload) -> ContributionStatus:
         header, ledger = upload.header.body, self._ledger
         await ledger.require_current(upload.min_log_index)
-        if len(upload.payload) < MIN_THREAD_PAYLOAD_BYTES:
-            update = self._verify_payload(upload)
-        else:
-            update = await asyncio.to_thread(self._verify_payload, upload)
+        update = await compute_by_size(len(upload.payload), partial(self._verify_payload, upload))
         admission = judge_header(ledger.state, header)
         if admission in _PROVISIONAL_ADMISSIONS:
             await ledger.synchronize()
@@ -108,9 +104,7 @@ class UploadHandler:
         pending = self._pending.register(update.header, self._ledger.state.log_index)
         if pending is None:
             return Admission.EQUIVOCATION
-        await self._pending.replicate(pending, update)
-        if pending.is_durable and wait_ms:
-            await pending.changes.wait_until(lambda: pending.is_resolved, wait_ms)
+        await self._pending.replicate(pending, update, wait_ms)
         admission = judge_header(self._ledger.state, update.header.body)
         # A resolved header is admissible again only if a rollback has reopened its round.
         if admission is Admission.ADMISSIBLE and (not pending.is_durable or pending.is_resolved):
