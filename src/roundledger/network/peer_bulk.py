@@ -5,8 +5,10 @@ The peer sees ordinary connections. See journal/upload-path.md.
 """
 
 import asyncio
+import os
 import socket
 import ssl
+import struct
 import time
 from collections import deque
 from collections.abc import Callable, Sequence
@@ -32,6 +34,8 @@ MAX_CONNECTIONS_PER_PEER = 4
 _MAX_UNSENT_BYTES = FRAGMENT_BYTES
 _MAX_BUFFERS_PER_SEND = 256
 _MIN_TIMEOUT_SECONDS = 0.001
+_MAX_BYTES_PER_TLS_WRITE = MEBIBYTE
+_TIMEVAL = struct.Struct("ll")
 _CALL_ID = 1
 
 
@@ -52,16 +56,20 @@ class BulkConnection:
         self._socket: socket.socket | None = None
         self._is_aborted = False
         self._last_send_time = 0.0
+        self._unparsed = b""
 
     def exchange(self, message: Sequence[Buffer], timeout_ms: int) -> tuple[int, bytes]:
         """Return the kind and the bytes of the answer, or raise `OSError`."""
-        connection = self._socket or self._connect()
         message_bytes = sum(map(len, message))
         kinds = FrameKind.ANNOUNCE, FrameKind.REQUEST
         headers = [FRAME_HEADER.pack(message_bytes, _CALL_ID, kind) for kind in kinds]
-        connection.settimeout(timeout_ms / 1000)
-        self._send_buffers(connection, *headers, *message)
-        return self._receive_message(connection, timeout_ms)
+        try:
+            connection = self._socket or self._connect()
+            _set_timeout(connection, socket.SO_SNDTIMEO, timeout_ms / 1000)
+            self._send_buffers(connection, *headers, *message)
+            return self._receive_message(connection, timeout_ms)
+        except (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError):
+            raise TimeoutError("timed out") from None
 
     def is_expired(self) -> bool:
         """An idle connection sends no pings, so the peer closes it at its silence timeout."""
@@ -90,6 +98,10 @@ class BulkConnection:
             raise ConnectionAbortedError("the call was aborted")
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _MAX_UNSENT_BYTES)
+        # With its own timeout, Python polls, and takes the interpreter lock whenever the kernel's
+        # buffer is full. With none, it ignores the kernel's timeouts on a TLS socket.
+        connection.setblocking(False)
+        os.set_blocking(connection.fileno(), True)
         message: bytes | None = self._handshake.build_hello()
         while message is not None:
             header = FRAME_HEADER.pack(len(message), 0, FrameKind.HANDSHAKE)
@@ -102,7 +114,7 @@ class BulkConnection:
         unsent = deque(memoryview(buffer) for buffer in buffers if buffer)
         while unsent:
             if isinstance(connection, ssl.SSLSocket):  # It has no `sendmsg`.
-                connection.sendall(b"".join(take_bytes(unsent, _MAX_UNSENT_BYTES)))
+                connection.sendall(b"".join(take_bytes(unsent, _MAX_BYTES_PER_TLS_WRITE)))
             else:
                 take_bytes(unsent, connection.sendmsg(islice(unsent, _MAX_BUFFERS_PER_SEND)))
         self._last_send_time = time.monotonic()
@@ -111,24 +123,28 @@ class BulkConnection:
         """Return the next message, which must be small. Pings do not count as progress."""
         deadline = time.monotonic() + timeout_ms / 1000
         while True:
-            header = _receive_bytes(connection, FRAME_HEADER.size, deadline)
+            header = self._receive_bytes(connection, FRAME_HEADER.size, deadline)
             size, _, kind = FRAME_HEADER.unpack(header)
             if size > SMALL_MESSAGE_BYTES:
                 raise ConnectionError(f"an answer of {size} bytes exceeds {SMALL_MESSAGE_BYTES}")
             if kind != FrameKind.PING:
-                return kind, _receive_bytes(connection, size, deadline)
+                return kind, self._receive_bytes(connection, size, deadline)
             self._send_buffers(connection, header)
 
+    def _receive_bytes(self, connection: socket.socket, size: int, deadline: float) -> bytes:
+        while len(self._unparsed) < size:
+            _set_timeout(connection, socket.SO_RCVTIMEO, deadline - time.monotonic())
+            if not (part := connection.recv(SMALL_MESSAGE_BYTES)):
+                raise ConnectionResetError("the connection was closed")
+            self._unparsed += part
+        data, self._unparsed = self._unparsed[:size], self._unparsed[size:]
+        return data
 
-def _receive_bytes(connection: socket.socket, size: int, deadline: float) -> bytes:
-    data = b""
-    while len(data) < size:
-        # Bytes that arrived during a pause of this process still count after the deadline.
-        connection.settimeout(max(deadline - time.monotonic(), _MIN_TIMEOUT_SECONDS))
-        if not (part := connection.recv(size - len(data))):
-            raise ConnectionResetError("the connection was closed")
-        data += part
-    return data
+
+def _set_timeout(connection: socket.socket, option: int, timeout_seconds: float) -> None:
+    # Bytes that arrived during a pause of this process still count after a deadline.
+    microseconds = int(1e6 * max(timeout_seconds, _MIN_TIMEOUT_SECONDS))
+    connection.setsockopt(socket.SOL_SOCKET, option, _TIMEVAL.pack(*divmod(microseconds, 10**6)))
 
 
 class BulkPool:
