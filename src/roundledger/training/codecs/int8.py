@@ -6,6 +6,7 @@ import numpy as np
 
 from roundledger.protocol.recipe import CHUNK_PARAMETERS
 from roundledger.training.codecs.base import (
+    BLOCK_PARAMETERS,
     MAX_MAGNITUDE,
     SCALE_BYTES,
     Accumulator,
@@ -25,7 +26,7 @@ MAX_CODE = 127
 MAX_SCALE = -(-MAX_MAGNITUDE // MAX_CODE)
 RECORD_BYTES = SCALE_BYTES + CHUNK_PARAMETERS
 # After each kernel call, a worker thread takes the interpreter lock from the event loop.
-PAYLOADS_PER_CALL = 16
+PAYLOADS_PER_CALL = 64
 
 
 class Int8Codec(Codec):
@@ -46,9 +47,8 @@ class Int8Codec(Codec):
         return _find_defect(payload, squared_cap)
 
     def _accumulate(self, payloads: list[ByteArray], totals: Accumulator, sign: int) -> None:
-        for parameter_slice, byte_slice in self.iterate_blocks(len(totals)):
-            for group, count in group_payloads([payload[byte_slice] for payload in payloads]):
-                _accumulate_group(group, count, totals[parameter_slice], sign)
+        for group, count in group_payloads(payloads):
+            _accumulate_group(group, count, totals, sign)
 
 
 def group_payloads(payloads: list[ByteArray]) -> Iterator[tuple[tuple[ByteArray, ...], int]]:
@@ -124,8 +124,13 @@ def _find_defect(payload: ByteArray, squared_cap: int) -> tuple[int, int]:
 def _accumulate_group(
     payloads: tuple[ByteArray, ...], payload_count: int, totals: Accumulator, sign: int
 ) -> None:
-    for index in range(payload_count):
-        accumulate_chunks(payloads[index], totals, sign)
+    for start in range(0, len(totals), BLOCK_PARAMETERS):
+        block, offset = (
+            totals[start : start + BLOCK_PARAMETERS],
+            start // CHUNK_PARAMETERS * RECORD_BYTES,
+        )
+        for index in range(payload_count):
+            accumulate_chunks(payloads[index][offset:], block, sign)
 
 
 @jit
