@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from itertools import chain, islice
 from typing import NamedTuple
+from weakref import WeakValueDictionary
 
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
@@ -103,7 +104,8 @@ class RoundStore:
         self._recent_payloads: dict[Digest, Buffer] = {}
         # By round number: the objects that `store` has yet to make durable.
         self.unwritten_counts: Counter[int] = Counter()
-        self._write_lock = asyncio.Lock()
+        # By round number. Retiring a final round must not delay the writes of the open one.
+        self._write_locks: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
         self._group_commit = Batcher(self._write_batch)
 
     async def recover(self) -> list[SignedHeader]:
@@ -172,7 +174,7 @@ class RoundStore:
         try:
             objects = await asyncio.to_thread(self._read_extents, file.segment.name, extents)
         except MissingFileError:
-            async with self._write_lock:
+            async with self._get_write_lock(round_number):
                 if self._files.get(round_number) is file:  # Otherwise `retire` removed it.
                     self._files.pop(round_number).segment.close()
                     self._on_damage(round_number)
@@ -206,7 +208,7 @@ class RoundStore:
     async def retire(self, round_number: int, new_name: str | None = None) -> None:
         """Rename a final round's segment to `new_name`, or delete it."""
         name = self._format_name(round_number)
-        async with self._write_lock:
+        async with self._get_write_lock(round_number):
             try:
                 if new_name:
                     await asyncio.to_thread(self._disk.rename_file, name, new_name)
@@ -216,6 +218,9 @@ class RoundStore:
                 self._close_file(round_number)
                 raise
             self._close_file(round_number)
+
+    def _get_write_lock(self, round_number: int) -> asyncio.Lock:
+        return self._write_locks.setdefault(round_number, asyncio.Lock())
 
     def _format_name(self, round_number: int) -> str:
         return f"{self._directory}/{round_number:010}.uploads"
@@ -253,9 +258,9 @@ class RoundStore:
         objects_by_round: dict[int, list[StoredObject]] = {}
         for stored in chain.from_iterable(batch):
             objects_by_round.setdefault(stored.round_number, []).append(stored)
-        async with self._write_lock:
-            with convert_storage_errors():
-                for round_number, objects in objects_by_round.items():
+        for round_number, objects in objects_by_round.items():
+            async with self._get_write_lock(round_number):
+                with convert_storage_errors():
                     await self._write_objects(round_number, objects)
 
     async def _write_objects(self, round_number: int, objects: list[StoredObject]) -> None:
