@@ -90,17 +90,17 @@ class RoundStore:
         self,
         disk: Disk,
         directory: str,
-        max_recent_count: int,
+        get_max_recent_count: Callable[[], int],
         changes: ChangeSignal,
         on_damage: Callable[[int], None],
     ) -> None:
         self._disk = disk
         self._directory = directory
-        self._max_recent_count = max_recent_count
+        self._get_max_recent_count = get_max_recent_count
         self._changes = changes
         self._on_damage = on_damage
         self._files: dict[int, _RoundFile] = {}
-        # Payloads that were just written, so that the running sum need not read them back.
+        # Payloads that were just written, so that sums and screens need not read them back.
         self._recent_payloads: dict[Digest, Buffer] = {}
         # By round number: the objects that `store` has yet to make durable.
         self.unwritten_counts: Counter[int] = Counter()
@@ -186,16 +186,15 @@ class RoundStore:
             raise DamagedRecordError(f"{file.segment.name} has damaged records")
         return intact
 
-    async def take_payloads(self, round_number: int, digests: Sequence[Digest]) -> list[Buffer]:
-        """Return payloads in any order, preferring and releasing those that are in memory."""
-        payloads: list[Buffer] = []
-        uncached = []
-        for digest in digests:
-            if (payload := self._recent_payloads.pop(digest, None)) is None:
-                uncached.append(digest)
-            else:
-                payloads.append(payload)
-        return [*payloads, *await self.read(round_number, uncached)]
+    async def load_payloads(
+        self, round_number: int, digests: Sequence[Digest], *, is_last_use: bool
+    ) -> list[Buffer]:
+        """Like `read`, but prefer the payloads in memory, which their last use releases."""
+        recent = self._recent_payloads
+        cached = [recent.pop(key, None) if is_last_use else recent.get(key) for key in digests]
+        uncached = [key for key, data in zip(digests, cached, strict=True) if data is None]
+        stored = iter(await self.read(round_number, uncached))
+        return [data or next(stored) for data in cached]
 
     def discard(self, round_number: int, digests: Iterable[Digest]) -> None:
         """Treat objects as missing, so that repair appends new copies of them."""
@@ -275,7 +274,7 @@ class RoundStore:
             file.add_record(identity, Extent(offset, len(data)))
             if not isinstance(identity, bytes):
                 self._recent_payloads[identity.body.update_digest] = data
-        excess_count = max(0, len(self._recent_payloads) - self._max_recent_count)
+        excess_count = max(0, len(self._recent_payloads) - self._get_max_recent_count())
         for digest in list(islice(self._recent_payloads, excess_count)):
             del self._recent_payloads[digest]
 

@@ -53,7 +53,11 @@ class RunningSum:
         return self._sum
 
     async def _add_updates(self, digests: Sequence[Digest]) -> None:
-        for batch in self._stripe.split_batches(digests):
-            payloads = await self._stripe.rounds.take_payloads(self.round_number, batch)
+        stripe, number = self._stripe, self.round_number
+        # The first member of the round's rotation needs every update again, for the screens.
+        is_screener = stripe.peers.rotate_members(number)[0] == stripe.peers.own_name
+        is_last_use = not (is_screener and stripe.count_cacheable_updates())
+        for batch in stripe.split_batches(digests):
+            payloads = await stripe.rounds.load_payloads(number, batch, is_last_use=is_last_use)
             await asyncio.to_thread(self._sum.add_payloads, payloads)
             self._digests.update(batch)

@@ -28,10 +28,12 @@ from roundledger.training.codecs import create_codec
 ItemT = TypeVar("ItemT")
 
 MAX_BATCH_COUNT = 1024
-MAX_RECENT_BATCH_COUNT = 4
+MIN_RECENT_BATCH_COUNT = 4
+# One round awaits its screens while the next arrives.
+CACHED_ROUND_COUNT = 2
 MAX_CACHED_OBJECT_COUNT = 32
-# `cache_bytes` is divided equally among the caches of states, of rebuilt weights and of deltas.
-CACHE_COUNT = 3
+# `cache_bytes` is divided equally among the caches of states, rebuilt weights, deltas and updates.
+CACHE_COUNT = 4
 # A low estimate of how fast one process serves deltas.
 DISTRIBUTED_BYTES_PER_MS = 60_000
 MAX_DISTRIBUTION_ROUND_FRACTION = 1 / 10
@@ -68,13 +70,14 @@ class Stripe:
         self.held_stripe_count = sum(
             context.node_index in group for group in manifest.stripe_groups
         )
+        self._cache_bytes = settings.cache_bytes // (CACHE_COUNT * self.held_stripe_count)
         self.peers = PeerGroup(context, index, settings.peer_timeout_ms)
         # Notified when the ledger or anything that this stripe holds has changed.
         self.changes = ChangeSignal()
         self.rounds = RoundStore(
             self.disk,
             f"{self.directory}/open",
-            MAX_RECENT_BATCH_COUNT * self.batch_count,
+            lambda: max(MIN_RECENT_BATCH_COUNT * self.batch_count, self.count_cacheable_updates()),
             self.changes,
             self.record_damage,
         )
@@ -91,8 +94,12 @@ class Stripe:
 
     def count_cacheable(self, object_bytes: int) -> int:
         """Return the capacity of one of this stripe's caches, which is at least one object."""
-        cache_bytes = self.settings.cache_bytes // (CACHE_COUNT * self.held_stripe_count)
-        return max(1, min(MAX_CACHED_OBJECT_COUNT, cache_bytes // object_bytes))
+        return max(1, min(MAX_CACHED_OBJECT_COUNT, self._cache_bytes // object_bytes))
+
+    def count_cacheable_updates(self) -> int:
+        """Return how many updates may stay in memory: those of whole rounds, or none."""
+        count = CACHED_ROUND_COUNT * len(self.ledger.state.active_hosts)
+        return count if count * self.payload_bytes <= self._cache_bytes else 0
 
     def estimate_distribution_ms(self) -> float:
         """Return for how much longer hosts wait for the latest delta. Bulk work yields to them."""
@@ -177,7 +184,7 @@ class Stripe:
 
     async def iterate_payloads(
         self, commit: StripeCommit
-    ) -> AsyncIterator[tuple[Sequence[int], list[memoryview]]]:
+    ) -> AsyncIterator[tuple[Sequence[int], Sequence[Buffer]]]:
         """Yield a committed round's payloads in batches, with their indexes in order of host.
 
         An upload segment is read in file order, which takes one system call per batch.
@@ -189,7 +196,12 @@ class Stripe:
                 extents = self.rounds.get_extents(commit.round_number, digests)
                 for indexes in self.split_batches(sorted(unread_indexes, key=extents.__getitem__)):
                     batch = [digests[index] for index in indexes]
-                    yield indexes, await self.rounds.read(commit.round_number, batch)
+                    yield (
+                        indexes,
+                        await self.rounds.load_payloads(
+                            commit.round_number, batch, is_last_use=True
+                        ),
+                    )
                     for index in indexes:
                         del unread_indexes[index]
         # The round is final, or became final during the loop above.
