@@ -8,16 +8,17 @@ import asyncio
 import re
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass, field
-from itertools import chain, islice
+from functools import partial
+from itertools import islice
 from typing import NamedTuple
 from weakref import WeakValueDictionary
 
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Buffer, Record, decode, encode
+from roundledger.protocol.replies import UnavailableError
+from roundledger.server.aggregator.group_commit import GroupCommit
 from roundledger.server.aggregator.tasks import ChangeSignal, convert_storage_errors
-from roundledger.server.waiting import Batcher
 from roundledger.storage.disk import DamagedRecordError, Disk, MissingFileError, StorageError
 from roundledger.storage.framing import HEADER_BYTES, compute_checksum
 from roundledger.storage.segment import SegmentFile
@@ -48,15 +49,19 @@ class StoredObject(NamedTuple):
     checksum: bytes | None = None
 
 
-@dataclass
 class _RoundFile:
-    segment: SegmentFile
-    # By update digest or delta digest. It lists durable records only.
-    extents: dict[Digest, Extent] = field(default_factory=dict)
-    # By base digest: the update digests in the order of their records.
-    arrivals: dict[Digest, list[Digest]] = field(default_factory=dict)
-    # A seal whose updates are known to be in `extents`.
-    held_seal_index: int | None = None
+    def __init__(
+        self, segment: SegmentFile, on_stored: Callable[[list[StoredObject]], None]
+    ) -> None:
+        self.segment = segment
+        self.writer = GroupCommit(partial(_append_objects, segment), self._add_objects)
+        # By update digest or delta digest. It lists durable records only.
+        self.extents: dict[Digest, Extent] = {}
+        # By base digest: the update digests in the order of their arrival.
+        self.arrivals: dict[Digest, list[Digest]] = {}
+        # A seal whose updates are known to be in `extents`.
+        self.held_seal_index: int | None = None
+        self._on_stored = on_stored
 
     def add_record(self, identity: SignedHeader | Digest, extent: Extent) -> None:
         if isinstance(identity, bytes):
@@ -65,6 +70,11 @@ class _RoundFile:
             header = identity.body
             self.extents[header.update_digest] = extent
             self.arrivals.setdefault(header.slot.base_digest, []).append(header.update_digest)
+
+    def _add_objects(self, objects: list[StoredObject], offsets: list[int]) -> None:
+        for stored, offset in zip(objects, offsets, strict=True):
+            self.add_record(stored.identity, Extent(offset, len(stored.data)))
+        self._on_stored(objects)
 
 
 def _build_record(identity: SignedHeader | Digest, data: Buffer) -> tuple[bytes, Buffer]:
@@ -104,9 +114,8 @@ class RoundStore:
         self._recent_payloads: dict[Digest, Buffer] = {}
         # By round number: the objects that `store` has yet to make durable.
         self.unwritten_counts: Counter[int] = Counter()
-        # By round number. Retiring a final round must not delay the writes of the open one.
+        # By round number. While one is held, no write to that round's segment starts.
         self._write_locks: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
-        self._group_commit = Batcher(self._write_batch)
 
     async def recover(self) -> list[SignedHeader]:
         """Index the segments on the disk, and return the headers of their updates."""
@@ -119,8 +128,9 @@ class RoundStore:
         return headers
 
     async def run(self) -> None:
+        """Close the segments when cancelled."""
         try:
-            await self._group_commit.run()
+            await asyncio.Event().wait()
         finally:
             self._close_files()
 
@@ -162,7 +172,13 @@ class RoundStore:
         round_numbers = Counter(stored.round_number for stored in objects)
         self.unwritten_counts += round_numbers
         try:
-            await self._group_commit.submit_item(objects)
+            with convert_storage_errors():
+                for number in round_numbers:
+                    selected = [stored for stored in objects if stored.round_number == number]
+                    await self._write_objects(number, selected)
+        except UnavailableError:
+            self._changes.notify()
+            raise
         finally:
             self.unwritten_counts -= round_numbers
 
@@ -175,6 +191,7 @@ class RoundStore:
             objects = await asyncio.to_thread(self._read_extents, file.segment.name, extents)
         except MissingFileError:
             async with self._get_write_lock(round_number):
+                await file.writer.wait_until_idle()
                 if self._files.get(round_number) is file:  # Otherwise `retire` removed it.
                     self._files.pop(round_number).segment.close()
                     self._on_damage(round_number)
@@ -185,6 +202,9 @@ class RoundStore:
             self.discard(round_number, [digest for digest, data in pairs if data is None])
             raise DamagedRecordError(f"{file.segment.name} has damaged records")
         return intact
+
+    def is_cached(self, digest: Digest) -> bool:
+        return digest in self._recent_payloads
 
     async def load_payloads(
         self, round_number: int, digests: Sequence[Digest], *, is_last_use: bool
@@ -208,6 +228,8 @@ class RoundStore:
         """Rename a final round's segment to `new_name`, or delete it."""
         name = self._format_name(round_number)
         async with self._get_write_lock(round_number):
+            if file := self._files.get(round_number):
+                await file.writer.wait_until_idle()
             try:
                 if new_name:
                     await asyncio.to_thread(self._disk.rename_file, name, new_name)
@@ -235,7 +257,9 @@ class RoundStore:
     def _open_file(self, round_number: int, headers: list[SignedHeader]) -> _RoundFile:
         """Open or create a segment, and add the headers that it holds to `headers`."""
         name = self._format_name(round_number)
-        file = _RoundFile(SegmentFile(self._disk, name, create=True, is_cached=False))
+        file = _RoundFile(
+            SegmentFile(self._disk, name, create=True, is_cached=False), self._cache_payloads
+        )
         try:
             for record in file.segment.recover() if file.segment.get_size() else ():
                 if (data := record.payload) is not None:
@@ -253,25 +277,19 @@ class RoundStore:
         with SegmentFile(self._disk, name, is_cached=False) as segment:
             return read_extents(segment, extents)
 
-    async def _write_batch(self, batch: list[list[StoredObject]]) -> None:
-        objects_by_round: dict[int, list[StoredObject]] = {}
-        for stored in chain.from_iterable(batch):
-            objects_by_round.setdefault(stored.round_number, []).append(stored)
-        for round_number, objects in objects_by_round.items():
-            async with self._get_write_lock(round_number):
-                with convert_storage_errors():
-                    await self._write_objects(round_number, objects)
-
     async def _write_objects(self, round_number: int, objects: list[StoredObject]) -> None:
-        if round_number not in self._files:
-            self._files[round_number] = await asyncio.to_thread(self._open_file, round_number, [])
-        file = self._files[round_number]
-        try:
-            offsets = await asyncio.to_thread(_append_objects, file, objects)
-        finally:
-            self._changes.notify()
-        for (_, identity, data, _), offset in zip(objects, offsets, strict=True):
-            file.add_record(identity, Extent(offset, len(data)))
+        async with self._get_write_lock(round_number):
+            if round_number not in self._files:
+                self._files[round_number] = await asyncio.to_thread(
+                    self._open_file, round_number, []
+                )
+            completion = self._files[round_number].writer.submit_items(objects)
+        if error := await completion:
+            raise error
+
+    def _cache_payloads(self, objects: list[StoredObject]) -> None:
+        self._changes.notify()
+        for _, identity, data, _ in objects:
             if not isinstance(identity, bytes):
                 self._recent_payloads[identity.body.update_digest] = data
         excess_count = max(0, len(self._recent_payloads) - self._get_max_recent_count())
@@ -279,8 +297,8 @@ class RoundStore:
             del self._recent_payloads[digest]
 
 
-def _append_objects(file: _RoundFile, objects: Sequence[StoredObject]) -> list[int]:
+def _append_objects(segment: SegmentFile, objects: Sequence[StoredObject]) -> list[int]:
     records = [_build_record(stored.identity, stored.data) for stored in objects]
-    offsets = file.segment.append(records, [stored.checksum for stored in objects])
-    file.segment.sync()
+    offsets = segment.append(records, [stored.checksum for stored in objects])
+    segment.sync()
     return offsets
