@@ -28,7 +28,7 @@ from roundledger.training.codecs import create_codec
 ItemT = TypeVar("ItemT")
 
 MAX_BATCH_COUNT = 1024
-MIN_RECENT_BATCH_COUNT = 4
+MIN_RECENT_BATCH_COUNT = 8
 # One round awaits its screens while the next arrives.
 CACHED_ROUND_COUNT = 2
 MAX_CACHED_OBJECT_COUNT = 32
