@@ -1,7 +1,11 @@
 import asyncio
 
 from roundledger.protocol.rpc import caller_address
-from roundledger.server.aggregator.backpressure import UPLOADS_PER_ITERATION, WriteBacklog
+from roundledger.server.aggregator.backpressure import (
+    MAX_BACKLOG_BYTES_PER_STRIPE,
+    UPLOADS_PER_ITERATION,
+    WriteBacklog,
+)
 from tests.aggregator.cluster import run_simulated
 
 
@@ -14,5 +18,10 @@ async def test_an_upload_passes_the_queued_uploads_of_another_address():
         await backlog.wait_for_capacity()
         addresses.append(address)
 
-    await asyncio.gather(*map(admit_upload, ["busy"] * 1000 + ["other"]))
+    backlog.add_bytes(MAX_BACKLOG_BYTES_PER_STRIPE)
+    uploads = asyncio.gather(*map(admit_upload, ["busy"] * 1000 + ["other"]))
+    await asyncio.sleep(0)
+    assert not addresses
+    backlog.remove_bytes(MAX_BACKLOG_BYTES_PER_STRIPE)
+    await uploads
     assert addresses.index("other") <= 2 * UPLOADS_PER_ITERATION

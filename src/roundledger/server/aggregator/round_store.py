@@ -7,11 +7,11 @@ signed header. A segment spans rollbacks, so it can hold updates on several base
 import asyncio
 import re
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Sequence
+from contextlib import asynccontextmanager
 from functools import partial
 from itertools import islice
 from typing import NamedTuple
-from weakref import WeakValueDictionary
 
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
@@ -19,6 +19,7 @@ from roundledger.protocol.encoding import Buffer, Record, decode, encode
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.group_commit import GroupCommit
 from roundledger.server.aggregator.tasks import ChangeSignal, convert_storage_errors
+from roundledger.server.waiting import ChangeNotifier
 from roundledger.storage.disk import DamagedRecordError, Disk, MissingFileError, StorageError
 from roundledger.storage.framing import HEADER_BYTES, compute_checksum
 from roundledger.storage.segment import SegmentFile
@@ -114,8 +115,10 @@ class RoundStore:
         self._recent_payloads: dict[Digest, Buffer] = {}
         # By round number: the objects that `store` has yet to make durable.
         self.unwritten_counts: Counter[int] = Counter()
-        # By round number. While one is held, no write to that round's segment starts.
-        self._write_locks: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
+        # Rounds whose segments are being opened or closed. An `asyncio.Lock` would resume only
+        # one of the waiting writes per iteration of the event loop.
+        self._locked_rounds: set[int] = set()
+        self._lock_changes = ChangeNotifier()
 
     async def recover(self) -> list[SignedHeader]:
         """Index the segments on the disk, and return the headers of their updates."""
@@ -190,8 +193,7 @@ class RoundStore:
         try:
             objects = await asyncio.to_thread(self._read_extents, file.segment.name, extents)
         except MissingFileError:
-            async with self._get_write_lock(round_number):
-                await file.writer.wait_until_idle()
+            async with self._lock_round(round_number):
                 if self._files.get(round_number) is file:  # Otherwise `retire` removed it.
                     self._files.pop(round_number).segment.close()
                     self._on_damage(round_number)
@@ -227,9 +229,7 @@ class RoundStore:
     async def retire(self, round_number: int, new_name: str | None = None) -> None:
         """Rename a final round's segment to `new_name`, or delete it."""
         name = self._format_name(round_number)
-        async with self._get_write_lock(round_number):
-            if file := self._files.get(round_number):
-                await file.writer.wait_until_idle()
+        async with self._lock_round(round_number):
             try:
                 if new_name:
                     await asyncio.to_thread(self._disk.rename_file, name, new_name)
@@ -240,8 +240,21 @@ class RoundStore:
                 raise
             self._close_file(round_number)
 
-    def _get_write_lock(self, round_number: int) -> asyncio.Lock:
-        return self._write_locks.setdefault(round_number, asyncio.Lock())
+    async def _wait_until_unlocked(self, round_number: int) -> None:
+        await self._lock_changes.wait_until(lambda: round_number not in self._locked_rounds, None)
+
+    @asynccontextmanager
+    async def _lock_round(self, round_number: int) -> AsyncIterator[None]:
+        """Wait for the writes to a round's segment that have started, and delay all others."""
+        await self._wait_until_unlocked(round_number)
+        self._locked_rounds.add(round_number)
+        try:
+            if file := self._files.get(round_number):
+                await file.writer.wait_until_idle()
+            yield
+        finally:
+            self._locked_rounds.remove(round_number)
+            self._lock_changes.notify()
 
     def _format_name(self, round_number: int) -> str:
         return f"{self._directory}/{round_number:010}.uploads"
@@ -278,13 +291,12 @@ class RoundStore:
             return read_extents(segment, extents)
 
     async def _write_objects(self, round_number: int, objects: list[StoredObject]) -> None:
-        async with self._get_write_lock(round_number):
-            if round_number not in self._files:
-                self._files[round_number] = await asyncio.to_thread(
-                    self._open_file, round_number, []
-                )
-            completion = self._files[round_number].writer.submit_items(objects)
-        if error := await completion:
+        await self._wait_until_unlocked(round_number)
+        if (file := self._files.get(round_number)) is None:
+            async with self._lock_round(round_number):
+                file = await asyncio.to_thread(self._open_file, round_number, [])
+                self._files[round_number] = file
+        if error := await file.writer.submit_items(objects):
             raise error
 
     def _cache_payloads(self, objects: list[StoredObject]) -> None:
