@@ -3,6 +3,7 @@
 import asyncio
 import socket
 import threading
+from unittest.mock import patch
 
 import pytest
 import uvloop
@@ -91,6 +92,20 @@ def test_pings_do_not_extend_the_timeout(run_scenario):
             await fixture.call(HASH_BATCH, build_batch(is_gated=True), timeout_ms=800)
 
     run_scenario(scenario)
+
+
+def test_request_to_a_peer_that_stops_reading_times_out(run_scenario):
+    async def scenario(fixture):
+        await fixture.call(HASH_BATCH, build_batch(sizes=()))
+        multiplexed_connections = set(fixture.server.connections)
+        await fixture.call(HASH_BATCH, build_batch())
+        (connection,) = fixture.server.connections - multiplexed_connections
+        connection._transport.pause_reading()
+        with pytest.raises(UnavailableError, match="timeout_ms=300"):
+            await fixture.call(HASH_BATCH, build_batch([8_000_000] * 8), timeout_ms=300)
+
+    with patch.object(BulkConnection, "is_expired", return_value=False):
+        run_scenario(scenario)
 
 
 def test_kernel_holds_at_most_one_unsent_fragment(run_scenario, monkeypatch):

@@ -2,11 +2,13 @@
 
 import errno
 import os
+import random
 from unittest.mock import patch
 
 import pytest
 
 from roundledger.protocol.errors import ConfigurationError
+from roundledger.storage import direct_io
 from roundledger.storage.disk import FileDisk, MissingFileError, StorageError, lock_directory
 from tests.simulation.disk import MemoryDisk
 
@@ -26,6 +28,49 @@ def test_append_read_and_truncate(disk):
     file.close()
     with pytest.raises(StorageError):
         file.append([b"late"])
+
+
+def test_uncached_file_has_the_content_of_a_cached_one(disk):
+    block, large = direct_io.ALIGNMENT_BYTES, direct_io.MIN_TRANSFER_BYTES
+    staging, generator = direct_io.STAGING_BYTES, random.Random(0)
+    file, expected = disk.open_file("file", create=True, is_cached=False), b""
+    # The appends start and end on and off the boundaries of blocks and of the staging buffer.
+    shapes = [
+        [large],
+        [staging],
+        [1, large],
+        [block - 2],
+        [large, 1],
+        [7, 2 * staging],
+        [999] * 300,
+    ]
+    for sizes in shapes:
+        buffers = list(map(generator.randbytes, sizes))
+        file.append(buffers)
+        expected += b"".join(buffers)
+    assert disk.open_file("file").read(0, len(expected) + 1) == expected
+    for offset in 0, 1, block - 1, len(expected) - 5, len(expected), len(expected) + block:
+        for size in 9, large, staging, staging + 1, len(expected):
+            assert file.read(offset, size) == expected[offset : offset + size]
+    file.close()
+    with pytest.raises(StorageError):
+        file.read(0, large)
+
+
+def test_failed_uncached_append_leaves_no_part(tmp_path):
+    def write_until_full(descriptor, buffers, offset):
+        written_bytes = write_buffers(descriptor, buffers, offset)
+        if offset + written_bytes > direct_io.MIN_TRANSFER_BYTES:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        return written_bytes
+
+    write_buffers = os.pwritev
+    file = FileDisk(tmp_path).open_file("file", create=True, is_cached=False)
+    file.append([b"kept"])
+    with patch("os.pwritev", write_until_full), pytest.raises(StorageError, match="No space left"):
+        file.append([b"x" * direct_io.MIN_TRANSFER_BYTES])
+    file.append([b"!"])
+    assert (tmp_path / "file").read_bytes() == b"kept!"
 
 
 def test_rename_list_and_delete(disk):
