@@ -7,7 +7,7 @@ from types import TracebackType
 from typing import Any, Self, TypeVar
 
 # Hashing fewer bytes takes less time than a switch to a thread.
-MAX_INLINE_BYTES = 512 * 1024
+MAX_INLINE_BYTES = 256 * 1024
 
 T = TypeVar("T")
 
