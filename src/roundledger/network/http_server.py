@@ -83,10 +83,13 @@ class HttpServer:
             for connection in list(self._limits.connections):
                 connection.abort()
 
+    def count_connections(self) -> int:
+        return self._listener.share.used
+
     def collect_metrics(self) -> dict[str, float]:
         limits = self._limits
         return {
-            "roundledger_http_connections": self._listener.share.used,
+            "roundledger_http_connections": self.count_connections(),
             "roundledger_http_refused_connections_total": self._listener.refused_count,
             "roundledger_http_upload_bytes": limits.upload_share.used,
             "roundledger_http_download_bytes": limits.round_traffic.download_share.used

@@ -173,9 +173,7 @@ async def _serve_node(
 async def _track_connection_count(server: HttpServer) -> None:
     while True:
         await asyncio.sleep(1)
-        runtime.scale_garbage_collector(
-            int(server.collect_metrics()["roundledger_http_connections"])
-        )
+        runtime.scale_garbage_collector(server.count_connections())
 
 
 async def _run_until_signal(*coroutines: Coroutine[Any, Any, object]) -> None:
