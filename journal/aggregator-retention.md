@@ -71,3 +71,30 @@ and the blocks' digests existed only on its disks. Both are now archived too, an
 has them. A delta is verified against the ledger, and an index against its checksum and the commit.
 Deriving them from the blocks would need no new objects, but a download of the whole round, and for the
 delta an optimizer state that only a replay from round 1 gives.
+
+## Loss of a whole group under load
+
+That recovery had only been tested on an idle cluster whose rounds were all archived. With hosts, auditors and a
+real referee in the simulator, the run stopped for good in three ways.
+
+| Failure | Cause | Fix |
+|---|---|---|
+| The head was never rebuilt | A round is archived some time after it is final, and only non-final rounds were re-executed | Final rounds are too, once copying them has failed and the archive has no index of them |
+| Re-execution deadlocked | The newest round was repaired first. The referee held its permits while it waited for that round's base, which needed the older rounds | An aggregator asks only for the round after its checkpoint. The referee repairs with its own permits and cache, and does not wait for weights: another stripe may be a round behind |
+| Finality waited for an audit | A fake convicted its host, and a required audit was based on the abandoned round that held it. Nothing can recompute that delta | Deltas are archived at their commit |
+
+| Option | Verdict |
+|---|---|
+| Finality waits for the archive | Rejected: an outage of the archive would stop the run, and a run without one gains nothing. It alone would save a final fake. |
+| One timeout on all of the referee's downloads | Rejected by reasoning: repairs would queue behind each waiting audit for that long. |
+| Every member has every update re-executed | Each now starts with the hosts of its own rank, and copies the rest. |
+| Snapshots in the archive | Not built. Without them, recovery takes time in proportion to the whole run. |
+
+Real processes then ran 600 hosts and 400 readers on three replicas, with two stripes, two referees and the
+history checker, on 12 cores shared with other work. Each row is one run.
+
+| Run | Archive | From the wipe to the next commit | Due slots lost | Violations |
+|---|---|---|---|---|
+| A wipe at the finalization of round 4, and another 9 s later at a rollback of six rounds | SeaweedFS | 30 s | 4 of 8,731 | 0 |
+| `scenarios/group-loss.toml`: a wipe with nine rounds committed and three final | SeaweedFS | 25 s | 2 of 6,578 | 0 |
+| The same | None | 44 s | 9 of 6,578 | 0 |

@@ -48,6 +48,27 @@ Real replicas, aggregators and clients ran in the seeded simulator: five machine
 A round costs a host three requests: one poll, one delta read and one upload that waits for acceptance.
 A small model's delta has since been [attached to the poll's reply](round-control-path.md).
 
+## After a pause
+
+A paused volunteer reads, on waking, the reply that announced an earlier round. That had three effects:
+
+- Its next poll waited for that reply's remaining time. If the request was lost, the host missed the open round.
+- It started to execute the closed round. An execution cannot be interrupted, so it delayed the right one.
+- The pause counted as latency. Polls that end early give no samples, so nothing displaced that one.
+
+| Option | Verdict |
+|---|---|
+| Count the remaining time from when the reply was due | Built first. It fixed only the first effect. |
+| Poll again after any overdue reply | After an outage, that is one more request from every host. |
+| Poll again, and drop the sample, if the call's hedge timer is over 250 ms late | Chosen. Only a pause or a starved client does that. It repeats once, so a starved client still gets its duties. |
+
+A machine whose monotonic clock stops during suspension sees no late timer. Its poll ends when a keepalive probe
+is answered with a reset; that was not tried on such a machine.
+
+Reading the client found two more waits, each now with a test. An audit's download retried without limit after
+the ledger had withdrawn the audit, and held the lock that the host's own load needs. A host also finished an
+audit's interrupted snapshot before it applied the round's one delta.
+
 ## Limits
 
 - Two silent machines, and links slower than the hedge delay, defeated this first design. See

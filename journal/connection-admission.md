@@ -28,4 +28,5 @@ One process opened 1,000 loopback connections to another. Each variant ran three
 | Eight accepts per iteration | 46 to 55 us | 3.5 to 4.1 ms | 512 to 1,354 ms |
 | Eight handshakes per iteration | 54 to 76 us | 3.1 to 4.7 ms | 58 to 307 ms |
 
-The client's last handshake message is not paced, which probably explains the remaining delay.
+The client's last handshake message is not paced, which probably explains the remaining delay. These
+handshakes predate the [limit on the key exchange](outage-recovery.md), which made them ten times cheaper.

@@ -65,15 +65,36 @@ test crashed on the export's missing file of updates. That was a defect of the h
 now forces it. The demo failed on every schedule, because replay accepted a missing snapshot. Five
 clean runs cannot show a failure rate below 1%; that rests on the reading.
 
+## The lossy-network test
+
+A simulated test cannot fail by chance, but an unrelated commit can change its schedule. This one expected an
+exact lineage that 5 of 45 seeds did not give. Each step below was run on 100 seeds.
+
+| Cause | Whose | Now |
+|---|---|---|
+| The sleeper's upload was lost as its pause began | The test's | Both fates of that upload are forced |
+| The observer's own poll was lost, so the test resumed the sleeper late | The test's | It reads the replicas' states |
+| The sleeper waited out a deadline from before its pause | The client's | [Fixed](client-hedging.md#after-a-pause) |
+| Two of a host's three upload requests were lost, and it backed off (2 of 200 runs) | Intended | Only such a slot may be absent |
+| A message between nodes was lost, and hosts learned of a round 2 s into its 3 s (1 of 200 runs) | Not promised | The exact lineage is required with loss on the clients' links. With loss on all links, every accepted slot must be kept. |
+
+The three resulting cases passed on 100 seeds each.
+
+## Stalls of the test process
+
+Each socket test of `tests/network` was stopped for 5 s at a random instant. In two passes, the same four
+failed: a capped transfer and a large call that must outlast their timeouts, in each direction. Reading found
+three more whose windows are short: the request rate, slow clients and a drained response.
+
+Longer timeouts would lengthen those tests in proportion. They now run on `StallFreeLoop`, whose clock gains at
+most 20 ms between two readings, with unchanged limits and assertions. The cost is that they use asyncio's loop,
+because uvloop's timers cannot be given another clock. Three passes then had no failure. In a
+fourth, all four test processes ended at once without an error message, for a reason that was not found.
+
 ## What remains
 
-- A simulated test is a function of the code, so it cannot fail by chance, but an unrelated commit can
-  change its schedule. The lossy-network test of `tests/client/test_participant.py` expects an exact
-  lineage that 5 of 45 seeds do not give. Only its paused host differs; the other two lost none of their
-  720 slots. Twice its upload was lost just as the pause began, and twice the test resumed it too late for
-  a retry. Once its first poll after the pause was lost, and it waited out a deadline from before the pause.
-- Some socket tests have timeouts of 1 to 4 s as their subject. A stall of the test's process for that
-  long can fail them.
+- The bulk connection's threads use the kernel's timeouts, so a stall of about 6 s can fail the test of its
+  slow transfer.
 - Certificate serial numbers and handshake nonces in fuzzed inputs are fresh.
 
 ## Time

@@ -104,6 +104,8 @@ then computed, and lets another late request into the queue. Recovery still take
 3 s. With half a core per aggregator, neither the old code nor the variants without draining recovered, in
 one run each. Nothing sheds uploads that can no longer make their deadline, so servers need headroom.
 
+The 4 ms later turned out to be [the choice of a curve](outage-recovery.md).
+
 ## Following the operations page
 
 A script ran the blocks of `docs/operations.md` on five more machines. It differed from the page in that

@@ -142,9 +142,11 @@ async def test_lost_final_rounds_are_reexecuted_in_shares():
 
 
 @run_simulated
-async def test_a_lost_final_fake_is_sent_to_the_referee_once(caplog):
-    cluster = await Cluster(host_count=1, stripe_groups=((0,),)).start()
+async def test_a_lost_final_fake_is_reexecuted_once_and_awaits_an_old_disk(caplog):
+    cluster = await Cluster(host_count=1).start()
     await cluster.run_rounds(1, is_finalized=True)
+    await cluster.wait_for_history()
+    image = cluster.disks[0].copy_image()
     referee, requests = Service(lambda: cluster.state.position), []
 
     async def refuse_request(request):
@@ -153,12 +155,19 @@ async def test_a_lost_final_fake_is_sent_to_the_referee_once(caplog):
 
     referee.bind(REEXECUTE_STRIPE, refuse_request)
     cluster.network.attach("referee-0", referee)
-    cluster.crash_node(0)
-    cluster.disks[0].wipe()
-    cluster.start_node(0)
+    for index in cluster.indexes:
+        cluster.crash_node(index)
+        cluster.disks[index].wipe()
+        cluster.start_node(index)
     await asyncio.sleep(30)
-    assert len(requests) == 1
+    assert len(requests) == len(cluster.indexes)
     assert "the final update of host_index=0 is false" in caplog.text
+    cluster.crash_node(0)
+    cluster.disks[0].restore_image(image)
+    cluster.start_node(0)
+    await cluster.wait_for_history()
+    await cluster.run_rounds(1)
+    await cluster.check_all_rounds(1)
 
 
 @run_simulated
