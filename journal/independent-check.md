@@ -6,7 +6,7 @@ Most tests came from the author of the code under test. This check started again
 promises, the README and `docs/`, and was made by a model that had written none of the code. For each
 promise it asked what compares it with a record of the clients' requests and replies. It then read
 the ledger and the servers for ways to break one, and aimed new scenarios at them.
-[A second check](#the-second-check) repeated that on the final code.
+[A second](#the-second-check) and [a third check](#the-third-check) repeated that on later code.
 
 ## Promises and their checks
 
@@ -199,7 +199,7 @@ convicted later. That is the timed cheater of the threat model, but a fast host 
 can fake several slots of one round. One run of `substitutes` finalized seven fakes, and one of
 `collusion` finalized one. Both have such a substitute; their histories were clean and were not kept.
 
-The false reports were traced and left, because exempting them would loosen checks.
+The false reports were traced and left until the third check, because exempting them would loosen checks.
 
 | Seeds | Report | Why the system was right |
 |---|---|---|
@@ -209,3 +209,46 @@ The false reports were traced and left, because exempting them would loosen chec
 
 Still not checked against a history: the table of the first check, except that the archive now ran under
 load. Recovering a group that lost every disk was not part of these runs.
+
+## The third check
+
+The upload path, the coverage of substitutes, the judgement of challengers and reconnection changed
+after the second check. A third model that had written none of that code went through the design, the
+README and `docs/` again. It had seen the tables above, so it compared each promise with the checker's
+source instead of with them. These had no check, and each new one fires on a doctored history or ledger.
+
+| Promise | Check |
+|---|---|
+| Every read shows one lineage: also a participant, the pages of slots, the re-executed hosts, and the status's time and counts. The load test's readers now request those | `single-state`, `contribution-set`, `required-audits` |
+| A client never goes back to a lower index | `min-log-index` |
+| A second header convicts also when a node refuses it, as in a closed round | `offender-convicted` |
+| An audit names an accepted contribution, and goes to an enrolled auditor | `single-state`, `independent-auditor` |
+| Status says what finality waits for, and which order was the last | `progress`, `owner-order` |
+| Own and substituted slots are covered separately (new rule) | `required-audits` |
+| A second auditor checks a challenger that won by a fraud proof (new rule) | `required-audits` |
+| A re-execution convicts every challenger with a wrong result. The checker only allowed that before | `offender-convicted` |
+
+The checks of the two new rules were written from their documentation.
+
+### The false reports of the second check
+
+Six of its seven seeds still failed at commit 9f9a9da, and none does after these changes.
+
+| Report | Judgement | Change |
+|---|---|---|
+| `invalid` for an honest challenge | The checker was right. `invalid` promises that no retry can succeed, but a later rollback can restore the header's base, as seed 3020393 did | The replica answers `not_found`, and the checker compares that with the lineage |
+| A sample audit was not drawn | The checker kept one record per header | It keeps one per acceptance, and matches passes and tasks by `contribution_id`. A pass of the first acceptance no longer counts for the second |
+| Ledger time gained 1.1 s | The rule names the leader's monotonic clock, which the simulator steps and the clients' clock does not | The simulator's recorder adds 0.2 s to its clock for each step of the leader's. The tolerance is unchanged |
+
+### The systemd units
+
+The machines do not boot with systemd, so systemd 252 ran as process 1 of its own namespaces, on five
+1-core machines. The wheel was packed by a script, and its dependencies were copied in advance.
+
+| Step of `docs/operations.md` | Result |
+|---|---|
+| Installation and start | All 13 nodes active |
+| SIGKILL of one machine's units | Ready again after 5 s |
+| Power loss of all machines, then only systemd started | The enabled units were ready within 5 s, and rounds continued |
+| The upgrade as it was written | Three faults: pip skips a wheel with the installed version number, the pattern of step 2 matches the old wheel too, and `systemctl start 'roundledger@*'` matches no stopped unit |
+| The upgrade as it is written now, one machine at a time | 6 to 9 s per machine, with unchanged kernels. A volunteer's update was accepted in all 119 rounds |
