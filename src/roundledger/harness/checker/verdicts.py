@@ -51,8 +51,9 @@ class VerdictRules:
         disproved = {proof.party_index for proof in verdict.fraud_proofs}
         required = disproved & {header.executor_index}
         if result is None:
-            winners = {item.challenger_index for item in self._challenges[header]}
-            self._audits.unchecked_winners[header] = winners
+            # A challenger whose entry was rejected is no party, and may be the second auditor.
+            challengers = {item.challenger_index for item in self._challenges[header]}
+            self._audits.unchecked_winners[header] = challengers & effects.dispute_parties[header]
             return required | (disproved & reported)
 
         self._audits.unchecked_winners.pop(header, None)
