@@ -4,7 +4,8 @@ from collections import Counter
 
 import pytest
 
-from roundledger.server.replica.attached_deltas import MAX_PARAMETER_COUNT, AttachedDeltas
+from roundledger.protocol.api.participation import MAX_ATTACHED_PARAMETER_COUNT
+from roundledger.server.replica.attached_deltas import AttachedDeltas
 from roundledger.training.registry import build_recipe
 from tests.client.scenarios import (
     assert_final_lineage,
@@ -20,7 +21,7 @@ STRIPE_COUNT = 2
 DELTA_COUNT = (ROUND_COUNT - 1) * STRIPE_COUNT
 
 
-def count_deltas(parameter_count=MAX_PARAMETER_COUNT, blocked_aggregator_count=0):
+def count_deltas(parameter_count=MAX_ATTACHED_PARAMETER_COUNT, blocked_aggregator_count=0):
     """Return how many deltas one host received attached to its duties, and as downloads."""
     settings = {"parameter_count": parameter_count}
     recipe = build_recipe("synthetic", settings, TEST_TEXT, stripe_count=STRIPE_COUNT)
@@ -59,7 +60,7 @@ def test_each_small_delta_is_attached_once(blocked_aggregator_count):
 
 
 def test_large_deltas_are_downloaded():
-    assert count_deltas(parameter_count=MAX_PARAMETER_COUNT + 1) == (0, DELTA_COUNT)
+    assert count_deltas(parameter_count=MAX_ATTACHED_PARAMETER_COUNT + 1) == (0, DELTA_COUNT)
 
 
 def test_deltas_are_downloaded_if_no_aggregator_answers_the_replica():

@@ -15,6 +15,8 @@ from roundledger.protocol.replies import Assignment
 from roundledger.protocol.rpc import Endpoint, NodeRole, Route
 from roundledger.protocol.signatures import Signed, Statement
 
+# The deltas of a model up to this size travel with duties, at about one byte per parameter.
+MAX_ATTACHED_PARAMETER_COUNT = 128 * 1024
 MAX_AUDIT_CAPACITY = 64
 MAX_PASSES_PER_REQUEST = 256
 

@@ -4,7 +4,6 @@ import asyncio
 from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
-from itertools import filterfalse
 
 from roundledger.protocol.digests import Digest
 from roundledger.server.aggregator.stripe import Stripe
@@ -58,10 +57,7 @@ class RunningSum:
         # The first member of the round's rotation needs every update again, for the screens.
         is_screener = stripe.peers.rotate_members(number)[0] == stripe.peers.own_name
         is_last_use = not (is_screener and stripe.count_cacheable_updates())
-        # Those in memory go first and at once, before newer ones displace them.
-        cached = list(filter(stripe.rounds.is_cached, digests))
-        uncached = list(filterfalse(stripe.rounds.is_cached, digests))
-        for batch in filter(None, (cached, *stripe.split_batches(uncached))):
+        for batch in stripe.split_cached_first(digests, lambda digest: digest):
             payloads = await stripe.rounds.load_payloads(number, batch, is_last_use=is_last_use)
             await asyncio.to_thread(self._sum.add_payloads, payloads)
             self._digests.update(batch)

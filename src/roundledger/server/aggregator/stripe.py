@@ -1,12 +1,13 @@
 """One stripe's sizes and stores, and reads that work whether or not a round is final."""
 
 import asyncio
-from collections.abc import AsyncIterator, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from contextlib import suppress
 from typing import TypeVar
 
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.ledger.state import Round
+from roundledger.protocol.api.participation import MAX_ATTACHED_PARAMETER_COUNT
 from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.digests import DIGEST_BYTES, Digest
 from roundledger.protocol.encoding import Buffer
@@ -103,6 +104,8 @@ class Stripe:
 
     def estimate_distribution_ms(self) -> float:
         """Return for how much longer hosts wait for the latest delta. Bulk work yields to them."""
+        if self.recipe.parameter_count <= MAX_ATTACHED_PARAMETER_COUNT:
+            return 0  # The replicas distribute it.
         state = self.ledger.state
         host_count = len(state.active_hosts) / len(self.peers.member_names)
         duration_ms = min(
@@ -128,6 +131,16 @@ class Stripe:
     def split_batches(self, items: Sequence[ItemT]) -> Iterator[Sequence[ItemT]]:
         for start in range(0, len(items), self.batch_count):
             yield items[start : start + self.batch_count]
+
+    def split_cached_first(
+        self, items: Sequence[ItemT], get_digest: Callable[[ItemT], Digest]
+    ) -> Iterator[Sequence[ItemT]]:
+        """The updates in memory form the first batch, before newer ones can displace them."""
+        cached: list[ItemT] = []
+        uncached: list[ItemT] = []
+        for item in items:
+            (cached if self.rounds.is_cached(get_digest(item)) else uncached).append(item)
+        return filter(None, (cached, *self.split_batches(uncached)))
 
     def list_batch_ranges(self, commit: StripeCommit) -> list[tuple[int, int]]:
         """Return the start and stop of each batch within a round's concatenated payloads."""
@@ -194,7 +207,8 @@ class Stripe:
             digests = await self._list_update_digests(commit, slice(None))
             with suppress(DamagedRecordError):
                 extents = self.rounds.get_extents(commit.round_number, digests)
-                for indexes in self.split_batches(sorted(unread_indexes, key=extents.__getitem__)):
+                file_order = sorted(unread_indexes, key=extents.__getitem__)
+                for indexes in self.split_cached_first(file_order, digests.__getitem__):
                     batch = [digests[index] for index in indexes]
                     yield (
                         indexes,

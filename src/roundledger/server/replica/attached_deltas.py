@@ -8,14 +8,13 @@ import asyncio
 from contextlib import suppress
 
 from roundledger.concurrency import TaskScope, run_concurrently
+from roundledger.protocol.api.participation import MAX_ATTACHED_PARAMETER_COUNT
 from roundledger.protocol.api.stripes import GET_DELTA, ByteRange, ObjectRead
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.replies import Assignment, RequestError, UnavailableError
 from roundledger.server.node import NodeContext
 
-# No codec takes much more than one byte per parameter.
-MAX_PARAMETER_COUNT = 128 * 1024
 # The longest that a round's announcement waits. Hosts then download the deltas themselves.
 FETCH_TIMEOUT_MS = 100
 
@@ -26,7 +25,7 @@ class AttachedDeltas:
     def __init__(self, context: NodeContext) -> None:
         self._manifest = context.run.manifest
         self._transport = context.transport
-        self.is_enabled = self._manifest.recipe.parameter_count <= MAX_PARAMETER_COUNT
+        self.is_enabled = self._manifest.recipe.parameter_count <= MAX_ATTACHED_PARAMETER_COUNT
         # Both by stripe index.
         self._digests: tuple[Digest, ...] = ()
         self._deltas: tuple[memoryview, ...] = ()
