@@ -1,7 +1,6 @@
 """Writes an update to every member of its group, and waits for a majority only."""
 
 import asyncio
-import math
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
@@ -16,17 +15,12 @@ from roundledger.server.aggregator.endpoints import (
 )
 from roundledger.server.aggregator.stripe import Stripe
 from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS
-from roundledger.server.waiting import ChangeNotifier
 
 # The limits of the queues to one member, over all stripes. Repair fetches what they drop.
 MAX_QUEUE_BYTES = 512 * MEBIBYTE
 MAX_QUEUE_COUNT = 16_384
 # A batch takes about ten iterations of two busy event loops, during which the next ones must leave.
 MAX_CONCURRENT_BATCHES = 4
-# Every batch has a fixed cost on each member. While one is in flight, the next therefore waits up
-# to `MAX_LINGER_MS` for this fraction of a full batch.
-MIN_BATCH_FRACTION = 1 / 4
-MAX_LINGER_MS = 8
 
 StoreBatch = Callable[[RelayRequest], Awaitable[RelayReply]]
 
@@ -75,46 +69,29 @@ class _MemberQueue:
         self._store_batch = store_batch
         max_count = MAX_QUEUE_BYTES // (stripe.held_stripe_count * stripe.payload_bytes)
         self._max_count = max(stripe.batch_count, min(MAX_QUEUE_COUNT, max_count))
-        self._min_batch_count = math.ceil(stripe.batch_count * MIN_BATCH_FRACTION)
-        self._in_flight_count = 0
-        self._changes = ChangeNotifier()
+        self._has_writes = asyncio.Event()
         self.writes: deque[_QuorumWrite] = deque()
 
     def enqueue(self, write: _QuorumWrite) -> None:
         if len(self.writes) >= self._max_count:
             self.writes.popleft().record_vote(False)
         self.writes.append(write)
-        if len(self.writes) in (1, self._min_batch_count):
-            self._changes.notify()
+        self._has_writes.set()
 
-    async def run(self) -> NoReturn:
-        async with asyncio.TaskGroup() as tasks:
-            while True:
-                await self._changes.wait_until(self._can_send, timeout_ms=None)
-                await self._changes.wait_until(self._is_batch_due, MAX_LINGER_MS)
-                if count := min(len(self.writes), self._stripe.batch_count):
-                    self._in_flight_count += 1
-                    tasks.create_task(
-                        self._run_batch([self.writes.popleft() for _ in range(count)])
-                    )
+    async def run_sender(self) -> NoReturn:
+        while True:
+            while not self.writes:
+                self._has_writes.clear()
+                await self._has_writes.wait()
+            if not await self._send_batch():
+                await asyncio.sleep(self._stripe.settings.retry_interval_ms / 1000)
+                # A failing member is sent only what still needs its vote, or else one probe.
+                undecided = [write for write in self.writes if not write.is_decided]
+                self.writes = deque(undecided or list(self.writes)[-1:])
 
-    def _can_send(self) -> bool:
-        return bool(self.writes) and self._in_flight_count < MAX_CONCURRENT_BATCHES
-
-    def _is_batch_due(self) -> bool:
-        return not self._in_flight_count or len(self.writes) >= self._min_batch_count
-
-    async def _run_batch(self, batch: list[_QuorumWrite]) -> None:
-        if not await self._send_batch(batch):
-            await asyncio.sleep(self._stripe.settings.retry_interval_ms / 1000)
-            # A failing member is sent only what still needs its vote, or else one probe.
-            undecided = [write for write in self.writes if not write.is_decided]
-            self.writes = deque(undecided or list(self.writes)[-1:])
-        self._in_flight_count -= 1
-        self._changes.notify()
-
-    async def _send_batch(self, batch: list[_QuorumWrite]) -> bool:
+    async def _send_batch(self) -> bool:
         stripe = self._stripe
+        batch = [self.writes.popleft() for _ in range(min(len(self.writes), stripe.batch_count))]
         headers, checksums, payloads = zip(*(write.update for write in batch), strict=True)
         log_index = stripe.ledger.state.log_index
         try:
@@ -140,8 +117,8 @@ class Relay:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            for queue in self._queues:
-                tasks.create_task(queue.run())
+            for queue in self._queues * MAX_CONCURRENT_BATCHES:
+                tasks.create_task(queue.run_sender())
 
     def count_queued(self) -> int:
         return sum(len(queue.writes) for queue in self._queues)
