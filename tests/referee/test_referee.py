@@ -221,6 +221,17 @@ def test_dispute_survives_the_death_of_a_referee(move_count, referee_count):
     assert scenario.run(play_scenario) == {0: Offence.FALSE_OPERATION}
 
 
+def test_party_whose_poll_is_lost_still_moves_in_time():
+    async def play_scenario(cluster, auditor):
+        cluster.network.block(["participant-0"], ["referee-0"])
+        auditor.start_responding(await auditor.open_challenge(1, 0))
+        await asyncio.sleep(1)
+        cluster.network.heal()
+        return await wait_for_offences(cluster, 1)
+
+    assert Scenario(faulty_step=2).run(play_scenario) == {0: Offence.FALSE_OPERATION}
+
+
 def test_challenge_with_an_all_zero_result_ends_in_a_verdict():
     async def play_scenario(cluster, auditor):
         task = await fetch_task(cluster, 1, 0)

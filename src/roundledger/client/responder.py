@@ -25,8 +25,9 @@ from roundledger.training.dataset import Dataset
 from roundledger.training.program import Program
 from roundledger.training.weights import Weights
 
-POLL_WAIT_MS = 5_000
-REQUEST_TIMEOUT_MS = 5_000
+MIN_POLL_TIMEOUT_MS = 1_000
+MAX_POLL_TIMEOUT_MS = 10_000
+SUBMIT_TIMEOUT_MS = 5_000
 RETRY_INTERVAL_MS = 250
 
 # Maps a slot and the per-stripe digests of its base to all that its execution reads.
@@ -74,16 +75,19 @@ class DisputeResponder:
     async def _poll_referee(
         self, referee_name: str, header_digest: Digest, build_move: _MoveBuilder
     ) -> None:
-        read = QuestionRead(header_digest, self.participant_index, POLL_WAIT_MS)
+        # A poll that is lost must leave time for the move.
+        timeout_ms = self.run.manifest.policy.move_timeout_ms // 2
+        timeout_ms = min(max(timeout_ms, MIN_POLL_TIMEOUT_MS), MAX_POLL_TIMEOUT_MS)
+        read = QuestionRead(header_digest, self.participant_index, wait_ms=timeout_ms // 2)
         while True:
             try:
                 reply = await self.transport.call(
-                    referee_name, GET_QUESTION, read, timeout_ms=POLL_WAIT_MS + REQUEST_TIMEOUT_MS
+                    referee_name, GET_QUESTION, read, timeout_ms=timeout_ms
                 )
                 if reply.question is not None:
                     request = await build_move(reply.question)
                     await self.transport.call(
-                        referee_name, SUBMIT_MOVE, request, timeout_ms=REQUEST_TIMEOUT_MS
+                        referee_name, SUBMIT_MOVE, request, timeout_ms=SUBMIT_TIMEOUT_MS
                     )
             except RoundledgerError as error:
                 # A missed move costs the referee a re-execution and cannot convict the party.
