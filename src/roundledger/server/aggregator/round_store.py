@@ -195,7 +195,7 @@ class RoundStore:
         except MissingFileError:
             async with self._lock_round(round_number):
                 if self._files.get(round_number) is file:  # Otherwise `retire` removed it.
-                    self._files.pop(round_number).segment.close()
+                    self._close_file(round_number)
                     self._on_damage(round_number)
             raise
         intact = [data for data in objects if data is not None]
@@ -253,14 +253,20 @@ class RoundStore:
                 await file.writer.wait_until_idle()
             yield
         finally:
-            self._locked_rounds.remove(round_number)
-            self._lock_changes.notify()
+            self._unlock_round(round_number)
+
+    def _unlock_round(self, round_number: int) -> None:
+        self._locked_rounds.remove(round_number)
+        self._lock_changes.notify()
 
     def _format_name(self, round_number: int) -> str:
         return f"{self._directory}/{round_number:010}.uploads"
 
     def _close_file(self, round_number: int) -> None:
         if file := self._files.pop(round_number, None):
+            # A payload that was never summed keeps the buffer of its whole relay batch alive.
+            for digest in file.extents:
+                self._recent_payloads.pop(digest, None)
             file.segment.close()
 
     def _close_files(self) -> None:
@@ -292,12 +298,24 @@ class RoundStore:
 
     async def _write_objects(self, round_number: int, objects: list[StoredObject]) -> None:
         await self._wait_until_unlocked(round_number)
-        if (file := self._files.get(round_number)) is None:
-            async with self._lock_round(round_number):
-                file = await asyncio.to_thread(self._open_file, round_number, [])
-                self._files[round_number] = file
+        while (file := self._files.get(round_number)) is None:
+            await asyncio.shield(self._start_opening(round_number))
+            await self._wait_until_unlocked(round_number)
         if error := await file.writer.submit_items(objects):
             raise error
+
+    def _start_opening(self, round_number: int) -> asyncio.Future[_RoundFile]:
+        """Lock the round until the thread ends: its recovery would truncate concurrent writes."""
+
+        def finish_opening(job: asyncio.Future[_RoundFile]) -> None:
+            self._unlock_round(round_number)
+            if job.exception() is None:
+                self._files[round_number] = job.result()
+
+        self._locked_rounds.add(round_number)
+        job = asyncio.get_running_loop().run_in_executor(None, self._open_file, round_number, [])
+        job.add_done_callback(finish_opening)
+        return job
 
     def _cache_payloads(self, objects: list[StoredObject]) -> None:
         self._changes.notify()

@@ -1,0 +1,45 @@
+import asyncio
+
+from roundledger.protocol.contributions import Slot
+from roundledger.server.aggregator.round_store import RoundStore, StoredObject
+from roundledger.server.aggregator.tasks import ChangeSignal
+from tests.aggregator.cluster import run_simulated
+from tests.ledger.script import build_header
+from tests.simulation.disk import MemoryDisk
+
+
+def create_store(disk):
+    return RoundStore(disk, "open", lambda: 8, ChangeSignal(), on_damage=lambda _: None)
+
+
+def build_update(host_index):
+    return StoredObject(1, build_header(Slot(1, bytes(32), host_index), host_index), b"payload")
+
+
+@run_simulated
+async def test_cancelled_write_does_not_let_a_second_thread_open_the_segment():
+    """The first thread's recovery could truncate records that the second has acknowledged."""
+    disk, opened_names = MemoryDisk(), []
+    open_file, store = disk.open_file, create_store(disk)
+
+    def record_opening(name, **options):
+        opened_names.append(name)
+        return open_file(name, **options)
+
+    disk.open_file = record_opening
+    cancelled_write = asyncio.create_task(store.store([build_update(0)]))
+    await asyncio.sleep(0)
+    cancelled_write.cancel()
+    await store.store([build_update(1)])
+    await asyncio.sleep(1)
+    assert len(opened_names) == 1
+    assert await create_store(disk).recover() == [build_update(1).identity]
+
+
+@run_simulated
+async def test_retired_round_leaves_no_payload_in_memory():
+    store, update = create_store(MemoryDisk()), build_update(0)
+    await store.store([update])
+    assert store.is_cached(update.identity.body.update_digest)
+    await store.retire(1)
+    assert not store.is_cached(update.identity.body.update_digest)
