@@ -57,6 +57,16 @@ def test_uncached_file_has_the_content_of_a_cached_one(disk):
         file.read(0, large)
 
 
+def test_uncached_file_works_if_the_disk_needs_a_larger_alignment(tmp_path, monkeypatch):
+    monkeypatch.setattr(direct_io, "ALIGNMENT_BYTES", 64)
+    file = FileDisk(tmp_path).open_file("file", create=True, is_cached=False)
+    data = random.Random(0).randbytes(direct_io.MIN_TRANSFER_BYTES)
+    file.append([b"first"])
+    file.append([data])
+    assert file.read(5, len(data)) == data
+    assert (tmp_path / "file").read_bytes() == b"first" + data
+
+
 def test_failed_uncached_append_leaves_no_part(tmp_path):
     def write_until_full(descriptor, buffers, offset):
         written_bytes = write_buffers(descriptor, buffers, offset)

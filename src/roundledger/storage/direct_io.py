@@ -5,6 +5,7 @@ of huge pages, because a disk request holds a limited number of contiguous memor
 See journal/upload-path.md.
 """
 
+import errno
 import mmap
 import os
 import sys
@@ -30,6 +31,16 @@ def open_descriptor(path: Path) -> int | None:
         with suppress(OSError):
             return os.open(path, os.O_RDWR | os.O_DIRECT)
     return None
+
+
+@contextmanager
+def suppress_alignment_error() -> Iterator[None]:
+    """A file system can open a file for direct I/O, and then need more than `ALIGNMENT_BYTES`."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno != errno.EINVAL:
+            raise
 
 
 @contextmanager

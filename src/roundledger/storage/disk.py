@@ -194,10 +194,10 @@ class _UncachedFile(_PosixFile):
         self._direct_descriptor = direct_descriptor
 
     def read(self, offset: int, size: int) -> bytes:
-        if size < direct_io.MIN_TRANSFER_BYTES:
-            return super().read(offset, size)
-        with _translate_errors("read", self._path):
-            return direct_io.read_range(self._direct_descriptor, offset, size)
+        if size >= direct_io.MIN_TRANSFER_BYTES:
+            with _translate_errors("read", self._path), direct_io.suppress_alignment_error():
+                return direct_io.read_range(self._direct_descriptor, offset, size)
+        return super().read(offset, size)
 
     def close(self) -> None:
         descriptor, self._direct_descriptor = self._direct_descriptor, -1
@@ -206,8 +206,12 @@ class _UncachedFile(_PosixFile):
         super().close()
 
     def _write_at_end(self, views: list[memoryview]) -> int:
-        if sum(map(len, views)) < direct_io.MIN_TRANSFER_BYTES:
-            return super()._write_at_end(views)
+        if sum(map(len, views)) >= direct_io.MIN_TRANSFER_BYTES:
+            with direct_io.suppress_alignment_error():
+                return self._write_directly(views)
+        return super()._write_at_end(views)
+
+    def _write_directly(self, views: list[memoryview]) -> int:
         offset = self._size
         with direct_io.borrow_staging_buffer() as buffer:
             for piece in direct_io.stage_views(views, offset, buffer):
