@@ -5,7 +5,9 @@ These are heuristics: the entries name their results, so replay does not depend 
 
 from collections import Counter
 from collections.abc import Iterator, Mapping, Set
+from functools import cached_property
 from itertools import islice
+from operator import attrgetter
 
 from roundledger.ledger.assignment import count_free_capacities, list_due_audits
 from roundledger.ledger.audits import needs_referee
@@ -45,15 +47,30 @@ def _get_coverage_key(contribution: Contribution) -> tuple[int, bool]:
     return contribution.header.executor_index, contribution.is_substituted
 
 
-def _find_latest_work(drawn_rounds: list[Round], uncovered: Contribution) -> Contribution:
-    """Return the newest contribution whose audit would cover `uncovered`."""
-    executor_index, is_substituted = key = _get_coverage_key(uncovered)
-    for round_ in reversed(drawn_rounds):
-        own = round_.contributions.get(executor_index)
-        work = round_.list_substituted_contributions() if is_substituted else [own] if own else []
-        if candidates := [item for item in work if _get_coverage_key(item) == key]:
-            return max(uncovered, *candidates, key=lambda item: item.accept_index)
-    return uncovered
+class _LatestWork:
+    """Finds the newest contribution whose audit would cover an earlier one."""
+
+    def __init__(self, drawn_rounds: list[Round]) -> None:
+        self._drawn_rounds = drawn_rounds
+
+    def find_target(self, uncovered: Contribution) -> Contribution:
+        executor_index = uncovered.header.executor_index
+        if uncovered.is_substituted:
+            latest = self._substituted_by_executor[executor_index]
+        else:
+            slots = (item.contributions.get(executor_index) for item in self._drawn_rounds[::-1])
+            latest = next(item for item in slots if item and not item.is_substituted)
+        return latest if latest.accept_index > uncovered.accept_index else uncovered
+
+    @cached_property
+    def _substituted_by_executor(self) -> dict[int, Contribution]:
+        return {
+            item.header.executor_index: item
+            for round_ in self._drawn_rounds
+            for item in sorted(
+                round_.list_substituted_contributions(), key=attrgetter("accept_index")
+            )
+        }
 
 
 def _iterate_coverage_targets(state: LedgerState, time_ms: int) -> Iterator[AuditTarget]:
@@ -62,6 +79,7 @@ def _iterate_coverage_targets(state: LedgerState, time_ms: int) -> Iterator[Audi
     # By coverage key: the covered index that it reaches once the pending audits pass.
     pending_coverage: Counter[tuple[int, bool]] = Counter()
     pending_ids = set()
+    latest_work = _LatestWork(drawn_rounds)
 
     def expect_pass(contribution: Contribution) -> None:
         key = _get_coverage_key(contribution)
@@ -88,7 +106,7 @@ def _iterate_coverage_targets(state: LedgerState, time_ms: int) -> Iterator[Audi
             continue
         for uncovered in filter(needs_audit, iterate_uncovered(state, round_)):
             if pending_coverage[_get_coverage_key(uncovered)] <= uncovered.accept_index:
-                yield add_target(_find_latest_work(drawn_rounds, uncovered))
+                yield add_target(latest_work.find_target(uncovered))
 
 
 def _iterate_best_effort_targets(state: LedgerState) -> Iterator[AuditTarget]:
