@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+import ssl
 import threading
 from unittest.mock import patch
 
@@ -92,6 +93,28 @@ def test_pings_do_not_extend_the_timeout(run_scenario):
             await fixture.call(HASH_BATCH, build_batch(is_gated=True), timeout_ms=800)
 
     run_scenario(scenario)
+
+
+@pytest.mark.parametrize(
+    ("method_name", "error"), [("send", ssl.SSLWantWriteError), ("recv", ssl.SSLWantReadError)]
+)
+def test_interrupted_tls_transfer_is_not_a_timeout(tmp_path, monkeypatch, method_name, error):
+    """SIGSTOP and SIGCONT raise these errors on a socket that has a kernel timeout."""
+    transfer, errors = getattr(ssl.SSLSocket, method_name), [error()]
+
+    def interrupt_once(*arguments):
+        if errors:
+            raise errors.pop()
+        return transfer(*arguments)
+
+    async def scenario():
+        async with start_peer(tmp_path) as fixture:
+            bind_hash_batch(fixture.service)
+            assert await fixture.call(HASH_BATCH, build_batch()) == compute_reply(build_batch())
+
+    monkeypatch.setattr(ssl.SSLSocket, method_name, interrupt_once)
+    uvloop.run(scenario())
+    assert not errors
 
 
 def test_request_to_a_peer_that_stops_reading_times_out(run_scenario):

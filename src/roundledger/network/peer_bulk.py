@@ -14,7 +14,9 @@ from collections import deque
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from itertools import islice
+from typing import TypeVar
 
 from roundledger.network.peer_connection import (
     FRAGMENT_BYTES,
@@ -37,6 +39,8 @@ _MIN_TIMEOUT_SECONDS = 0.001
 _MAX_BYTES_PER_TLS_WRITE = MEBIBYTE
 _TIMEVAL = struct.Struct("ll")
 _CALL_ID = 1
+
+T = TypeVar("T")
 
 
 class BulkConnection:
@@ -63,13 +67,9 @@ class BulkConnection:
         message_bytes = sum(map(len, message))
         kinds = FrameKind.ANNOUNCE, FrameKind.REQUEST
         headers = [FRAME_HEADER.pack(message_bytes, _CALL_ID, kind) for kind in kinds]
-        try:
-            connection = self._socket or self._connect()
-            _set_timeout(connection, socket.SO_SNDTIMEO, timeout_ms / 1000)
-            self._send_buffers(connection, *headers, *message)
-            return self._receive_message(connection, timeout_ms)
-        except (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError):
-            raise TimeoutError("timed out") from None
+        connection = self._socket or self._connect()
+        self._send_buffers(connection, [*headers, *message], timeout_ms)
+        return self._receive_message(connection, timeout_ms)
 
     def is_expired(self) -> bool:
         """An idle connection sends no pings, so the peer closes it at its silence timeout."""
@@ -105,18 +105,24 @@ class BulkConnection:
         message: bytes | None = self._handshake.build_hello()
         while message is not None:
             header = FRAME_HEADER.pack(len(message), 0, FrameKind.HANDSHAKE)
-            self._send_buffers(connection, header, message)
+            self._send_buffers(connection, [header, message], timeout_ms)
             _, answer = self._receive_message(connection, timeout_ms)
             message = self._handshake.receive_message(answer)
         return connection
 
-    def _send_buffers(self, connection: socket.socket, *buffers: Buffer) -> None:
+    def _send_buffers(
+        self, connection: socket.socket, buffers: Sequence[Buffer], timeout_ms: int
+    ) -> None:
         unsent = deque(memoryview(buffer) for buffer in buffers if buffer)
         while unsent:
             if isinstance(connection, ssl.SSLSocket):  # It has no `sendmsg`.
-                connection.sendall(b"".join(take_bytes(unsent, _MAX_BYTES_PER_TLS_WRITE)))
+                data = b"".join(take_bytes(unsent, _MAX_BYTES_PER_TLS_WRITE))
+                unsent.appendleft(memoryview(data))
+                send = partial(connection.send, data)
             else:
-                take_bytes(unsent, connection.sendmsg(islice(unsent, _MAX_BUFFERS_PER_SEND)))
+                send = partial(connection.sendmsg, list(islice(unsent, _MAX_BUFFERS_PER_SEND)))
+            deadline = time.monotonic() + timeout_ms / 1000
+            take_bytes(unsent, _run_transfer(connection, socket.SO_SNDTIMEO, deadline, send))
         self._last_send_time = time.monotonic()
 
     def _receive_message(self, connection: socket.socket, timeout_ms: int) -> tuple[int, bytes]:
@@ -129,22 +135,35 @@ class BulkConnection:
                 raise ConnectionError(f"an answer of {size} bytes exceeds {SMALL_MESSAGE_BYTES}")
             if kind != FrameKind.PING:
                 return kind, self._receive_bytes(connection, size, deadline)
-            self._send_buffers(connection, header)
+            self._send_buffers(connection, [header], timeout_ms)
 
     def _receive_bytes(self, connection: socket.socket, size: int, deadline: float) -> bytes:
+        receive = partial(connection.recv, SMALL_MESSAGE_BYTES)
         while len(self._unparsed) < size:
-            _set_timeout(connection, socket.SO_RCVTIMEO, deadline - time.monotonic())
-            if not (part := connection.recv(SMALL_MESSAGE_BYTES)):
+            if not (part := _run_transfer(connection, socket.SO_RCVTIMEO, deadline, receive)):
                 raise ConnectionResetError("the connection was closed")
             self._unparsed += part
         data, self._unparsed = self._unparsed[:size], self._unparsed[size:]
         return data
 
 
-def _set_timeout(connection: socket.socket, option: int, timeout_seconds: float) -> None:
-    # Bytes that arrived during a pause of this process still count after a deadline.
-    microseconds = int(1e6 * max(timeout_seconds, _MIN_TIMEOUT_SECONDS))
-    connection.setsockopt(socket.SOL_SOCKET, option, _TIMEVAL.pack(*divmod(microseconds, 10**6)))
+def _run_transfer(
+    connection: socket.socket, timeout_option: int, deadline: float, transfer: Callable[[], T]
+) -> T:
+    """A pause of this process interrupts `transfer`, which `ssl` reports like a timeout.
+
+    The last attempt starts after `deadline`, so bytes that arrived during a pause still count.
+    """
+    while True:
+        remaining_seconds = deadline - time.monotonic()
+        microseconds = int(1e6 * max(remaining_seconds, _MIN_TIMEOUT_SECONDS))
+        timeout = _TIMEVAL.pack(*divmod(microseconds, 10**6))
+        connection.setsockopt(socket.SOL_SOCKET, timeout_option, timeout)
+        try:
+            return transfer()
+        except (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError):
+            if remaining_seconds <= 0:
+                raise TimeoutError("timed out") from None
 
 
 class BulkPool:
