@@ -55,3 +55,20 @@ close for less. We did not build it.
 A fake changes nothing about which audits run until it is caught. One honest trace can therefore be
 scored for a cheater at every host and round, which takes about 3 s. Real cheaters in the model would
 have given one sample per rollback.
+
+## Two biases of the scoring
+
+`plan` printed 18.4 timed fakes at 75 audits, and the benchmark 18.6. They measured 66 and 200 rounds of
+the same model, and p / (1 - p) multiplies the noise in p by 400. Equal lengths would have made them
+agree on a wrong number, so we looked for the true one: 28.0 of 552 slots are sampled, which gives 18.7.
+
+- The escape rate left out screened slots but kept those that were both sampled and screened, which
+  overweights the sample. With 10 screens among 60 hosts it gave 16.0 for a true 19.0. The sample's
+  share now comes from all slots, and only the remaining risk from the timed ones. Three seeds and both
+  lengths give 18.67 to 18.71.
+- A persistent cheater's count stopped where the trace ended. With the sample alone it was 12.3 at 66
+  rounds and 15.9 at 200. Taking the rest as geometric gives 17.6 and 17.7. That exceeds the 16.1 of the
+  closed form, probably because at 30 audits per round the queues delay a conviction.
+
+The table at the top has the earlier scoring. The benchmark now runs the trace of `plan`, and a test
+compares the documented row with the command's output.

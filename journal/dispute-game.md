@@ -52,5 +52,62 @@ vectors, had 803 KB. The benchmark leaves out HTTP handling.
   executor nothing to withhold. A challenger that withholds it causes a re-execution, which a lying
   challenger causes anyway.
 - Witnesses are limited to 4 MiB because replicas log them. Larger operations are re-executed.
-- Only a header's first challenger plays. If it wins with a fraud proof, a challenger whose own
-  result was false later in the trace goes unpunished. The dispute still cost a cheater its key.
+- Only a header's first challenger plays.
+
+## The benchmark undercounted, and signatures were still the cost
+
+The benchmark gave a mean of 2.02%, and verified each party's credential once. The referee verified it
+with every move: nine times per dispute, not twice. Counted as the referee did it, the share was 3%.
+The benchmark now calls the referee's own `GameCredentials`.
+
+Of the benchmark's 1.0 ms, two credentials took 0.19, two claim signatures 0.15, the operation 0.17,
+hashing and range checks of its inputs 0.12, and decoding 0.11. With warm caches the total is 0.55 ms.
+We kept the cold measurement, which follows a re-execution, because a real referee is cold too.
+
+Means over 60 faults at 32 steps, on 12 cores of a machine with a load of 15 to 30. Rows 2 and 3
+ran alternately, and so did rows 1 and 4.
+
+| Design | Signatures | Share of a re-execution, % |
+|---|---|---|
+| 1. Before | 11 | 2.80, 3.10, 3.16 |
+| 2. A verified credential is remembered | 4 | 2.17, 2.16, 2.07 |
+| 3. One signed claim per exchange, which repeats both ends of the interval | 3 | 1.95, 1.95, 2.08 |
+| 4. A move that opens the commitment defers the check of its credential | 1 | 1.62, 1.75, 1.73 |
+
+We expected 15% from row 3 and got 7%. Tried on top of it in one process, in random order, 90 disputes
+each, against 2.03%:
+
+| Change | Share, % | Kept |
+|---|---|---|
+| No credential checks | 1.70 | As row 4 |
+| No range checks of values, which is unsound | 1.93 | No |
+| `argmax` for `max` in those checks | 2.00 | No |
+| `minimum` and `maximum` for `clip` | 2.04 | No |
+| No check that the witness is canonical, which is unsound | 2.08 | No |
+| Arity 256, for three exchanges | 2.19 | No |
+
+Row 4 lets an outsider that has executed the slot move in an honest party's name. It cannot convict
+anybody, because the claim in a proof is verified. If it aborts the game, the referee finds the forged
+credential and plays again with every credential checked. The first version always played again, so a
+cheater that forged its own credential and moved late could have doubled its delay. Only a game that
+ended within one move timeout is now repeated.
+
+## A challenger that lies after the executor
+
+The game stops at the first false operation. If that is the executor's, a challenger whose trace is false
+later wins. Only a whole execution can find its error.
+
+| Option | Referee's work with an honest challenger | Convicts the liar | Built |
+|---|---|---|---|
+| Leave it, since nothing uses a challenger's result | One operation | No | Before |
+| The referee re-executes after the verdict | 100% in every dispute, and it must hold the weights | Always | No: it gives up the 2% |
+| The challenge becomes a header of its own, with passes and games | One operation | Unless its auditor colludes | No: a second kind of header in every node |
+| A second auditor audits the convicted header, and the referee re-executes if they disagree | One operation | Unless that auditor signs the same wrong result | Yes |
+
+It costs one audit per conviction, where the rollback costs thousands of executions. The audit is
+required, or finalization would cancel it. A challenge's result is public, so a lazy second auditor can
+copy it; that risks its key whenever the referee gets involved, and shields only a liar that did no harm.
+With no other eligible auditor the referee re-executes, so a run with one auditor pays 100%.
+
+The harness's `copy_passes` auditor waited forever for a pass to copy when it got this kind of repeat. We
+found that by reading it; no test run had hit that order.

@@ -53,18 +53,16 @@ no further one.
 | One participant could sign 65 presences, and get 65 shares of the substitute slots | Candidates are a set |
 | An aggregator that restarted while cut off dropped conflicting headers | It stores participants' keys, and spools headers |
 | `--fully-verified` ignored unaudited work in a parent run | The parent link counts it |
+| A challenger that lied later in the trace than the executor stayed unconvicted | [A second auditor checks it](dispute-game.md#a-challenger-that-lies-after-the-executor) |
+| A pass of an own slot covered its executor's substituted slots, and the reverse | [They are covered separately](substitute-coverage.md) |
+| With one honest auditor and one that polled but never answered, a repeat stopped finality for good | The referee takes an overdue audit that exclusions leave to auditors that have timed out |
 
 Two more are in [audit-assignment.md](audit-assignment.md) and [coverage-rule.md](coverage-rule.md).
 
 ## Left as they are
 
-- If both parties lie and the executor lies earlier in the trace, only the executor is convicted.
-  Finding the other lie would cost a re-execution in every dispute, where the referee now does 1% to
-  2% of one. `test_challenger_that_lies_after_the_executor_clears_nothing` has the case.
 - `replay --reexecute` does not check the knowledge digests of passes on abandoned contributions.
   That would need every abandoned delta in the export, and it would add nothing about a checkpoint,
   whose contributions the same replay re-executes.
-- The referee's work is 2.0% of a re-execution at 32 steps (median 1.97%, mean 2.02% over 60 faults),
-  so the target of 2% has no margin. Four signature checks take about a third of its 0.93 ms. One
-  signature per answer instead of one per claim would save an estimated 15%, and change the format of
-  fraud proofs.
+- A best-effort pass gives coverage but is never repeated, so a colluder that gets one runs no risk of
+  the 10% repeat. The beacon still decides who gets it.
