@@ -85,6 +85,23 @@ that hosts wait too long for a slow server. Hedging delta reads after 0.8 s inst
 5.4, 4.1, 4.2 and 4.6 s on the same machines, against 5.5, 4.9, 4.1, 4.9 and 4.2 s, so it was dropped.
 Choosing each source by its measured rate has not been tried.
 
+## On uniform machines
+
+Runs B, C and D were repeated at commit 4845e13, which writes updates with direct I/O, on machines with
+newer processors. Machines and code both changed, and the machines explain the difference: before the
+change, four such servers took 13.1 s per round.
+
+| | First machines | Newer machines |
+|---|---|---|
+| Round time of each quarter, s | 18.3, 18.3, 20.1, 25.4 | 12.2, 12.3, 14.0, 15.0 |
+| Round time of all 16, s | 26.1 (+36%: missed) | 14.8 (+13%) |
+| Last host holds the delta, median, s | 4.9 | 4.3 |
+| Rollback of four rounds, s | 65 | 54 |
+
+Both times, 16 machines ran at the pace of the slowest quarter. In the first set, one server sent at a
+fifth of the others' rate. In the second B, a machine was destroyed 12 s into round 4, during uploads:
+the median upload took 9.1 s instead of 5.4 s, and every round had all 600 hosts.
+
 ## Left as it is
 
 - Hedging still goes by elapsed time. Below 15 Mbit/s, eight parallel delta reads take longer than the
