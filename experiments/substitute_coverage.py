@@ -5,6 +5,7 @@ workload of scenarios/goodput.toml through one rollback, with the production pla
 and the load test's distribution of compute times.
 """
 
+import argparse
 import json
 import math
 from collections import Counter, defaultdict
@@ -176,6 +177,7 @@ def measure_case(case):
 
 
 def main():
+    argparse.ArgumentParser(description=__doc__).parse_args()
     seeds = range(3)
     # Audits per round, hosts that have left, and hosts that compute in no time.
     cases = list(product([(150, 0, 0), (150, 120, 40), (75, 0, 0)], RULES))
