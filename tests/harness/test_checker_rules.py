@@ -1,5 +1,7 @@
 """The checker agrees with the ledger about entries whose effect depends on earlier audits."""
 
+from types import SimpleNamespace
+
 import pytest
 from msgspec.structs import replace
 
@@ -8,6 +10,7 @@ from roundledger.harness.checker.interpreter import LedgerInterpreter
 from roundledger.harness.checker.timeline import Timeline
 from roundledger.harness.checker.violations import ViolationLog
 from roundledger.protocol import entries
+from roundledger.protocol.api.participation import POLL_DUTIES, Duties
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.manifest import MILLION
 from roundledger.protocol.orders import AmendAuditPolicy
@@ -17,10 +20,10 @@ FIRST_AUDITOR, SECOND_AUDITOR, THIRD_AUDITOR = AUDITORS
 SUBSTITUTE = 1
 
 
-def interpret_ledger(script):
+def interpret_ledger(script, calls=()):
     """Return the checker's last state. Without replies, its own rules decide every effect."""
     ledger = [decode(entry, entries.Entry) for entry in script.encoded_entries]
-    effects = ObservedEffects(ledger, [], script.state.convictions.values())
+    effects = ObservedEffects(ledger, calls, script.state.convictions.values())
     timeline, log = Timeline(script.keyed_run.run), ViolationLog()
     interpreter = LedgerInterpreter(timeline, effects, log)
     for encoded_entry, entry in zip(script.encoded_entries, ledger, strict=True):
@@ -123,6 +126,25 @@ def test_coverage_of_substituted_slots(substituted_hosts, audited_slots, expecte
         script.pass_audit(audit)
     check_finalization(script, 1)
     check_finalization(script, expected_final_round, round_number=2)
+
+
+def test_later_reply_does_not_confirm_a_finalization_that_a_challenge_had_prevented():
+    script = LedgerScript()
+    script.run_rounds(2, fakes=[0])
+    complete_audits(script, FIRST_AUDITOR)
+    script.time_ms += script.state.policy.window_ms
+    header = script.get_header(2, 0)
+    script.apply(script.build_challenge(SECOND_AUDITOR, header))
+    script.expect_rejection(entries.Finalize(script.state.rounds[1].seal_index), "challenge")
+    script.reexecute_header(header)
+    script.run_rounds()
+    complete_audits(script, THIRD_AUDITOR)
+    check_finalization(script, 1)
+    duties = Duties(script.state.position, 0, None, (), (), (), 0, 1, False, False, False, None)
+    call = SimpleNamespace(
+        endpoint_name=POLL_DUTIES.name, participant_index=1, decode_reply=lambda: duties
+    )
+    assert interpret_ledger(script, [call]).final.round_number == 1
 
 
 def raise_repeat_rate_of_kept_passes():

@@ -58,13 +58,24 @@ class ObservedEffects:
         return False
 
     def _scan_ledger(self, ledger: Sequence[entries.Entry | None]) -> None:
-        last_indexes: dict[entries.Command, int] = {}
+        # A `Finalize` counts as its round number, because a rollback gives the round a new seal.
+        last_indexes: dict[entries.Command | int, int] = {}
+        # By the log index of an `OpenRound` or a `Seal`.
+        round_numbers: dict[int, int] = {}
         for log_index, entry in enumerate(ledger, 1):
             command = entry.command if entry else None
-            if isinstance(command, entries.OpenRound | entries.Seal | entries.Finalize):
-                if command in last_indexes:
-                    self.repeat_indexes[last_indexes[command]] = log_index
-                last_indexes[command] = log_index
+            key: entries.Command | int | None = None
+            match command:
+                case entries.OpenRound(round_number):
+                    key, round_numbers[log_index] = command, round_number
+                case entries.Seal(open_index):
+                    key, round_numbers[log_index] = command, round_numbers.get(open_index, 0)
+                case entries.Finalize(seal_index):
+                    key = round_numbers.get(seal_index)
+            if key:
+                if key in last_indexes:
+                    self.repeat_indexes[last_indexes[key]] = log_index
+                last_indexes[key] = log_index
             if isinstance(command, entries.Seal | entries.AppointSubstitutes):
                 self.referenced_indexes.add(command.open_index)
             if isinstance(command, entries.Commit | entries.RecordScreens):
