@@ -84,6 +84,7 @@ Not built: carrying the next delta in the reply to an upload, which would save a
 the event loop, and several receiving processes per aggregator, which the target needs.
 
 [The upload path](upload-path.md) continues from here, and bounds the gain of receiving processes.
+It also reverses two decisions above: direct I/O replaced the eviction of cached pages.
 
 ## Relaying against uploading to each copy
 

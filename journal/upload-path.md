@@ -102,3 +102,102 @@ queue. The figures above predate this change.
 The first threaded sender left up to 1 MiB unsent in the kernel, where its progress is invisible.
 On a link of 500 KB/s, every large batch then timed out. The limit is now one fragment of 256 KiB,
 as on the multiplexed connection.
+
+## The timeline of a round
+
+The sections above left 0.28 s for 600 hosts, and took the disk for the roofline. Every process then
+recorded its calls on the monotonic clock. Medians of 18 rounds on 20 cores of a busy machine:
+
+| Stage | Milliseconds after the opening |
+|---|---|
+| Hosts hold their base, and have sent their upload | 30, 50 |
+| An aggregator reads its uploads | 5 to 186 |
+| Its last update is durable, and summed | 239, 249 |
+| Seal, commit | 248, 269 |
+
+The 70 ms before the first `Accept` were no idle time: that entry waits for a quorum write, which
+takes about ten iterations of 5 to 20 ms. The event loop ran for 65% of a round, waited for the
+interpreter lock for 23% and idled for 13%. Updates of 2 KB still took 0.13 to 0.17 s, so the
+interpreter's work per update alone is at the target.
+
+## The disk was not the roofline
+
+Three processes that each write 300 MB and sync after every write, one run each:
+
+| Method | 2 MiB writes, GB/s | 8 MiB writes, GB/s | CPU for the 8 MiB writes, s |
+|---|---|---|---|
+| Page cache | 0.56 | 0.60 | 3.78 |
+| Page cache, evicting what is synced | 1.56 | 1.68 | 0.96 |
+| Direct I/O | 1.19 | 2.10 | 0.07 |
+| Direct I/O from huge pages (chosen) | 2.37 | 4.90 | 0.04 |
+| The same, preallocated and on two threads | 2.63 | 5.00 | 0.05 |
+
+A request to this disk holds 254 memory ranges, which is the likely reason why ordinary pages, and
+`dd`, measure so much less. Only whole blocks bypass the cache, so the file format is unchanged, and
+all eviction code is gone. The price is a copy into the staging buffer under the interpreter lock.
+
+## Each change of the second pass
+
+Each row adds to the one above: 600 hosts, medians of 14 rounds, three alternating runs on the idle
+machine. Changes that share a row were not timed separately.
+
+| Change | Round, s | Worst, s | Aggregators' CPU, s | Servers, MB |
+|---|---|---|---|---|
+| Before (`25cb95d`) | 0.285, 0.293, 0.274 | 0.40 | 0.94 | 1,136 |
+| Direct I/O | 0.306, 0.280, 0.270 | 0.34 | 0.82 | 1,194 |
+| 4 batches in flight instead of 2; 32 uploads per iteration instead of 12 | 0.282, 0.260, 0.247 | 0.40 | 0.78 | 1,293 |
+| A body is read into its final buffer; an upload waits once, and not for a permit | 0.265, 0.267, 0.235 | 0.48 | 0.77 | 1,288 |
+| One blocking send per batch; 64 updates per kernel call | 0.238, 0.252, 0.244 | 0.36 | 0.72 | 1,273 |
+| Writes follow each other without the event loop; a lock per round; updates in memory are summed first, and kept for screens; lingering | 0.238, 0.253, 0.244 | 0.32 | 0.75 | 1,484 |
+| Screens of a small model start at once; no lingering (`e1aa2b3`) | 0.221, 0.218, 0.226 | 0.29 | 0.70 | 1,239 |
+
+- **Direct I/O alone gained no time**, and made 6,000 hosts worse off in one respect: a sum that fell
+  behind read the rest of its round from the disk, and the commit came 440 ms after the seal. Summing
+  all updates in memory first, in one job, brought that back to 25 ms.
+- **Two batches in flight** were both taken by the round's first, tiny batches. Most relays left only
+  after the last upload had been read.
+- **The group commit** shows no gain of its own at 600 hosts. Its row took 6,000 hosts from 2.01 to
+  1.80 s, in one run each on the busy machine.
+- **Keeping updates for screens did nothing at first.** Screens yielded 333 ms to the distribution of
+  a delta that the replicas distribute, and the updates were displaced by then. A round's screens
+  now take 60 ms instead of 280, and read nothing.
+
+| Final comparison, alternating | Before (`9f9a9da`), s | After (`4845e13`), s | Flower, s |
+|---|---|---|---|
+| 600 hosts, on a machine with busy neighbors | 0.45, 0.42, 0.37 | 0.35, 0.35, 0.27 | 0.96, 0.95, 0.72 |
+| The same with TLS | 0.63, 0.59, 0.46 | 0.49, 0.46, 0.38 | |
+| 6,000 hosts | 2.31, 2.23, 2.27 | 2.45, 1.87, 1.76 | 8.16, 9.44, 10.09 |
+
+The servers of 6,000 hosts take 2,007 MB instead of 1,828. Both speed targets remain missed.
+`benchmarks.real_size` with 100 hosts and stripes of 409 KB took 1.77, 1.64, 1.62 s per round before
+and 1.65, 1.71, 1.57 s after. A failover took 0.38 to 0.48 s before and 0.42 to 0.45 s after.
+
+## Tried in the second pass
+
+Unless a row has three figures, it has one or two runs on the busy machine, which resolve about 10%.
+
+| Idea | Result |
+|---|---|
+| 4 or 8 requests per iteration, for lower latency | 0.31 and 0.24 to 0.27 s against 0.21 s with 32. The event loop's CPU time grows by up to half. |
+| 64 or 200 requests per iteration; 8 batches in flight | No gain; 200 is slower. |
+| A batch lingers up to 8 ms for more updates (`a31324a`) | 0.265, 0.231, 0.234 against 0.242, 0.221, 0.236 s without: removed. |
+| A switch interval of 0.2 or 50 ms | No gain. |
+| Pinning an aggregator to three cores, or to one | No gain, and slower. |
+| CUBIC instead of BBR for relays | No gain. A send ends within 5 ms; its answer is what takes long. |
+| Verifying signatures without releasing the interpreter lock | No gain. |
+| One kernel call on a thread for an iteration's signatures (prototype in `experiments/batched_signatures.patch`) | 600 hosts: 0.240, 0.228, 0.238 against 0.265, 0.231, 0.234 s. 6,000 hosts: 1.76, 1.63, 1.64 against 1.96, 1.75, 1.85 s. Dropped: it reaches no target, calls a symbol of PyNaCl's private library, and is a second path for a security check. |
+
+Kernel TLS is not available in this machine's kernel or in Python 3.11. Receiving processes are still
+not built. They would take over about half of the event loop's time, but the work that each member
+does per update stays, and downloads and the limits per address would have to span processes.
+
+## Failures of the second pass
+
+- An `asyncio.Lock` guarded each segment. Once writes had queued behind its opening, it resumed one
+  per iteration and the queue never emptied: a write waited up to 90 ms for an idle disk.
+- Writes became cancellable with their callers. A cancelled opening released the segment's lock while
+  its thread went on to recover the file, which could truncate acknowledged records. A review found
+  it, and the lock now lasts until the thread ends.
+- The same review found that a file system may open a file for direct I/O and then refuse the
+  alignment, that cached updates could outlive their round, and that a pause of the process
+  interrupted a blocking TLS read, which then looked like a timeout. All are fixed.
