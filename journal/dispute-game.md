@@ -111,3 +111,10 @@ With no other eligible auditor the referee re-executes, so a run with one audito
 
 The harness's `copy_passes` auditor waited forever for a pass to copy when it got this kind of repeat. We
 found that by reading it; no test run had hit that order.
+
+## A lost poll outlasted the move
+
+After an unrelated change of schedule, the test that kills a referee in mid-dispute ended in a
+re-execution instead of a fraud proof. A party's poll was parked at the dead referee and timed out after
+a fixed 10 s, which was that run's whole move timeout. With 3 s rounds the default is 6 s, so one lost
+poll always forfeited the move. The poll's timeout is now half the move timeout, from 1 to 10 s.
