@@ -105,6 +105,7 @@ def finalize_under_challenge(history):
     (_, verdict), *_ = history.list_entries(entries.RecordVerdict)
     (finalize_offset, _) = history.list_entries(entries.Finalize)[-1]
     offset = max(i for i, _ in history.list_entries(entries.AssignAudits) if i < finalize_offset)
+    dispute = replace_path(dispute, "command.final_slot", entries.FinalSlot((), ()))
     history.entries[offset] = encode(replace_path(dispute, "command.challenge.body.header", header))
     history.entries.append(encode(replace_path(verdict, "command.verdict.header", header)))
 

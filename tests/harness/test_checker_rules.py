@@ -147,6 +147,20 @@ def test_later_reply_does_not_confirm_a_finalization_that_a_challenge_had_preven
     assert interpret_ledger(script, [call]).final.round_number == 1
 
 
+def test_challenge_that_a_finalization_overtook_holds_no_round():
+    script = LedgerScript()
+    script.run_rounds(2)
+    complete_audits(script, FIRST_AUDITOR)
+    header = script.get_header(1, 0)
+    check_finalization(script, 1)
+    script.expect_rejection(script.build_challenge(SECOND_AUDITOR, header, "fake"), "final_slot")
+    check_finalization(script, 2, round_number=2)
+    final_slot = entries.FinalSlot((), ())
+    script.apply(script.build_challenge(SECOND_AUDITOR, header, "fake", final_slot))
+    script.reexecute_header(header)
+    assert interpret_ledger(script).final.round_number == 2
+
+
 def raise_repeat_rate_of_kept_passes():
     script = LedgerScript(audit={"sample_ppm": MILLION})
     script.run_rounds()

@@ -89,8 +89,10 @@ class LedgerInterpreter:
             case entries.RecordPasses(passes):
                 for body in (signed.body for signed in passes):
                     self._rules.record_pass(body, log_index)
-            case entries.OpenDispute(challenge):
-                self._verdicts.open_dispute(challenge.body, log_index)
+            case entries.OpenDispute(challenge, final_slot):
+                # If a finalization overtakes it, the replica logs it again with a `final_slot`.
+                if final_slot or challenge.body.header.body.slot.round_number > self._final_round:
+                    self._verdicts.open_dispute(challenge.body, log_index)
             case entries.ConfirmChallenge(challenge):
                 self._verdicts.confirm_challenge(challenge.body, log_index)
             case entries.RecordVerdict(verdict):
