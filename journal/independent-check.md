@@ -252,3 +252,61 @@ The machines do not boot with systemd, so systemd 252 ran as process 1 of its ow
 | Power loss of all machines, then only systemd started | The enabled units were ready within 5 s, and rounds continued |
 | The upgrade as it was written | Three faults: pip skips a wheel with the installed version number, the pattern of step 2 matches the old wheel too, and `systemctl start 'roundledger@*'` matches no stopped unit |
 | The upgrade as it is written now, one machine at a time | 6 to 9 s per machine, with unchanged kernels. A volunteer's update was accepted in all 119 rounds |
+
+### Results at commit 4845e13
+
+Nodes and clients did not change afterwards. No run broke a promise, and all seeds were new.
+
+| Runs | Result |
+|---|---|
+| 15 scenario files at full size, with five and with three replicas, on 7 or 8 cores | No violation, and every fault started. One run of `collusion` finalized one fake, which its one-time cheater attempts; its history was not kept. No other run finalized any |
+| `group-loss` and `total-outage`, with three replicas | No violation |
+| Six generated scenarios of 600 hosts, with random policies, cheaters and a fault in nearly every round | No violation |
+| Two runs on separate machines | No violation or crash, and every node served its whole copy |
+| Simulator seeds 5,300,000 to 5,304,499 and 5,400,000 to 5,401,999 | None failed the simulator's checkers. The history checker made one false report |
+
+The new scenarios are `cheating-substitutes` and `total-outages`. The workloads of the benchmarks and
+`separate-machines.toml` were left out, and no run used an archive.
+
+The separate machines ran 72 rounds of `separate-rollbacks.toml` with TLS and 2-core servers. Both runs met
+these faults within six minutes:
+
+- Two-way, one-way, partial and three-way partitions; loss, delay, reordering and duplication.
+- A slow disk, a full disk, and a pause of all servers.
+- Power loss of a minority, three times: alone, with its disks wiped, and within a partition.
+- Power loss of a majority, of which one machine returned with an old disk.
+- Power loss of all, three times, once while the clients were cut off and saw no reset.
+
+| Replicas | Checked calls | Rollbacks | Due slots lost | Goodput | Fakes finalized |
+|---|---|---|---|---|---|
+| 5 | 937,272 | 9 | 29 of 36,415 | 0.47 | 0 of 29 |
+| 3 | 912,182 | 9 | 196 of 36,323 | 0.47 | 0 of 21 |
+
+One replica logged `Future exception was never retrieved` for five reset TLS connections.
+
+### New false reports
+
+With the seeds of earlier commits, the history checker judged about 16,000. It misjudged three, each
+because it took a rejected entry for an effective one. The ledger was right in each.
+
+| Seed | The checker's mistake | Its rule now |
+|---|---|---|
+| 5102894 | A rollback had rejected a challenge. Its auditor then confirmed the winner, which the checker took for a self-confirmation | A winner is a challenger whose duties listed the dispute |
+| 5201036 | A challenge had prevented a finalization. The round became final after a rollback, with no reply in between | Finalizations are matched by round number instead of by seal |
+| 5401781 | A finalization had overtaken a challenge, which the checker still let hold the next round | A challenge of a final round needs its `final_slot` |
+
+After the last fix, 400 seeds and one load test were repeated; most load tests preceded the second too. More
+such mistakes are likely, at one or two in 10,000 seeds, so `--check-history` stays off by default.
+
+### Tests that others had changed since 9f9a9da
+
+| Change | Finding |
+|---|---|
+| The lossy-network test became two | The half with loss between nodes accepted any number of missed slots. It now allows one; 1 of 300 seeds loses one, and none more |
+| In `auditor_tactics`, the referee repeats the colluder's pass | The verdicts are the same, but no test forced an honest auditor's repeat any more. `tests/client/test_auditor.py` now does |
+| Five socket tests run on a clock that ignores stalls | The same assertions and timeouts. Four of them moved from uvloop, which nodes use, to asyncio's loop |
+| The test of fair admission first fills the backlog | Sound, because uploads no longer queue otherwise. Its bound follows the pace: 64 uploads instead of 24 |
+| A challenger that lies after the executor is convicted | Stricter |
+| Claims and proofs hold several states under one signature | Each old case has an equivalent, or cannot be expressed any more |
+| A damaged archive object, with the referee cut off | Sound. The referee would re-execute the round instead |
+| The simulator's coverage rule and reduced limits; an idle auditor in the fixture of `tests/verify` | Stricter, or unchanged in effect |
