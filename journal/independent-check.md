@@ -310,3 +310,8 @@ such mistakes are likely, at one or two in 10,000 seeds, so `--check-history` st
 | Claims and proofs hold several states under one signature | Each old case has an equivalent, or cannot be expressed any more |
 | A damaged archive object, with the referee cut off | Sound. The referee would re-execute the round instead |
 | The simulator's coverage rule and reduced limits; an idle auditor in the fixture of `tests/verify` | Stricter, or unchanged in effect |
+
+The check changed three tests itself, and a model that had not written them read each. Two cases expect
+`not_found` instead of `invalid`, with a new test of why. One doctored challenge has the `final_slot` that
+the ledger requires. Under `--check-history`, the reference clock gains 0.2 s at each step of the
+leader's monotonic clock, which no process can tell from elapsed time. All three are sound.
