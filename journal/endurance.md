@@ -85,6 +85,20 @@ resident memory went from 72 to 109 MB.
 | Heap in use | 17 MB | 22 MB | Between 18 and 25 MB from round 300 on |
 | Free space within the heap | 7 MB | 24 MB | It grows in steps, at a new peak of demand |
 
-Nothing leaks, and the ratio to round 1,000 depends on whether the cache has filled by then.
+The cache and the free space explain most of it, so the ratio to round 1,000 depends on whether the cache
+has filled by then.
 `malloc_trim` took 2 ms and returned 17 MB, of which 10 MB were resident again 30 s later. Calling it
 periodically would improve the figure more than the server, so we do not.
+
+## The second full run
+
+At commit 4845e13, on newer processors, a round took 0.26 s.
+
+| Round | 1,000 | 2,000 | 4,000 | 6,000 | 8,000 | 9,000 | 10,000 |
+|---|---|---|---|---|---|---|---|
+| Replica 0, MB | 87.9 | 97.5 | 102.2 | 103.2 | 109.4 | 110.7 | 110.7 |
+| Aggregator 0, MB | 238.8 | 253.6 | 260.4 | 264.9 | 268.4 | 269.2 | 268.1 |
+| Replica's restart, s | 0.71 | 0.76 | 0.59 | 0.68 | 0.70 | 0.62 | 0.68 |
+
+The restart time is flat, so its earlier ratio of 1.25 was most likely the machine. Replica 0 has the same
+ratio of 1.26 again. Its 13 MB after round 2,000 were not traced, because this run had no probe.
