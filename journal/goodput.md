@@ -146,3 +146,17 @@ Three alternating runs each, on 32 cores that had priority on their host.
 We had taken 0.934 for the system's figure, and that was wrong: the same code scores 0.959 here. Most
 of the gap was a slower machine. All changes together, those of the upload and control paths included,
 gain 0.005. The two lost slots were not traced.
+
+## After separate coverage and direct I/O
+
+Three runs on the dedicated machine gave 0.961, 0.874 and 0.922. Their cores had waited 368, 4,168 and
+2,875 s for the host, at nearly equal CPU times of 3,832 to 4,067 s. To exclude a regression, the code
+before these changes (9f9a9da) alternated with the new code on an idle machine.
+
+| Code | Goodput | Rollbacks | Finality lag, p50 and p99, s |
+|---|---|---|---|
+| New | 0.961 | 7 rounds in 5.9 s, 6 in 4.3 s | 18.1, 25.0 |
+| Old | 0.966 | 6 rounds in 4.2 s, 6 in 4.0 s | 17.9, 20.6 |
+
+These are too few runs to resolve half a percent. The longer tail of the lag is what the model predicts
+for [audits of substituted slots](substitute-coverage.md).
