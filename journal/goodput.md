@@ -157,6 +157,7 @@ before these changes (9f9a9da) alternated with the new code on an idle machine.
 |---|---|---|---|
 | New | 0.961 | 7 rounds in 5.9 s, 6 in 4.3 s | 18.1, 25.0 |
 | Old | 0.966 | 6 rounds in 4.2 s, 6 in 4.0 s | 17.9, 20.6 |
+| New | 0.967 | 6 rounds in 3.8 s, 6 in 4.5 s | 18.1, 26.1 |
 
 These are too few runs to resolve half a percent. The longer tail of the lag is what the model predicts
 for [audits of substituted slots](substitute-coverage.md).
