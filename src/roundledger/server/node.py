@@ -1,11 +1,12 @@
 """What a node's logic receives from its process or from the simulator, and what it offers."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from random import Random
 from typing import Protocol
 
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.rpc import Service, Transport
+from roundledger.server.problems import ProblemRegistry
 from roundledger.storage.disk import Disk
 
 
@@ -18,6 +19,7 @@ class NodeContext:
     transport: Transport
     disk: Disk
     random: Random
+    problems: ProblemRegistry = field(default_factory=ProblemRegistry)
 
 
 class Node(Protocol):

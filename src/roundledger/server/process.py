@@ -117,11 +117,14 @@ def _limit_connections(settings: _Settings, descriptor_fraction: float) -> _Sett
     return replace(settings, max_connections=max_count)
 
 
-def _build_http_server(node: Node, config: NodeConfig) -> HttpServer:
+def _build_http_server(node: Node, context: NodeContext, config: NodeConfig) -> HttpServer:
     settings = _limit_connections(config.settings.http, CLIENT_DESCRIPTOR_FRACTION)
     server = HttpServer(node.service, settings)
     metrics = MetricsPage(
-        lambda: {"node_ready": node.is_ready()}, node.collect_metrics, server.collect_metrics
+        context.problems,
+        lambda: {"node_ready": node.is_ready()},
+        node.collect_metrics,
+        server.collect_metrics,
     )
     server.add_page("/metrics", metrics.build_page)
     if config.role is NodeRole.REPLICA:
@@ -148,8 +151,8 @@ async def _serve_node(
     urls = {name: tls.normalize_url(url) for name, url in addresses.urls.items()}
     context = NodeContext(run, config.index, urls, transport, disk, SystemRandom())
     node = build_node(directory, config, context)
-    bind_health_endpoints(node, run.run_id, config.node_name)
-    http_server = _build_http_server(node, config)
+    bind_health_endpoints(node, context, config.node_name)
+    http_server = _build_http_server(node, context, config)
     peer_server = PeerServer(node.service, identity, peer_settings)
     http_listener, peer_listener = map(_bind_listener, (addresses.listen, addresses.peer_listen))
     runtime.tune_garbage_collector()

@@ -2,6 +2,7 @@
 
 import json
 import logging
+from collections import Counter
 from collections.abc import Callable, Iterator
 from datetime import UTC, datetime
 
@@ -18,9 +19,9 @@ from roundledger.network.http_pages import Page
 from roundledger.network.http_stream import format_headers
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.api.health import GET_HEALTH, GET_READINESS, Health
-from roundledger.protocol.digests import Digest
 from roundledger.protocol.replies import UnavailableError
-from roundledger.server.node import Node
+from roundledger.server.node import Node, NodeContext
+from roundledger.server.problems import ProblemRegistry
 
 METRIC_PREFIX = "roundledger_"
 
@@ -53,14 +54,18 @@ def configure_logging(node_name: str) -> None:
     logging.captureWarnings(True)
 
 
-def bind_health_endpoints(node: Node, run_id: Digest, node_name: str) -> None:
+def bind_health_endpoints(node: Node, context: NodeContext, node_name: str) -> None:
     async def get_health(_request: Empty) -> Health:
-        return Health(node.service.get_position(), run_id, node_name, node.is_ready())
+        problems = context.problems.list_problems()
+        is_ready = node.is_ready() and not any(item.is_disabling for item in problems)
+        position = node.service.get_position()
+        return Health(position, context.run.run_id, node_name, is_ready, problems)
 
     async def get_readiness(request: Empty) -> Health:
-        if not node.is_ready():
-            raise UnavailableError(f"{node_name} has not caught up with the cluster")
-        return await get_health(request)
+        if (health := await get_health(request)).is_ready:
+            return health
+        causes = "; ".join(item.message for item in health.problems if item.is_disabling)
+        raise UnavailableError(causes or f"{node_name} has not caught up with the cluster")
 
     node.service.bind(GET_HEALTH, get_health)
     node.service.bind(GET_READINESS, get_readiness)
@@ -69,7 +74,8 @@ def bind_health_endpoints(node: Node, run_id: Digest, node_name: str) -> None:
 class MetricsPage(Collector):
     """Reads its sources only when scraped, so that node logic keeps plain counters."""
 
-    def __init__(self, *sources: Callable[[], dict[str, float]]) -> None:
+    def __init__(self, problems: ProblemRegistry, *sources: Callable[[], dict[str, float]]) -> None:
+        self._problems = problems
         self._sources = sources
         self._registry = CollectorRegistry()
         self._registry.register(self)
@@ -81,6 +87,10 @@ class MetricsPage(Collector):
                 base_name = name.removeprefix(METRIC_PREFIX)
                 family = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
                 yield family(METRIC_PREFIX + base_name, base_name.replace("_", " "), value)
+        problems = GaugeMetricFamily(f"{METRIC_PREFIX}problems", "open problems", labels=["code"])
+        for code, count in Counter(item.code for item in self._problems.list_problems()).items():
+            problems.add_metric([code], count)
+        yield problems
 
     def build_page(self) -> Page:
         headers = {"Content-Type": CONTENT_TYPE_LATEST, "Cache-Control": "no-store"}

@@ -2,13 +2,25 @@
 
 from roundledger.protocol.api.common import Empty, Reply
 from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import Message, Unsigned
 from roundledger.protocol.rpc import Endpoint, Route
+
+
+class Problem(Message, frozen=True):
+    """A condition that needs attention: a stable `code` for programs, a `message` for people."""
+
+    code: str
+    message: str
+    duration_ms: Unsigned
+    # The node cannot do its job meanwhile.
+    is_disabling: bool = False
 
 
 class Health(Reply, frozen=True):
     run_id: Digest
     node_name: str
     is_ready: bool
+    problems: tuple[Problem, ...] = ()
 
 
 GET_HEALTH = Endpoint(
