@@ -25,7 +25,7 @@ from roundledger.protocol.encoding import Message
 from roundledger.protocol.replies import Position, UnavailableError
 from roundledger.protocol.rpc import Endpoint, NodeRole, Service
 from roundledger.protocol.signatures import SigningKey
-from roundledger.server.replica.replicated_log import ReplicatedLog
+from roundledger.server.replica.log.replicated_log import ReplicatedLog
 from roundledger.storage.disk import FileDisk
 
 DRIVER_NAME = "driver"

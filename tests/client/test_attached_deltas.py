@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 
 from roundledger.protocol.api.participation import MAX_ATTACHED_PARAMETER_COUNT
-from roundledger.server.replica.attached_deltas import AttachedDeltas
+from roundledger.server.replica.api.attached_deltas import AttachedDeltas
 from roundledger.training.registry import build_recipe
 from tests.client.scenarios import (
     assert_final_lineage,

@@ -6,7 +6,7 @@ from random import Random
 from roundledger.consensus.settings import LogSettings
 from roundledger.protocol.replies import Position, UnavailableError
 from roundledger.protocol.rpc import NodeRole, Service
-from roundledger.server.replica.replicated_log import ReplicatedLog
+from roundledger.server.replica.log.replicated_log import ReplicatedLog
 from tests.simulation.disk import MemoryDisk
 from tests.simulation.loop import SimulatedLoop, wait_until
 from tests.simulation.network import SimulatedNetwork

@@ -6,7 +6,7 @@ import pytest
 
 from roundledger.consensus.log import LogDivergedError
 from roundledger.protocol.replies import UnavailableError
-from roundledger.server.replica.log_store import STATE_FILE_NAME
+from roundledger.server.replica.log.store import STATE_FILE_NAME
 from roundledger.storage.record_log import RecordLog
 from tests.consensus.cluster import Cluster, simulate
 from tests.simulation.disk import DEFAULT_CAPACITY_BYTES

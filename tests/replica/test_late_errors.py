@@ -10,7 +10,7 @@ from tests.replica.cluster import ReplicaCluster
 
 
 def test_missing_inclusion_proof_keeps_its_pinned_epoch_across_a_rollback(monkeypatch):
-    monkeypatch.setattr("roundledger.server.replica.final_rounds.CACHED_ROUND_COUNT", 1)
+    monkeypatch.setattr("roundledger.server.replica.state.final_rounds.CACHED_ROUND_COUNT", 1)
     cluster = ReplicaCluster()
 
     async def run_scenario():

@@ -9,10 +9,10 @@ from roundledger.protocol.api.participation import Presence
 from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.manifest import MILLION
 from roundledger.protocol.orders import Pause, ReplaceBeacon
-from roundledger.server.replica.clock import MAX_STEP_MS
-from roundledger.server.replica.duty_versions import DutyVersions
-from roundledger.server.replica.pending_headers import PendingHeaders
-from roundledger.server.replica.planner import (
+from roundledger.server.replica.api.duty_versions import DutyVersions
+from roundledger.server.replica.leader.clock import MAX_STEP_MS
+from roundledger.server.replica.leader.pending_headers import PendingHeaders
+from roundledger.server.replica.leader.planner import (
     LIVENESS_TIMEOUT_MS,
     MAX_ACCEPT_INTERVAL_MS,
     MAX_COMMIT_WAIT_MS,

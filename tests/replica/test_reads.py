@@ -10,11 +10,11 @@ from roundledger.ledger.transition import apply_entry
 from roundledger.protocol.api import browsing, participation, reads
 from roundledger.protocol.orders import ReplaceReplicaKey
 from roundledger.protocol.replies import EpochSupersededError, NotFoundError, UnavailableError
-from roundledger.server.replica.feed import MAX_CONCURRENT_PUBLIC_READS
-from roundledger.server.replica.history import DETAILS_DIRECTORY, TOTALS_DIRECTORY
+from roundledger.server.replica.api.feed import MAX_CONCURRENT_PUBLIC_READS
 from roundledger.server.replica.peer_api import COSIGN_ROUND
 from roundledger.server.replica.settings import ReplicaSettings
-from roundledger.server.replica.snapshots import SNAPSHOT_NAME
+from roundledger.server.replica.state.history import DETAILS_DIRECTORY, TOTALS_DIRECTORY
+from roundledger.server.replica.state.snapshots import SNAPSHOT_NAME
 from roundledger.verify.certificates import verify_certificate, verify_inclusion_proof
 from tests.replica.cluster import AUDITOR, HOSTS, ReplicaCluster
 from tests.simulation.loop import wait_until

@@ -111,17 +111,17 @@ def seal_before_recomputation_ends(find_seal_blocker, state, round_, time_ms):
     return find_seal_blocker(state, filled_round, time_ms)
 
 
-@register_bug("P5", "server.replica.summaries:get_current_contributions")
+@register_bug("P5", "server.replica.state.summaries:get_current_contributions")
 def show_abandoned_contributions(_, round_):
     return round_.contributions
 
 
-@register_bug("P5", "server.replica.applier:Applier.check_epoch")
+@register_bug("P5", "server.replica.state.applier:Applier.check_epoch")
 def ignore_the_pinned_epoch(*_):
     pass
 
 
-@register_bug("P5", "server.replica.applier:Applier.prepare_read")
+@register_bug("P5", "server.replica.state.applier:Applier.prepare_read")
 async def answer_before_catching_up(prepare_read, applier, read):
     if read.min_log_index or read.epoch is not None:
         await prepare_read(applier, read)
@@ -168,7 +168,7 @@ def exceed_the_backlog_bound(find_open_blocker, state):
     return find_open_blocker(_replace_policy(state, backlog_bound=state.policy.backlog_bound + 1))
 
 
-@register_bug("P6", "server.replica.clock:LedgerClock.advance")
+@register_bug("P6", "server.replica.leader.clock:LedgerClock.advance")
 def advance_ledger_time_by_the_wall_clock(_, clock, now_ms):
     wall_ms = int(1000 * time.time())
     clock.time_ms += max(0, wall_ms - getattr(clock, "wall_ms", wall_ms))

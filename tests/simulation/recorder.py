@@ -10,7 +10,7 @@ from roundledger.harness.checker.violations import ViolationLog
 from roundledger.harness.loadtest import recording
 from roundledger.harness.loadtest.history import FaultRecord, ParticipantTruth, Summary
 from roundledger.harness.loadtest.scenario import FaultKind
-from roundledger.server.replica.clock import MAX_STEP_MS
+from roundledger.server.replica.leader.clock import MAX_STEP_MS
 from tests.simulation.checkers import ViolationError
 
 

@@ -3,8 +3,8 @@
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.rpc import Endpoint, NodeRole, ReplyT, RequestT, Service
 from roundledger.server.node import NodeContext
+from roundledger.server.replica.log.replicated_log import ReplicatedLog
 from roundledger.server.replica.peer_api import PEER_TIMEOUT_MS
-from roundledger.server.replica.replicated_log import ReplicatedLog
 from roundledger.server.waiting import AbortableCalls, ChangeNotifier
 
 # A request waits this long for the replica to catch up or for an election to end. Refusing at

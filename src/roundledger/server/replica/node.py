@@ -13,24 +13,24 @@ from roundledger.protocol.rpc import Service
 from roundledger.protocol.signatures import SigningKey
 from roundledger.server.node import NodeContext
 from roundledger.server.replica import peer_api
-from roundledger.server.replica.applier import Applier
-from roundledger.server.replica.attached_deltas import AttachedDeltas
-from roundledger.server.replica.browsing import BrowsingService
-from roundledger.server.replica.certificates import CertificateService
+from roundledger.server.replica.api.attached_deltas import AttachedDeltas
+from roundledger.server.replica.api.browsing import BrowsingService
+from roundledger.server.replica.api.certificates import CertificateService
+from roundledger.server.replica.api.duties import DutyService
+from roundledger.server.replica.api.feed import FeedService
+from roundledger.server.replica.api.reads import ReadService
+from roundledger.server.replica.api.status import StatusService
+from roundledger.server.replica.api.writes import WriteService
 from roundledger.server.replica.cluster import Cluster
-from roundledger.server.replica.duties import DutyService
-from roundledger.server.replica.event_logger import EventLogger
-from roundledger.server.replica.feed import FeedService
-from roundledger.server.replica.final_rounds import FinalRounds
-from roundledger.server.replica.history import HistoryStore
-from roundledger.server.replica.leader import Leader
+from roundledger.server.replica.leader.driver import Leader
 from roundledger.server.replica.liveness import LivenessReporter
-from roundledger.server.replica.reads import ReadService
-from roundledger.server.replica.replicated_log import ReplicatedLog
+from roundledger.server.replica.log.replicated_log import ReplicatedLog
 from roundledger.server.replica.settings import ReplicaSettings
-from roundledger.server.replica.snapshots import load_snapshot
-from roundledger.server.replica.status import StatusService
-from roundledger.server.replica.writes import WriteService
+from roundledger.server.replica.state.applier import Applier
+from roundledger.server.replica.state.event_logger import EventLogger
+from roundledger.server.replica.state.final_rounds import FinalRounds
+from roundledger.server.replica.state.history import HistoryStore
+from roundledger.server.replica.state.snapshots import load_snapshot
 
 # Sufficient for `MAX_PASSES_PER_REQUEST` passes of 450 steps each.
 MAX_PASSES_REQUEST_BYTES = 4 * 1024 * 1024

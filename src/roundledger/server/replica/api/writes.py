@@ -23,11 +23,11 @@ from roundledger.protocol.manifest import Run
 from roundledger.protocol.replies import InvalidRequestError, NotFoundError, UnavailableError
 from roundledger.protocol.signatures import Signed, verify_signature
 from roundledger.server.polls import Pacer
-from roundledger.server.replica.applier import Applier
 from roundledger.server.replica.cluster import Cluster
-from roundledger.server.replica.final_rounds import FinalRounds
-from roundledger.server.replica.history import HistoryStore
 from roundledger.server.replica.peer_api import LEADER_PROPOSE, PEER_TIMEOUT_MS
+from roundledger.server.replica.state.applier import Applier
+from roundledger.server.replica.state.final_rounds import FinalRounds
+from roundledger.server.replica.state.history import HistoryStore
 from roundledger.server.waiting import Batcher
 
 VERIFICATIONS_PER_ITERATION = 32

@@ -11,11 +11,11 @@ from roundledger.protocol.api import reads
 from roundledger.protocol.api.common import Empty, Read
 from roundledger.protocol.replies import NotFoundError
 from roundledger.server.node import NodeContext
-from roundledger.server.replica.applier import Applier
-from roundledger.server.replica.final_rounds import FinalRounds
-from roundledger.server.replica.history import HistoryStore
-from roundledger.server.replica.shared_cache import SharedCache
-from roundledger.server.replica.summaries import (
+from roundledger.server.replica.state.applier import Applier
+from roundledger.server.replica.state.final_rounds import FinalRounds
+from roundledger.server.replica.state.history import HistoryStore
+from roundledger.server.replica.state.shared_cache import SharedCache
+from roundledger.server.replica.state.summaries import (
     get_current_contributions,
     summarize_participant,
     summarize_round,

@@ -22,9 +22,9 @@ from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.entries import Command
 from roundledger.protocol.errors import ConfigurationError
-from roundledger.server.replica.clock import CLOCK_INTERVAL_MS, LedgerClock
-from roundledger.server.replica.pending_headers import PendingHeaders
-from roundledger.server.replica.reports import GroupReports
+from roundledger.server.replica.leader.clock import CLOCK_INTERVAL_MS, LedgerClock
+from roundledger.server.replica.leader.pending_headers import PendingHeaders
+from roundledger.server.replica.leader.reports import GroupReports
 from roundledger.server.replica.settings import ReplicaSettings
 
 # A participant or node counts as live for this long after a replica reported it.

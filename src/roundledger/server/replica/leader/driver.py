@@ -17,12 +17,12 @@ from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.encoding import encode
 from roundledger.protocol.entries import ApplyOrder, Command, Enroll, Entry, OpenDispute
 from roundledger.protocol.replies import UnavailableError
-from roundledger.server.replica.applier import Applier
-from roundledger.server.replica.clock import CLOCK_INTERVAL_MS
 from roundledger.server.replica.cluster import BRIEF_WAIT_MS, Cluster
+from roundledger.server.replica.leader.clock import CLOCK_INTERVAL_MS
+from roundledger.server.replica.leader.planner import LIVENESS_TIMEOUT_MS, Planner
 from roundledger.server.replica.peer_api import PEER_TIMEOUT_MS, LeaderView, LivenessReport
-from roundledger.server.replica.planner import LIVENESS_TIMEOUT_MS, Planner
 from roundledger.server.replica.settings import ReplicaSettings
+from roundledger.server.replica.state.applier import Applier
 
 logger = logging.getLogger(__name__)
 

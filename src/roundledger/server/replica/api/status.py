@@ -5,9 +5,9 @@ from roundledger.ledger import conditions
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.reads import Blocker, NodeHealth, Status
-from roundledger.server.replica.applier import Applier
 from roundledger.server.replica.cluster import Cluster
 from roundledger.server.replica.liveness import LivenessReporter
+from roundledger.server.replica.state.applier import Applier
 
 # How long one reply is shared while no entry is applied.
 STATUS_LIFETIME_MS = 50

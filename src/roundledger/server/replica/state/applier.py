@@ -10,10 +10,10 @@ from roundledger.ledger.transition import Outcome, apply_entry
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.replies import EpochSupersededError, UnavailableError
 from roundledger.server.replica.cluster import BRIEF_WAIT_MS, Cluster
-from roundledger.server.replica.history import HistoryStore
 from roundledger.server.replica.peer_api import PEER_TIMEOUT_MS
 from roundledger.server.replica.settings import ReplicaSettings
-from roundledger.server.replica.snapshots import SNAPSHOT_NAME, Snapshot, encode_snapshot
+from roundledger.server.replica.state.history import HistoryStore
+from roundledger.server.replica.state.snapshots import SNAPSHOT_NAME, Snapshot, encode_snapshot
 from roundledger.server.waiting import ChangeNotifier
 from roundledger.storage.disk import Disk, StorageError
 from roundledger.storage.snapshot import write_snapshot

@@ -12,12 +12,15 @@ from roundledger.protocol.entries import Entry, RecordEquivocation, RecordVerdic
 from roundledger.protocol.evidence import FraudProof
 from roundledger.protocol.history import FinalContribution
 from roundledger.protocol.replies import NotFoundError
-from roundledger.server.replica.applier import Applier
-from roundledger.server.replica.final_rounds import find_host_offset
-from roundledger.server.replica.history import HistoryStore, RoundDetails
-from roundledger.server.replica.replicated_log import ReplicatedLog
-from roundledger.server.replica.shared_cache import SharedCache
-from roundledger.server.replica.summaries import get_current_contributions, summarize_participant
+from roundledger.server.replica.log.replicated_log import ReplicatedLog
+from roundledger.server.replica.state.applier import Applier
+from roundledger.server.replica.state.final_rounds import find_host_offset
+from roundledger.server.replica.state.history import HistoryStore, RoundDetails
+from roundledger.server.replica.state.shared_cache import SharedCache
+from roundledger.server.replica.state.summaries import (
+    get_current_contributions,
+    summarize_participant,
+)
 
 CACHED_EVIDENCE_COUNT = 1024
 

@@ -11,7 +11,7 @@ from roundledger.consensus.settings import LogSettings
 from roundledger.protocol.encoding import Message
 from roundledger.protocol.replies import RequestError, UnavailableError
 from roundledger.protocol.rpc import Endpoint, NodeRole, Transport
-from roundledger.server.replica.log_store import LogStore
+from roundledger.server.replica.log.store import LogStore
 from roundledger.storage.disk import DamagedRecordError, StorageError
 
 logger = logging.getLogger(__name__)

@@ -7,9 +7,9 @@ from roundledger.protocol.api import nodes
 from roundledger.protocol.api.common import Empty, Reply
 from roundledger.protocol.api.reads import EntriesRead, EntriesReply
 from roundledger.server.polls import ParkedPolls
-from roundledger.server.replica.applier import Applier
 from roundledger.server.replica.cluster import Cluster
 from roundledger.server.replica.liveness import LivenessReporter
+from roundledger.server.replica.state.applier import Applier
 
 # A reply ends with the entry that reaches this size.
 MAX_REPLY_BYTES = 1024 * 1024

@@ -25,9 +25,9 @@ from roundledger.protocol.api.common import Empty
 from roundledger.protocol.encoding import Message, Unsigned
 from roundledger.protocol.replies import RequestError, UnavailableError
 from roundledger.protocol.rpc import Endpoint, NodeRole, Service, Transport
-from roundledger.server.replica.log_reader import COPY_ENTRIES, CopyReply, CopyRequest, LogReader
-from roundledger.server.replica.log_store import LogStore
-from roundledger.server.replica.read_barrier import ReadIndexBatcher
+from roundledger.server.replica.log.read_barrier import ReadIndexBatcher
+from roundledger.server.replica.log.reader import COPY_ENTRIES, CopyReply, CopyRequest, LogReader
+from roundledger.server.replica.log.store import LogStore
 from roundledger.storage.disk import Disk, StorageError
 
 logger = logging.getLogger(__name__)

@@ -14,11 +14,11 @@ from roundledger.protocol.entries import OpenRound
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.signatures import Signed, verify_signature
 from roundledger.server.polls import ParkedPolls
-from roundledger.server.replica.applier import Applier
-from roundledger.server.replica.attached_deltas import AttachedDeltas
+from roundledger.server.replica.api.attached_deltas import AttachedDeltas
+from roundledger.server.replica.api.duty_versions import DutyVersions
 from roundledger.server.replica.cluster import BRIEF_WAIT_MS, Cluster
-from roundledger.server.replica.duty_versions import DutyVersions
 from roundledger.server.replica.liveness import LivenessReporter
+from roundledger.server.replica.state.applier import Applier
 
 # Allows for clones of a key, and for polls whose connection broke unnoticed.
 MAX_POLLS_PER_PARTICIPANT = 32

@@ -13,9 +13,9 @@ from roundledger.protocol.entries import Accept, Entry
 from roundledger.protocol.history import FinalContribution, FinalRound
 from roundledger.protocol.merkle import MerkleTree
 from roundledger.protocol.replies import UnavailableError
-from roundledger.server.replica.history import HistoryStore
-from roundledger.server.replica.replicated_log import ReplicatedLog
-from roundledger.server.replica.shared_cache import SharedCache
+from roundledger.server.replica.log.replicated_log import ReplicatedLog
+from roundledger.server.replica.state.history import HistoryStore
+from roundledger.server.replica.state.shared_cache import SharedCache
 
 CACHED_ROUND_COUNT = 16
 LOG_READ_BYTES = 128 * 1024

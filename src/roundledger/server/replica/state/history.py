@@ -23,8 +23,8 @@ from roundledger.protocol.replies import UnavailableError
 from roundledger.server.node import NodeContext
 from roundledger.server.replica.cluster import Cluster
 from roundledger.server.replica.peer_api import GET_STORED_ROUND, StoredRoundReply
-from roundledger.server.replica.snapshots import create_snapshot
-from roundledger.server.replica.summaries import build_summary
+from roundledger.server.replica.state.snapshots import create_snapshot
+from roundledger.server.replica.state.summaries import build_summary
 from roundledger.server.waiting import ChangeNotifier
 from roundledger.storage.disk import StorageError
 from roundledger.storage.record_log import RecordLog

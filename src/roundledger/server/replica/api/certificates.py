@@ -10,11 +10,11 @@ from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.manifest import Run, compute_majority
 from roundledger.protocol.replies import NotFoundError, RequestError, UnavailableError
 from roundledger.protocol.signatures import Signed, SigningKey, verify_signature
-from roundledger.server.replica.applier import Applier
 from roundledger.server.replica.cluster import Cluster
-from roundledger.server.replica.final_rounds import FinalRounds
 from roundledger.server.replica.peer_api import COSIGN_ROUND, CosignReply
-from roundledger.server.replica.shared_cache import SharedCache
+from roundledger.server.replica.state.applier import Applier
+from roundledger.server.replica.state.final_rounds import FinalRounds
+from roundledger.server.replica.state.shared_cache import SharedCache
 
 CACHED_CERTIFICATE_COUNT = 256
 

@@ -1,0 +1,1 @@
+"""The endpoints that a replica serves to participants, readers and other nodes."""

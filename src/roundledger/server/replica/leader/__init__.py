@@ -1,0 +1,1 @@
+"""What only the leader does: plan entries from reports, and log the proposals of others."""
