@@ -6,9 +6,14 @@ from tests.compatibility.generate import RELEASES_DIRECTORY
 
 
 @pytest.fixture(params=sorted(RELEASES_DIRECTORY.iterdir()), ids=lambda path: path.name)
-def root(request, tmp_path):
+def archive_path(request):
+    return request.param
+
+
+@pytest.fixture
+def root(archive_path, tmp_path):
     """The files that one release wrote."""
-    shutil.unpack_archive(request.param, tmp_path)
+    shutil.unpack_archive(archive_path, tmp_path)
     return tmp_path
 
 

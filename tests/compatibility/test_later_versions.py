@@ -20,10 +20,16 @@ from roundledger.storage.disk import FileDisk
 from roundledger.storage.local_files import read_record_file, write_record_file
 from roundledger.storage.segment import SegmentFile
 from roundledger.storage.snapshot import replace_segment
+from tests.compatibility.generate import RELEASES_DIRECTORY
 from tests.compatibility.test_released_data import restore_weights
 from tests.support.commands import TIMEOUT_SECONDS, run_failing, start_cluster
 
 EXPECTED_MESSAGE = "has format version '?2'?; this release reads version 1"
+
+
+@pytest.fixture
+def archive_path():
+    return RELEASES_DIRECTORY / "0.1.0.tar.gz"
 
 
 def replace_bytes(path, old, new):
