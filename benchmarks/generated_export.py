@@ -9,12 +9,13 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import cache, partial
 from pathlib import Path
 
+from roundledger.ledger.audits.state import Audit
 from roundledger.ledger.certification import build_finalization
 from roundledger.ledger.conditions import find_finality_blocker, find_open_blocker
-from roundledger.ledger.planning import needs_beacon, plan_audits
-from roundledger.ledger.state import Audit, create_state
+from roundledger.ledger.state import create_state
 from roundledger.ledger.transition import Outcome, apply_entry
 from roundledger.network.runtime import count_usable_cores, tune_garbage_collector
+from roundledger.planning.audits import needs_beacon, plan_audits
 from roundledger.protocol import entries
 from roundledger.protocol.audits import AuditPass, compute_knowledge_digest
 from roundledger.protocol.certificates import Certificate, Cosignature
@@ -112,16 +113,16 @@ class _ExportGenerator:
         self._log_command(entries.Seal(open_index))
         seal_index = state.log_index
         self._log_command(entries.Commit(seal_index, (result,)))
-        screened_hosts = tuple(self._host_indexes[: state.audit_policy.screen_count])
+        screened_hosts = tuple(self._host_indexes[: state.audits.policy.screen_count])
         self._log_command(entries.RecordScreens(seal_index, screened_hosts))
 
     def advance_audits(self) -> None:
         """Log one batch of passes, and any reveal, assignment or finalization that is due."""
         state = self.state
         if needs_beacon(state, state.time_ms):
-            value = self._keyed_run.beacon.compute_value(state.beacon_position + 1)
+            value = self._keyed_run.beacon.compute_value(state.audits.beacon_position + 1)
             self._log_command(entries.RevealBeacon(value))
-        assigned = [audit for audit in state.audits.values() if audit.assignees]
+        assigned = [audit for audit in state.audits.pending.values() if audit.assignees]
         assigned.sort(key=lambda audit: not audit.is_required)
         passes = tuple(map(self._sign_pass, assigned[:PASSES_PER_ENTRY]))
         self._log_command(entries.RecordPasses(passes) if passes else entries.Tick())

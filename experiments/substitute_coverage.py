@@ -15,10 +15,12 @@ from itertools import product
 from statistics import fmean
 from unittest.mock import patch
 
-from roundledger.ledger import conditions, planning
+from roundledger.ledger import conditions
+from roundledger.ledger.audits import coverage
 from roundledger.ledger.state import Contribution
-from roundledger.ledger.substitutes import LateSlots, plan_substitutes
 from roundledger.owner.forecast.model import LedgerModel, Workload
+from roundledger.planning import audits as planning
+from roundledger.planning.substitutes import LateSlots, plan_substitutes
 from roundledger.protocol import entries
 from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.evidence import EquivocationProof
@@ -41,7 +43,7 @@ def list_all_unaudited(round_):
 RULES = {
     "shared coverage": (lambda round_: [], False),
     "one audit per substitute": (lambda round_: [], True),
-    "that, and all of several in a round": (conditions.list_unaudited_surplus, True),
+    "that, and all of several in a round": (coverage.list_unaudited_surplus, True),
     "every substituted slot": (list_all_unaudited, True),
 }
 
@@ -150,7 +152,7 @@ def measure_case(case):
     workload, rule, seed = case
     list_surplus, is_separate = RULES[rule]
     with ExitStack() as stack:
-        for module in (conditions, planning):
+        for module in (coverage, planning):
             stack.enter_context(patch.object(module, "list_unaudited_surplus", list_surplus))
         if not is_separate:
             stack.enter_context(patch.object(Contribution, "is_substituted", False))

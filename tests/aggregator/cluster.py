@@ -308,7 +308,9 @@ class Cluster:
 
     async def finalize_rounds(self):
         rounds = [round_ for round_ in self.state.rounds.values() if round_.commit]
-        await wait_until(lambda: all(r.is_screened and self.is_held(r.seal_index) for r in rounds))
+        await wait_until(
+            lambda: all(r.audits.is_screened and self.is_held(r.seal_index) for r in rounds)
+        )
         self.replica.settle_rounds()
         assert self.state.final_round == self.state.head_round
 

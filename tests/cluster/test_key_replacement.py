@@ -29,7 +29,10 @@ async def replace_keys_under_load(directory):
         last_old_round = test_run.observer.state.last_opened_round
         await test_run.wait_for_state(lambda state: state.final_round > last_old_round)
         state, session = test_run.observer.state, test_run.connection.session
-        assert state.beacon_commitment == beacon_action.commitment and state.beacon_position
+        assert (
+            state.audits.beacon_commitment == beacon_action.commitment
+            and state.audits.beacon_position
+        )
         assert not state.convictions
         session.observe_position(state.position)
         verified = await export_run(session, owner.run, directory / "export")

@@ -34,7 +34,7 @@ def interpret_ledger(script, calls=()):
 
 def complete_audits(script, auditor_index):
     script.assign_audits([auditor_index])
-    for audit in list(script.state.audits.values()):
+    for audit in list(script.state.audits.pending.values()):
         script.pass_audit(audit)
 
 
@@ -49,7 +49,7 @@ def check_finalization(script, expected_final_round, round_number=1):
 def test_late_pass_of_the_first_audit_is_no_repeat(is_repeated):
     script = LedgerScript(audit={"repeat_ppm": MILLION})
     script.run_rounds()
-    [audit] = script.state.audits.values()
+    [audit] = script.state.audits.pending.values()
     script.assign_audits([FIRST_AUDITOR])
     script.time_ms += script.state.policy.window_ms
     complete_audits(script, SECOND_AUDITOR)
@@ -65,7 +65,7 @@ def test_late_pass_of_the_first_audit_is_no_repeat(is_repeated):
 def test_duplicate_of_the_first_pass_does_not_end_the_assignment_of_its_repeat():
     script = LedgerScript(audit={"repeat_ppm": MILLION})
     script.run_rounds()
-    [audit] = script.state.audits.values()
+    [audit] = script.state.audits.pending.values()
     complete_audits(script, FIRST_AUDITOR)
     script.time_ms += script.state.policy.window_ms
     script.reveal_beacon()
@@ -89,7 +89,7 @@ def test_header_that_is_accepted_twice_needs_a_pass_for_each_draw(is_abandoned_d
     script.apply(replace(script.build_commit(), results=first_results))
     script.run_rounds()
     script.assign_audits([FIRST_AUDITOR])
-    audits = list(script.state.audits.values())
+    audits = list(script.state.audits.pending.values())
     abandoned_audit, _ = (audit for audit in audits if audit.signed_header == header)
     for audit in audits:
         if is_abandoned_draw_passed or audit is not abandoned_audit:
@@ -122,7 +122,7 @@ def test_coverage_of_substituted_slots(substituted_hosts, audited_slots, expecte
         script.close_round()
     targets = tuple(entries.AuditTarget(*slot) for slot in audited_slots)
     script.apply(entries.AssignAudits((entries.AuditCapacity(FIRST_AUDITOR, 64),), targets, ()))
-    for audit in list(script.state.audits.values()):
+    for audit in list(script.state.audits.pending.values()):
         script.pass_audit(audit)
     check_finalization(script, 1)
     check_finalization(script, expected_final_round, round_number=2)
@@ -175,7 +175,7 @@ def raise_repeat_rate_of_kept_passes():
 def test_verdict_without_a_conviction_draws_no_repeat_of_a_kept_pass():
     script = raise_repeat_rate_of_kept_passes()
     script.run_rounds()
-    [audit] = script.state.audits.values()
+    [audit] = script.state.audits.pending.values()
     script.reexecute_header(audit.signed_header)
     check_finalization(script, 1)
 
@@ -194,7 +194,7 @@ def test_kept_pass_is_repeated_after_an_amendment_and_a_conviction(is_repeated):
 def test_pass_outside_the_sample_does_not_lift_the_backlog_bound():
     script = LedgerScript(backlog_bound=1)
     script.run_rounds()
-    header = script.get_header(1, next(iter(script.state.rounds[1].unselected_hosts)))
+    header = script.get_header(1, next(iter(script.state.rounds[1].audits.unselected_hosts)))
     script.apply(script.build_challenge(FIRST_AUDITOR, header, "fake"))
     script.reexecute_header(header)
     script.expect_rejection(entries.OpenRound(2), "backlog bound")

@@ -5,10 +5,10 @@ from functools import cache
 from msgspec.structs import replace
 
 from roundledger.ledger.conditions import find_finality_blocker
-from roundledger.ledger.planning import needs_beacon, plan_audits
 from roundledger.ledger.state import create_state, decode_state, encode_state
-from roundledger.ledger.substitutes import plan_substitutes
 from roundledger.ledger.transition import apply_entry
+from roundledger.planning.audits import needs_beacon, plan_audits
+from roundledger.planning.substitutes import plan_substitutes
 from roundledger.protocol import entries
 from roundledger.protocol.audits import AuditPass, Challenge, SlotResult
 from roundledger.protocol.checkpoints import StripeResult
@@ -121,7 +121,7 @@ class LedgerScript:
 
     def reveal_beacon(self):
         if needs_beacon(self.state, self.time_ms):
-            value = self.keyed_run.beacon.compute_value(self.state.beacon_position + 1)
+            value = self.keyed_run.beacon.compute_value(self.state.audits.beacon_position + 1)
             self.apply(entries.RevealBeacon(value))
 
     def close_round(self, screened_hosts=()):
@@ -129,7 +129,7 @@ class LedgerScript:
         self.seal_round()
         self.reveal_beacon()
         self.apply(self.build_commit())
-        if not round_.is_screened:
+        if not round_.audits.is_screened:
             self.apply(entries.RecordScreens(round_.seal_index, tuple(screened_hosts)))
 
     def run_rounds(self, round_count=1, hosts=None, fakes=(), screened_hosts=()):
@@ -153,7 +153,7 @@ class LedgerScript:
         while True:
             self.reveal_beacon()
             self.assign_audits()
-            audits = [audit for audit in self.state.audits.values() if audit.assignees]
+            audits = [audit for audit in self.state.audits.pending.values() if audit.assignees]
             if not audits:
                 return
             for audit in audits:

@@ -2,9 +2,9 @@ from collections import Counter
 
 import pytest
 
-from roundledger.ledger.duties import list_referee_audits
-from roundledger.ledger.planning import plan_audits
-from roundledger.ledger.throughput import AuditThroughput
+from roundledger.ledger.audits.duties import list_referee_audits
+from roundledger.planning.audits import plan_audits
+from roundledger.planning.throughput import AuditThroughput
 from roundledger.protocol import entries, orders
 from roundledger.protocol.audits import AuditPass, AuditReason
 from roundledger.protocol.digests import hash_values
@@ -31,7 +31,7 @@ def test_beacon_spreads_audits_evenly_and_never_to_the_host():
     script = LedgerScript(300, auditors=(0, 1, 2), audit={"sample_ppm": MILLION})
     script.run_rounds(5)
     script.assign_audits()
-    audits = script.state.audits.values()
+    audits = script.state.audits.pending.values()
     assert all(audit.signed_header.body.executor_index not in audit.assignees for audit in audits)
     assert all(
         440 < count < 560 for count in Counter(item.assignees[0] for item in audits).values()
@@ -42,7 +42,7 @@ def list_first_assignees(auditors, live_auditors):
     script = LedgerScript(40, auditors=auditors, audit={"sample_ppm": MILLION})
     script.run_rounds(5)
     script.assign_audits(live_auditors)
-    return [audit.assignees[0] for audit in script.state.audits.values()]
+    return [audit.assignees[0] for audit in script.state.audits.pending.values()]
 
 
 @pytest.mark.parametrize("auditors", [tuple(range(40)), tuple(range(1000, 1008))])
@@ -59,7 +59,9 @@ def test_free_capacity_attracts_coverage_audits_but_no_sample():
     script.run_rounds()
     capacities = dict(zip(AUDITORS, (1, 1, 200), strict=True))
     script.apply(plan_audits(script.state, script.time_ms, capacities))
-    counts = Counter((item.reason, item.assignees[0]) for item in script.state.audits.values())
+    counts = Counter(
+        (item.reason, item.assignees[0]) for item in script.state.audits.pending.values()
+    )
     assert all(10 < counts[AuditReason.SAMPLE, index] < 30 for index in AUDITORS)
     assert [counts[AuditReason.COVERAGE, index] for index in AUDITORS] == [0, 0, 142]
 
@@ -75,10 +77,10 @@ def test_declared_capacity_counts_only_as_far_as_recent_passes_support_it():
 def test_public_beacon_values_predict_the_next_sample_no_better_than_chance():
     script, hit_count = LedgerScript(100, audit={"sample_ppm": 100_000}), 0
     for round_number in range(1, 31):
-        values = ("sample", script.state.run_id, script.state.beacon_value, round_number)
+        values = ("sample", script.state.run_id, script.state.audits.beacon_value, round_number)
         predicted_hosts = sorted(range(100), key=lambda host: hash_values(*values, host))[:10]
         script.run_rounds()
-        audits = script.state.audits.values()
+        audits = script.state.audits.pending.values()
         hit_count += sum(
             item.signed_header.body.executor_index in predicted_hosts for item in audits
         )
@@ -89,7 +91,7 @@ def test_public_beacon_values_predict_the_next_sample_no_better_than_chance():
 def test_unanswered_audit_is_reassigned_and_only_assignees_can_pass():
     script = LedgerScript()
     script.run_rounds()
-    [audit] = script.state.audits.values()
+    [audit] = script.state.audits.pending.values()
     script.assign_audits()
     script.time_ms += 10 * ROUND_MS
     script.assign_audits()
@@ -129,7 +131,7 @@ def test_referee_repeats_the_pass_of_the_only_live_auditor():
     script = LedgerScript(audit={"repeat_ppm": MILLION}, window_ms=0)
     script.run_rounds()
     script.assign_audits(AUDITORS[:1])
-    script.pass_audit(*script.state.audits.values())
+    script.pass_audit(*script.state.audits.pending.values())
     script.reveal_beacon()
     assert script.get_finality_code() == "audits"
     [task] = list_referee_audits(script.state)
@@ -142,7 +144,7 @@ def test_referee_repeats_a_pass_once_every_other_auditor_has_timed_out(silent_co
     script = LedgerScript(audit={"repeat_ppm": MILLION}, window_ms=0)
     script.run_rounds()
     script.assign_audits(AUDITORS[:1])
-    script.pass_audit(*script.state.audits.values())
+    script.pass_audit(*script.state.audits.pending.values())
     script.reveal_beacon()
     for _ in range(silent_count):
         script.assign_audits(AUDITORS[: 1 + silent_count])
@@ -174,7 +176,7 @@ def test_latest_coverage_audits_the_newest_work_once_per_executor():
     script.assign_audits()
     slots = [
         audit.signed_header.body.slot
-        for audit in script.state.audits.values()
+        for audit in script.state.audits.pending.values()
         if audit.reason is AuditReason.COVERAGE
     ]
     assert 17 <= len(slots) == len({slot.host_index for slot in slots})
@@ -192,12 +194,16 @@ def test_block_coverage_draws_once_per_block_and_spreads_the_draws_over_the_roun
     for _ in range(3):
         script.run_rounds()
         contributions = script.state.rounds[script.state.head_round].contributions
-        executors = [key for key, item in contributions.items() if item.block_audit_id is not None]
+        executors = [
+            key for key, item in contributions.items() if item.audits.block_audit_id is not None
+        ]
         assert 10 < len(executors) < 30
         drawn_executors += executors
     assert sorted(drawn_executors) == list(range(60))
     script.assign_audits()
-    for audit in [audit for audit in script.state.audits.values() if audit.round_number == 1]:
+    for audit in [
+        audit for audit in script.state.audits.pending.values() if audit.round_number == 1
+    ]:
         script.pass_audit(audit)
     assert script.get_finality_code() == "coverage"
     script.settle_rounds()
@@ -207,12 +213,12 @@ def test_block_coverage_draws_once_per_block_and_spreads_the_draws_over_the_roun
 def test_best_effort_audits_do_not_delay_finality():
     script = LedgerScript(audit={"best_effort": True}, window_ms=0)
     script.run_rounds()
-    [sample] = script.state.audits.values()
+    [sample] = script.state.audits.pending.values()
     script.assign_audits()
     script.pass_audit(sample)
-    assert len(script.state.audits) == 3
+    assert len(script.state.audits.pending) == 3
     script.finalize_ready_rounds()
-    assert (script.state.final_round, script.state.audits) == (1, {})
+    assert (script.state.final_round, script.state.audits.pending) == (1, {})
 
 
 def test_amendment_does_not_change_the_terms_of_a_seal():
@@ -227,12 +233,12 @@ def test_repeat_convicts_the_host_and_the_auditor_who_passed_it():
     script = LedgerScript(1, audit={"repeat_ppm": MILLION}, window_ms=0)
     script.run_rounds(fakes=[0])
     script.assign_audits()
-    [audit] = script.state.audits.values()
+    [audit] = script.state.audits.pending.values()
     script.pass_audit(audit)
     assert script.get_finality_code() == "repeats"
     script.reveal_beacon()
     script.assign_audits()
-    [repeat] = script.state.audits.values()
+    [repeat] = script.state.audits.pending.values()
     assert repeat.assignees != audit.assignees
     script.apply(script.build_challenge(repeat.assignees[0], repeat.signed_header))
     script.reexecute_header(repeat.signed_header)
@@ -243,13 +249,13 @@ def test_convicted_auditor_loses_its_passes_and_their_coverage():
     script = LedgerScript(audit=LATEST_OF_THREE, window_ms=0)
     script.run_rounds(3)
     script.assign_audits(AUDITORS[:1])
-    audits = dict(script.state.audits)
+    audits = dict(script.state.audits.pending)
     for audit in audits.values():
         script.pass_audit(audit)
     assert script.get_finality_code() is None
     script.convict_participant(AUDITORS[0])
-    assert script.state.audits.keys() == audits.keys()
-    assert not any(any(item.covered_indexes) for item in script.state.participants.values())
+    assert script.state.audits.pending.keys() == audits.keys()
+    assert not any(any(item.audits.covered_indexes) for item in script.state.participants.values())
 
 
 def test_pass_that_replaces_a_void_one_gets_its_own_repeat_draw():
@@ -260,7 +266,7 @@ def test_pass_that_replaces_a_void_one_gets_its_own_repeat_draw():
     assert script.get_finality_code() is None
     script.convict_participant(AUDITORS[0])
     script.assign_audits()
-    script.pass_audit(*script.state.audits.values())
+    script.pass_audit(*script.state.audits.pending.values())
     assert script.get_finality_code() == "repeats"
 
 

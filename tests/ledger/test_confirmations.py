@@ -2,7 +2,7 @@
 
 import pytest
 
-from roundledger.ledger.duties import list_referee_audits
+from roundledger.ledger.audits.duties import list_referee_audits
 from roundledger.protocol import entries
 from roundledger.protocol.history import Offence
 from tests.ledger.script import AUDITORS, LedgerScript
@@ -16,7 +16,7 @@ def build_challenged_script(variant):
     script = LedgerScript(40, window_ms=0)
     script.run_rounds(2, fakes=range(40))
     contributions = script.state.rounds[2].contributions.values()
-    header = next(item.signed_header for item in contributions if item.audit_reason is None)
+    header = next(item.signed_header for item in contributions if item.audits.reason is None)
     script.apply(script.build_challenge(CHALLENGER, header, variant))
     return script, header
 
@@ -27,12 +27,12 @@ def win_challenge(variant):
     script.apply(script.build_proved_verdict(header))
     script.run_rounds(2)
     script.assign_audits()
-    for audit in list(script.state.audits.values()):
+    for audit in list(script.state.audits.pending.values()):
         if audit.signed_header != header:
             script.pass_audit(audit)
     script.finalize_ready_rounds()
     assert (script.state.final_round, script.get_finality_code()) == (1, "audits")
-    [audit] = script.state.audits.values()
+    [audit] = script.state.audits.pending.values()
     return script, audit
 
 
@@ -77,7 +77,7 @@ def test_pass_of_the_convicted_header_goes_to_the_referee():
     script, audit = win_challenge("false")
     script.pass_audit(audit)
     script.assign_audits()
-    assert not any(item.assignees for item in script.state.audits.values())
+    assert not any(item.assignees for item in script.state.audits.pending.values())
     [task] = list_referee_audits(script.state)
     script.reexecute_header(task.header)
     assert list_convicted_auditors(script) == {

@@ -4,8 +4,8 @@ import random
 
 import pytest
 
+from roundledger.ledger.audits.duties import list_referee_audits
 from roundledger.ledger.conditions import find_open_blocker
-from roundledger.ledger.duties import list_referee_audits
 from roundledger.ledger.state import create_state, decode_state, encode_state
 from roundledger.ledger.transition import apply_entry
 from roundledger.protocol import entries
@@ -39,7 +39,7 @@ def run_audits(script, generator):
     script.assign_audits(capacity=2)
     for task in list_referee_audits(script.state)[:1]:
         script.reexecute_header(task.header)
-    if audits := [audit for audit in script.state.audits.values() if audit.assignees]:
+    if audits := [audit for audit in script.state.audits.pending.values() if audit.assignees]:
         audit = generator.choice(audits)
         header = audit.signed_header
         if get_claimed_result(header.body) == compute_result(header.body.slot):

@@ -1,4 +1,5 @@
-from roundledger.ledger.duties import group_audit_tasks, list_open_slots
+from roundledger.ledger.audits.duties import group_audit_tasks
+from roundledger.ledger.duties import list_open_slots
 from roundledger.protocol import entries, orders
 from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.audits import AuditReason
@@ -7,7 +8,7 @@ from tests.ledger.script import AUDITORS, ROUND_MS, LedgerScript
 
 def list_sampled_hosts(round_):
     contributions = round_.contributions.items()
-    return [host for host, item in contributions if item.audit_reason is AuditReason.SAMPLE]
+    return [host for host, item in contributions if item.audits.reason is AuditReason.SAMPLE]
 
 
 def build_script_with_absent_host():
@@ -77,7 +78,7 @@ def test_drawn_audit_survives_with_its_base_and_holds_finality():
     script.convict_participant(0)
     script.run_rounds(2)
     script.assign_audits()
-    for audit in list(script.state.audits.values()):
+    for audit in list(script.state.audits.pending.values()):
         if audit.signed_header != old_header:
             script.pass_audit(audit)
     script.finalize_ready_rounds()

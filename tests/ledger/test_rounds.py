@@ -84,7 +84,10 @@ def test_sample_depends_on_neither_arrival_order_nor_update_bytes():
         script = LedgerScript(60, seed=beacon_seed)
         hosts = random.Random(shuffle_seed).sample(range(60), 60)
         script.run_rounds(hosts=hosts, fakes=hosts[-5:])
-        return {audit.signed_header.body.slot.host_index for audit in script.state.audits.values()}
+        return {
+            audit.signed_header.body.slot.host_index
+            for audit in script.state.audits.pending.values()
+        }
 
     expected = draw_sample(0)
     assert len(expected) == 3

@@ -4,8 +4,8 @@ from collections import Counter
 
 import pytest
 
-from roundledger.ledger.planning import plan_audits
-from roundledger.ledger.substitutes import plan_substitutes
+from roundledger.planning.audits import plan_audits
+from roundledger.planning.substitutes import plan_substitutes
 from roundledger.protocol import entries
 from roundledger.protocol.audits import get_claimed_result
 from roundledger.protocol.manifest import Coverage
@@ -46,7 +46,7 @@ def finalize_until_fake_is_audited(script):
     for _ in range(3 * LAST_ROUND):
         script.reveal_beacon()
         script.assign_audits()
-        for audit in list(script.state.audits.values()):
+        for audit in list(script.state.audits.pending.values()):
             header = audit.signed_header.body
             if get_claimed_result(header) == compute_result(header.slot):
                 script.pass_audit(audit)
@@ -115,5 +115,5 @@ def test_free_capacity_attracts_no_audits_of_substituted_slots():
     rederive_round(script, ["honest"] * (HOST_COUNT - 2))
     capacities = dict(zip(AUDITORS, (1, 1, 200), strict=True))
     script.apply(plan_audits(script.state, script.time_ms, capacities))
-    counts = Counter(audit.assignees[0] for audit in script.state.audits.values())
+    counts = Counter(audit.assignees[0] for audit in script.state.audits.pending.values())
     assert all(counts[index] > 10 for index in AUDITORS)

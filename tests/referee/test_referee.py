@@ -153,7 +153,9 @@ def test_second_auditor_checks_a_challenger_that_won_by_a_fraud_proof(
             SECOND_AUDITOR, behaviors=second_behaviors, is_host=False, is_auditor=True
         )
         await cluster.wait_for_state(
-            lambda state: all(audit.signed_header != task.header for audit in state.audits.values())
+            lambda state: all(
+                audit.signed_header != task.header for audit in state.audits.pending.values()
+            )
         )
         return await wait_for_offences(cluster, 1)
 

@@ -198,7 +198,9 @@ def test_parked_auditor_stays_live_across_a_failover():
         await cluster.commit_round()
         await poll
         await wait_until(
-            lambda: [item.assignees for item in cluster.state.audits.values()] == [[AUDITOR]]
+            lambda: (
+                [item.assignees for item in cluster.state.audits.pending.values()] == [[AUDITOR]]
+            )
         )
 
     cluster.run_scenario(run_scenario)

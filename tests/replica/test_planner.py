@@ -217,7 +217,9 @@ def test_audits_go_only_to_live_auditors():
     assert entries.AssignAudits not in leader.advance_time(2 * LIVENESS_TIMEOUT_MS)
     leader.planner.add_presences([Presence(AUDITORS[1], 4, False)], leader.now_ms)
     assert leader.apply_plan() == [entries.AssignAudits]
-    assert [audit.assignees for audit in leader.script.state.audits.values()] == [[AUDITORS[1]]]
+    assert [audit.assignees for audit in leader.script.state.audits.pending.values()] == [
+        [AUDITORS[1]]
+    ]
 
 
 def test_first_auditor_to_poll_a_new_leader_attracts_no_audit():
@@ -228,7 +230,7 @@ def test_first_auditor_to_poll_a_new_leader_attracts_no_audit():
     leader = ScriptedLeader(script)
     leader.planner.add_presences([Presence(AUDITORS[0], 64, False)], leader.now_ms)
     leader.apply_plan()
-    assert {audit.assignees[0] for audit in script.state.audits.values()} == set(AUDITORS)
+    assert {audit.assignees[0] for audit in script.state.audits.pending.values()} == set(AUDITORS)
 
 
 def test_missing_beacon_chain_is_reported():

@@ -183,4 +183,4 @@ def _render_progress(state: LedgerState) -> Text:
         text.append(f"  round {current.round_number}: {len(current.contributions)}/{host_count},")
     elif not state.head_round:
         text.append(f"  {host_count}/{state.policy.start_host_count} hosts enrolled,")
-    return text.append(f" {len(state.audits)} audits pending")
+    return text.append(f" {len(state.audits.pending)} audits pending")

@@ -4,13 +4,11 @@ Start at `transition`, which applies an entry to the `state` through these rules
 
     participants                     enrollment and the owner's orders
     rounds, admission, conditions    a round's steps, and the preconditions of each
-    selection, assignment, audits    what is audited, by whom, and what a pass changes
+    audits                           what is audited, by whom, and what a pass changes
     disputes, rollback               convictions, and what they undo
 
 The other modules only read the state:
 
     authentication, certification    the signatures in an entry, and what replicas cosign
-    duties                           what hosts, auditors and referees should do next
-    planning, substitutes,           the leader's heuristics, which replay never runs
-    throughput
+    duties                           what hosts and parties to disputes should do next
 """

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Iterator
 
-from roundledger.ledger.audits import extend_coverage, refresh_audit
+from roundledger.ledger.audits import hooks as audit_hooks
 from roundledger.ledger.rollback import apply_convictions
 from roundledger.ledger.state import (
     ChallengeLimitError,
@@ -32,8 +32,10 @@ def _list_records(state: LedgerState, header: Header) -> list[Contribution | Dis
 
 
 def _list_passing_auditors(state: LedgerState, header: Header) -> tuple[int, ...]:
-    records = _list_records(state, header)
-    return tuple(sorted({index for record in records for index in record.auditor_indexes}))
+    auditors = {index for item in state.list_disputes(header) for index in item.auditor_indexes}
+    for contribution in _list_contributions(state, header):
+        auditors.update(audit_hooks.list_liable_auditors(contribution))
+    return tuple(sorted(auditors))
 
 
 def _list_unconfirmed_challenges(state: LedgerState, header: Header) -> tuple[Challenge, ...]:
@@ -54,14 +56,13 @@ def _set_unconfirmed_challenges(
 ) -> None:
     for contribution in _list_contributions(state, header):
         contribution.unconfirmed_challenges = challenges
-        refresh_audit(state, contribution)
+        audit_hooks.record_dispute_change(state, contribution)
 
 
 def _is_assigned(state: LedgerState, challenge: Challenge) -> bool:
     return any(
-        challenge.challenger_index in audit.assignees
+        audit_hooks.is_assigned(state, contribution, challenge.challenger_index)
         for contribution in _list_contributions(state, challenge.header.body)
-        if (audit := state.audits.get(contribution.contribution_id))
     )
 
 
@@ -116,7 +117,7 @@ def open_dispute(state: LedgerState, command: OpenDispute) -> None:
         )
     )
     for contribution in _list_contributions(state, header):
-        refresh_audit(state, contribution)
+        audit_hooks.record_dispute_change(state, contribution)
 
 
 def is_confirmation(state: LedgerState, challenge: Challenge) -> bool:
@@ -198,7 +199,7 @@ def check_verdict(state: LedgerState, command: RecordVerdict) -> None:
     if verdict.reexecution is None and needs_reexecution(state, header, verdict.fraud_proofs):
         raise RejectedCommandError("fraud_proofs do not settle the header without a re-execution")
     completes_audit = verdict.reexecution is not None and any(
-        contribution.contribution_id in state.audits
+        audit_hooks.has_pending_audit(state, contribution)
         for contribution in _list_contributions(state, header)
     )
     has_finding = _list_convictions(state, command) or _needs_advisory(state, command)
@@ -217,8 +218,7 @@ def record_verdict(state: LedgerState, command: RecordVerdict) -> None:
     state.disputes = [dispute for dispute in state.disputes if dispute.header != header]
     if verdict.reexecution == get_claimed_result(header):
         for contribution in _list_contributions(state, header):
-            contribution.is_passed_by_referee = True
-            extend_coverage(state, contribution)
+            audit_hooks.record_referee_pass(state, contribution)
     _set_unconfirmed_challenges(state, header, unconfirmed_challenges)
     if convictions:
         apply_convictions(state, convictions)

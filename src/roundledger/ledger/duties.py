@@ -1,13 +1,8 @@
-"""What the state asks of hosts, auditors and the referee."""
-
-from collections import defaultdict
-from collections.abc import Iterable
+"""What the state asks of hosts and of the parties to a dispute."""
 
 from roundledger.ledger.admission import is_eligible
-from roundledger.ledger.audits import needs_referee
-from roundledger.ledger.selection import AUDIT_PRIORITIES
-from roundledger.ledger.state import Audit, Dispute, LedgerState, Round
-from roundledger.protocol.api.participation import AuditTask, DisputeTask
+from roundledger.ledger.state import Dispute, LedgerState, Round
+from roundledger.protocol.api.participation import DisputeTask
 from roundledger.protocol.replies import Assignment
 
 # In substitute timeouts, the time to re-derive a round: one for hosts and one for substitutes.
@@ -45,36 +40,6 @@ def list_open_slots(state: LedgerState, participant_index: int) -> tuple[int, ..
         if host_index not in round_.contributions
         and is_eligible(state, round_, host_index, participant_index)
     )
-
-
-def _build_tasks(state: LedgerState, audits: Iterable[Audit]) -> tuple[AuditTask, ...]:
-    ordered = sorted(audits, key=lambda audit: (AUDIT_PRIORITIES[audit.reason], audit.round_number))
-    return tuple(
-        AuditTask(
-            audit.contribution_id,
-            audit.reason,
-            audit.signed_header,
-            state.get_stripe_weights(audit.signed_header.body),
-        )
-        for audit in ordered
-    )
-
-
-def group_audit_tasks(state: LedgerState) -> dict[int, tuple[AuditTask, ...]]:
-    """Return each auditor's current assignments, in order of priority."""
-    queues = defaultdict(list)
-    for audit in state.audits.values():
-        if audit.assignees and audit.assignees[-1] in state.active_auditors:
-            queues[audit.assignees[-1]].append(audit)
-    return {index: _build_tasks(state, audits) for index, audits in queues.items()}
-
-
-def list_referee_audits(state: LedgerState) -> tuple[AuditTask, ...]:
-    live_auditors, time_ms = state.audit_capacities.keys(), state.time_ms
-    audits = (
-        item for item in state.audits.values() if needs_referee(state, item, live_auditors, time_ms)
-    )
-    return _build_tasks(state, audits)
 
 
 def list_dispute_tasks(state: LedgerState, participant_index: int) -> tuple[DisputeTask, ...]:

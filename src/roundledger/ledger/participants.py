@@ -1,7 +1,7 @@
 """Enrollment and the owner's orders."""
 
+from roundledger.ledger.audits import hooks as audit_hooks
 from roundledger.ledger.state import LedgerState, Participant, RejectedCommandError
-from roundledger.protocol.digests import hash_values
 from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.orders import (
     AmendAuditPolicy,
@@ -29,8 +29,7 @@ def refresh_roles(state: LedgerState, participant_index: int) -> None:
             members.add(participant_index)
         else:
             members.discard(participant_index)
-    if is_barred:
-        state.audit_capacities.pop(participant_index, None)
+    audit_hooks.record_role_change(state, participant_index)
 
 
 def check_enrollment(state: LedgerState, enrollment: Enrollment) -> None:
@@ -47,9 +46,9 @@ def enroll_participant(state: LedgerState, enrollment: Enrollment) -> None:
     check_enrollment(state, enrollment)
     invite = enrollment.invite.body
     state.enrolled_keys[enrollment.public_key] = None
-    rank_key = int.from_bytes(hash_values("rank", state.run_id, invite.participant_index)[:7])
+    audits = audit_hooks.create_participant_audits(state, invite)
     state.participants[invite.participant_index] = Participant(
-        enrollment.public_key, state.log_index, invite.is_host, invite.is_auditor, rank_key
+        enrollment.public_key, state.log_index, invite.is_host, invite.is_auditor, audits
     )
     refresh_roles(state, invite.participant_index)
 
@@ -98,10 +97,9 @@ def apply_order(state: LedgerState, signed_order: Signed[Order]) -> None:
         case EndRun():
             state.last_round, state.is_ending = state.last_opened_round, True
         case AmendAuditPolicy(policy):
-            state.audit_policy = policy
+            audit_hooks.amend_policy(state, policy)
         case ReplaceReplicaKey(replica_index, public_key):
             state.replica_keys[replica_index] = public_key
             state.certificate_link = state.link
         case ReplaceBeacon(commitment):
-            state.beacon_commitment = state.beacon_value = commitment
-            state.beacon_position = 0
+            audit_hooks.replace_beacon(state, commitment)

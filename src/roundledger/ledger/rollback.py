@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from roundledger.ledger.audits import extend_coverage, refresh_audit
+from roundledger.ledger.audits import hooks as audit_hooks
 from roundledger.ledger.participants import refresh_roles
 from roundledger.ledger.state import LedgerState, Round
 from roundledger.protocol.api.reads import Phase
@@ -31,13 +31,13 @@ def _abandon_rounds(state: LedgerState, first_round: int) -> None:
     for round_ in rounds:
         round_.phase = Phase.ABANDONED
         round_.seal_index = round_.commit = round_.loss_micronats = None
-        round_.unselected_hosts = {}
+        audit_hooks.record_voided_seal(round_)
 
 
 def _remove_convicted(state: LedgerState, round_: Round) -> None:
     """Remove convicted keys from `round_`. A host keeps a slot that its substitute faked."""
     for host_index in _list_convicted_slots(state, round_):
-        round_.abandon_contribution(host_index)
+        audit_hooks.record_removal(state, round_, round_.contributions.pop(host_index))
     round_.host_indexes.difference_update(state.convictions)
     round_.substitute_indexes.difference_update(state.convictions)
     for host_index, substitution in list(round_.substitutions.items()):
@@ -46,22 +46,6 @@ def _remove_convicted(state: LedgerState, round_: Round) -> None:
         ]
         if host_index in state.convictions or not substitution.executor_indexes:
             del round_.substitutions[host_index]
-
-
-def _void_passes(state: LedgerState) -> None:
-    """Remove convicted auditors' passes from non-final rounds, with the coverage they gave."""
-    for participant in state.participants.values():
-        participant.covered_indexes = participant.final_covered_indexes.copy()
-    for round_ in state.rounds.values():
-        for contribution in round_.iterate_all_contributions():
-            contribution.auditor_indexes = tuple(
-                index for index in contribution.auditor_indexes if index not in state.convictions
-            )
-            if not contribution.auditor_indexes:
-                # The next auditor must not know that nobody will repeat its pass.
-                contribution.needs_repeat = contribution.needs_repeat or None
-            extend_coverage(state, contribution)
-            refresh_audit(state, contribution)
 
 
 def apply_convictions(state: LedgerState, convictions: Sequence[Conviction]) -> None:
@@ -73,4 +57,4 @@ def apply_convictions(state: LedgerState, convictions: Sequence[Conviction]) -> 
         if round_.phase is not Phase.ABANDONED and _list_convicted_slots(state, round_):
             _abandon_rounds(state, round_.round_number)
         _remove_convicted(state, round_)
-    _void_passes(state)
+    audit_hooks.record_convictions(state)

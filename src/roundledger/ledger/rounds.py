@@ -6,7 +6,7 @@ A round that a rollback abandoned passes through the same functions again.
 from collections.abc import Sequence
 
 from roundledger.ledger.admission import Admission, judge_header
-from roundledger.ledger.audits import extend_coverage
+from roundledger.ledger.audits import hooks as audit_hooks
 from roundledger.ledger.conditions import (
     find_finality_blocker,
     find_open_blocker,
@@ -44,12 +44,13 @@ def open_round(state: LedgerState, round_number: int) -> None:
     )
     state.last_deadline_ms = round_ms + (state.last_deadline_ms if keeps_cadence else state.time_ms)
 
-    round_ = state.rounds.setdefault(
-        round_number, Round(round_number, state.audit_policy, base_digest)
-    )
+    if round_number not in state.rounds:
+        audits = audit_hooks.create_round_audits(state, round_number)
+        state.rounds[round_number] = Round(round_number, audits, base_digest)
+    round_ = state.rounds[round_number]
     if round_.base_digest != base_digest:
         for host_index in list(round_.contributions):
-            round_.abandon_contribution(host_index)
+            audit_hooks.record_removal(state, round_, round_.contributions.pop(host_index))
     round_.phase, round_.open_index = Phase.OPEN, state.log_index
     round_.opened_ms, round_.deadline_ms = state.time_ms, state.last_deadline_ms
     round_.base_digest = base_digest
@@ -73,6 +74,7 @@ def accept_headers(state: LedgerState, headers: Sequence[SignedHeader]) -> None:
             round_.substitute_indexes.add(header.executor_index)
         # New work gets a full window.
         round_.window_start_ms = None
+        audit_hooks.record_acceptance(state, round_, round_.contributions[host_index])
 
 
 def can_substitute(state: LedgerState, round_: Round, host_index: int, candidate: int) -> bool:
@@ -105,8 +107,7 @@ def seal_round(state: LedgerState, open_index: int) -> None:
     round_ = state.get_open_round(open_index)
     reject_if_blocked(find_seal_blocker(state, round_, state.time_ms))
     round_.phase, round_.seal_index, round_.has_roster = Phase.SEALED, state.log_index, True
-    round_.audit_policy = state.audit_policy
-    round_.is_screened = not (round_.audit_policy.screen_count and round_.contributions)
+    audit_hooks.record_seal(state, round_)
 
 
 def commit_round(state: LedgerState, seal_index: int, results: tuple[StripeResult, ...]) -> None:
@@ -135,15 +136,13 @@ def finalize_round(state: LedgerState, seal_index: int) -> FinalRound:
         raise RejectedCommandError(f"round {round_.round_number} is not committed")
     reject_if_blocked(find_finality_blocker(state, round_, state.time_ms))
 
-    for contribution in round_.iterate_all_contributions():
-        state.audits.pop(contribution.contribution_id, None)  # Only best-effort audits remain.
-        extend_coverage(state, contribution, is_final=True)
+    audit_hooks.record_finalization(state, round_)
     contributions = tuple(
         FinalContribution(
             host_index,
             contribution.header.executor_index,
             contribution.accept_index,
-            contribution.auditor_indexes,
+            contribution.audits.auditor_indexes,
             contribution.is_reexecuted,
         )
         for host_index, contribution in sorted(round_.contributions.items())

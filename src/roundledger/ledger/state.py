@@ -9,8 +9,16 @@ from collections.abc import Iterator
 import msgspec
 from msgspec import Struct, field
 
+from roundledger.ledger.audits.state import (
+    Audit,
+    AuditState,
+    ContributionAudits,
+    ParticipantAudits,
+    RoundAudits,
+    create_audit_state,
+)
 from roundledger.protocol.api.reads import Phase
-from roundledger.protocol.audits import AuditReason, Challenge
+from roundledger.protocol.audits import Challenge
 from roundledger.protocol.checkpoints import Checkpoint, build_checkpoint
 from roundledger.protocol.contributions import Header, SignedHeader
 from roundledger.protocol.digests import Digest
@@ -36,28 +44,15 @@ class Participant(Struct, array_like=True, gc=False):
     enroll_index: int
     is_host: bool
     is_auditor: bool
-    # A pseudorandom number, not of the participant's choosing, for assigning audits.
-    rank_key: int
+    audits: ParticipantAudits
     credited_round_count: int = 0
-    # By `Contribution.is_substituted`: the highest accept index among the contributions it executed
-    # that passed an audit, and the same over final rounds alone, where no pass can be voided.
-    covered_indexes: list[int] = field(default_factory=lambda: [0, 0])
-    final_covered_indexes: list[int] = field(default_factory=lambda: [0, 0])
 
 
 class Contribution(Struct, array_like=True, gc=False):
     contribution_id: int
     signed_header: SignedHeader
     accept_index: int
-    # The most urgent reason for which it was selected, or None if it never was.
-    audit_reason: AuditReason | None = None
-    # The auditors whose passes stand.
-    auditor_indexes: tuple[int, ...] = ()
-    is_passed_by_referee: bool = False
-    # None until the beacon has decided whether a second auditor repeats the pass.
-    needs_repeat: bool | None = None
-    # Under block coverage: the id of the contribution that the beacon drew from its block.
-    block_audit_id: int | None = None
+    audits: ContributionAudits = field(default_factory=ContributionAudits)
     # Those that won by a fraud proof, which judges a challenger only up to one operation.
     unconfirmed_challenges: tuple[Challenge, ...] = ()
 
@@ -67,32 +62,13 @@ class Contribution(Struct, array_like=True, gc=False):
 
     @property
     def is_reexecuted(self) -> bool:
-        return self.is_passed_by_referee or bool(self.auditor_indexes)
+        return self.audits.is_reexecuted
 
     @property
     def is_substituted(self) -> bool:
         """An executor can fake one kind of work only, so a pass never covers the other kind."""
         header = self.signed_header.body
         return header.executor_index != header.slot.host_index
-
-
-class Audit(Struct):
-    """An audit that has not passed yet. A contribution has at most one."""
-
-    contribution_id: int
-    signed_header: SignedHeader
-    reason: AuditReason
-    # The last one is the current assignee. A late pass from an earlier one counts as well.
-    assignees: list[int] = field(default_factory=list)
-    deadline_ms: int = 0
-
-    @property
-    def round_number(self) -> int:
-        return self.signed_header.body.slot.round_number
-
-    @property
-    def is_required(self) -> bool:
-        return self.reason is not AuditReason.BEST_EFFORT
 
 
 class Dispute(Struct):
@@ -128,8 +104,7 @@ class Round(Struct):
     """A round that has opened and is not final. It outlives rollbacks."""
 
     round_number: int
-    # The terms in force at its latest seal.
-    audit_policy: AuditPolicy
+    audits: RoundAudits
     base_digest: Digest
     phase: Phase = Phase.ABANDONED
     open_index: int = 0
@@ -154,22 +129,21 @@ class Round(Struct):
     window_start_ms: int | None = None
     loss_micronats: int | None = None
 
-    # The reveal that drew its latest sample. That value also assigns the round's audits.
-    beacon_value: bytes = b""
-    draw_index: int = 0
-    # One more than the highest participant index at that reveal.
-    probe_modulus: int = 1
-    is_screened: bool = False
-    # The hosts whose contributions nothing has selected, as a set in beacon order.
-    unselected_hosts: dict[int, None] = field(default_factory=dict)
-
     @property
     def is_sealed(self) -> bool:
         return self.seal_index is not None
 
     @property
+    def audit_policy(self) -> AuditPolicy:
+        return self.audits.policy
+
+    @property
+    def is_screened(self) -> bool:
+        return self.audits.is_screened
+
+    @property
     def is_sample_drawn(self) -> bool:
-        return self.seal_index is not None and self.draw_index > self.seal_index
+        return self.seal_index is not None and self.audits.draw_index > self.seal_index
 
     def list_unfilled_hosts(self) -> list[int]:
         return sorted(self.host_indexes - self.contributions.keys())
@@ -177,11 +151,6 @@ class Round(Struct):
     def list_substituted_contributions(self) -> list[Contribution]:
         filled = filter(None, map(self.contributions.get, self.substitutions))
         return [contribution for contribution in filled if contribution.is_substituted]
-
-    def abandon_contribution(self, host_index: int) -> None:
-        contribution = self.contributions.pop(host_index)
-        if contribution.audit_reason or contribution.unconfirmed_challenges:
-            self.abandoned[contribution.contribution_id] = contribution
 
     def iterate_all_contributions(self) -> Iterator[Contribution]:
         yield from self.contributions.values()
@@ -191,15 +160,12 @@ class Round(Struct):
 class LedgerState(Struct):
     run_id: Digest
     manifest: Manifest
-    audit_policy: AuditPolicy
+    audits: AuditState
     replica_keys: list[PublicKey]
     last_round: int | None
     chain_digest: Digest
     # The latest entry that changed what certificates say about rounds that were already final.
     certificate_link: ChainLink
-    beacon_commitment: Digest
-    beacon_value: Digest
-    beacon_position: int = 0
 
     log_index: int = 0
     time_ms: int = 0
@@ -231,12 +197,6 @@ class LedgerState(Struct):
     last_deadline_ms: int = 0
 
     next_contribution_id: int = 0
-    # By contribution id.
-    audits: dict[int, Audit] = field(default_factory=dict)
-    # Required audits that have passed and await the beacon's decision about a repeat.
-    undrawn_repeats: dict[int, Audit] = field(default_factory=dict)
-    # By the index of each live, active auditor. See `AuditCapacity`.
-    audit_capacities: dict[int, int] = field(default_factory=dict)
     disputes: list[Dispute] = field(default_factory=list)
 
     @property
@@ -328,13 +288,11 @@ def create_state(run: Run) -> LedgerState:
     return LedgerState(
         run_id=run.run_id,
         manifest=manifest,
-        audit_policy=manifest.policy.audit,
+        audits=create_audit_state(manifest),
         replica_keys=list(manifest.replica_keys),
         last_round=manifest.policy.last_round,
         chain_digest=run.run_id,
         certificate_link=ChainLink(0, run.run_id),
-        beacon_commitment=manifest.beacon_commitment,
-        beacon_value=manifest.beacon_commitment,
     )
 
 

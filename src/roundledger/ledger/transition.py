@@ -6,12 +6,11 @@ are checked when a request arrives, and again offline with `authentication`.
 """
 
 from dataclasses import dataclass
-from typing import assert_never
 
-from roundledger.ledger import assignment, audits, disputes, participants, rounds, selection
+from roundledger.ledger import disputes, participants, rounds
+from roundledger.ledger.audits.commands import apply_audit_command
 from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.protocol import entries
-from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.encoding import Buffer, decode
 from roundledger.protocol.entries import Command, Entry, extend_chain
 from roundledger.protocol.history import FinalRound
@@ -64,17 +63,6 @@ def _apply_command(state: LedgerState, command: Command) -> FinalRound | None:
         case entries.Finalize(seal_index):
             return rounds.finalize_round(state, seal_index)
 
-        case entries.RevealBeacon(value):
-            selection.reveal_beacon(state, value)
-        case entries.RecordScreens(seal_index, host_indexes):
-            selection.record_screens(state, seal_index, host_indexes)
-        case entries.AssignAudits(capacity_changes, coverage, best_effort):
-            selection.select_targets(state, coverage, AuditReason.COVERAGE)
-            selection.select_targets(state, best_effort, AuditReason.BEST_EFFORT)
-            assignment.assign_audits(state, capacity_changes)
-        case entries.RecordPasses(passes):
-            audits.record_passes(state, passes)
-
         case entries.OpenDispute():
             disputes.open_dispute(state, command)
         case entries.RecordVerdict():
@@ -84,5 +72,5 @@ def _apply_command(state: LedgerState, command: Command) -> FinalRound | None:
         case entries.RecordEquivocation(proof):
             disputes.record_equivocation(state, proof)
         case _:
-            assert_never(command)
+            apply_audit_command(state, command)
     return None

@@ -87,11 +87,15 @@ class AuditChecker:
             is_accused = header.executor_index in participants - self._lineage.convicted_indexes
             is_held = is_accused and round_.number <= last_round
             require_condition(not is_held, "P6", "a challenge of %s holds %s", header, subject)
-        is_secret = self._reveal_indexes.get(production_round.beacon_value, 0) > round_.seal_index
+        is_secret = (
+            self._reveal_indexes.get(production_round.audits.beacon_value, 0) > round_.seal_index
+        )
         require_condition(is_secret, "P6", "the beacon value of %s preceded its seal", subject)
         is_screened = not self._awaits_screens(round_)
         require_condition(is_screened, "P6", "%s was not screened", subject)
-        reasons = {host: item.audit_reason for host, item in production_round.contributions.items()}
+        reasons = {
+            host: item.audits.reason for host, item in production_round.contributions.items()
+        }
         self._check_passes(round_, reasons)
 
     def _check_passes(self, round_, reasons):
@@ -173,7 +177,7 @@ class AuditChecker:
     def _is_backlogged(self, round_, state):
         is_undrawn = max(self._reveal_indexes.values(), default=0) < round_.seal_index
         return bool(is_undrawn or self._awaits_screens(round_)) or any(
-            item.audit_reason in (AuditReason.SAMPLE, AuditReason.SCREEN)
+            item.audits.reason in (AuditReason.SAMPLE, AuditReason.SCREEN)
             and not self._has_passed(item.header)
             for item in state.rounds[round_.number].contributions.values()
         )

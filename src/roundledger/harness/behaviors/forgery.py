@@ -101,7 +101,7 @@ class ForgingExecutor(ExecutorWrapper):
         is_timely = forgery.timing != "as_substitute" or slot.host_index != own_index
         if self._observer:
             own_record = self._observer.state.participants.get(own_index)
-            covered_index = own_record.covered_indexes[False] if own_record else 0
+            covered_index = own_record.audits.covered_indexes[False] if own_record else 0
             is_timely, self._covered_index = covered_index > self._covered_index, covered_index
         is_within_limit = len(self._programs) < (forgery.max_fake_count or math.inf)
         return is_timely and is_within_limit and forgery.includes_round(slot.round_number)

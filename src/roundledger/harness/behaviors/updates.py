@@ -147,7 +147,7 @@ def _predict_selection(state: LedgerState, header: SignedHeader) -> bool:
         return False
     for command in (entries.Accept((header,)), entries.Seal(round_.open_index)):
         apply_entry(state, encode(entries.Entry(round_.deadline_ms, command)))
-    state.beacon_value = hash_beacon_value(state.chain_digest)
+    state.audits.beacon_value = hash_beacon_value(state.chain_digest)
     apply_entry(state, encode(entries.Entry(0, entries.RevealBeacon(state.chain_digest))))
     contribution = state.find_contribution(header.body)
-    return contribution is not None and contribution.audit_reason is not None
+    return contribution is not None and contribution.audits.reason is not None

@@ -12,11 +12,12 @@ from random import Random
 from msgspec.structs import replace
 
 from roundledger.client.context import ParticipantSettings
-from roundledger.ledger import conditions, planning
-from roundledger.ledger.duties import group_audit_tasks
+from roundledger.ledger import conditions
+from roundledger.ledger.audits.duties import group_audit_tasks
 from roundledger.ledger.state import create_state
-from roundledger.ledger.throughput import AuditThroughput
 from roundledger.ledger.transition import apply_entry
+from roundledger.planning import audits as planning
+from roundledger.planning.throughput import AuditThroughput
 from roundledger.protocol import entries
 from roundledger.protocol.api.participation import AuditTask
 from roundledger.protocol.audits import AuditPass, AuditReason
@@ -195,7 +196,7 @@ class LedgerModel:
 
     def _reveal_beacon(self) -> None:
         if planning.needs_beacon(self._state, self._time_ms):
-            value = self._beacon.compute_value(self._state.beacon_position + 1)
+            value = self._beacon.compute_value(self._state.audits.beacon_position + 1)
             self._apply_command(entries.RevealBeacon(value))
 
     def _fill_round(self) -> None:
@@ -214,7 +215,7 @@ class LedgerModel:
         self._apply_command(entries.Accept(tuple(headers)))
 
     def _trace_contribution(self, round_number: int, host_index: int) -> TracedContribution:
-        covered_index = self._state.participants[host_index].covered_indexes[False]
+        covered_index = self._state.participants[host_index].audits.covered_indexes[False]
         previous, previous_index = self._previous.get(host_index, (None, 0))
         contribution = TracedContribution(
             round_number,
@@ -232,14 +233,14 @@ class LedgerModel:
         seal_index = state.log_index
         self._reveal_beacon()
         self._apply_command(entries.Commit(seal_index, (StripeResult(*[_DIGEST] * 4),)))
-        if not round_.is_screened:
-            count = min(len(round_.contributions), round_.audit_policy.screen_count)
+        if not round_.audits.is_screened:
+            count = min(len(round_.contributions), round_.audits.policy.screen_count)
             outliers = self._random.sample(list(round_.contributions), count)
             self._apply_command(entries.RecordScreens(seal_index, tuple(outliers)))
         traced_round = self._rounds[round_.round_number]
         traced_round.commit_ms = self._time_ms
         for host_index, contribution in round_.contributions.items():
-            traced_round.contributions[host_index].first_reason = contribution.audit_reason
+            traced_round.contributions[host_index].first_reason = contribution.audits.reason
 
     def _finalize_rounds(self) -> None:
         while (oldest := self._state.oldest_round) and oldest.seal_index is not None:

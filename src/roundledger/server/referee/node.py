@@ -10,9 +10,10 @@ from functools import partial
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.dispute.credentials import GameCredentials
 from roundledger.dispute.game import Game
+from roundledger.ledger.audits.duties import list_referee_audits
 from roundledger.ledger.authentication import get_public_key
 from roundledger.ledger.disputes import needs_reexecution
-from roundledger.ledger.duties import find_round_to_complete, list_referee_audits
+from roundledger.ledger.duties import find_round_to_complete
 from roundledger.ledger.state import Dispute
 from roundledger.protocol.api.disputes import GET_QUESTION, MAX_MOVE_BYTES, SUBMIT_MOVE
 from roundledger.protocol.api.nodes import REEXECUTE_STRIPE, ReexecuteReply, ReexecuteRequest

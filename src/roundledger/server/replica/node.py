@@ -123,11 +123,11 @@ class Replica:
         """Derive it from the beacon's seed, which all replicas share and no host knows."""
         await self.applier.prepare_read(read)
         for beacon in self._beacons:
-            if beacon.commitment == self.state.beacon_commitment:
+            if beacon.commitment == self.state.audits.beacon_commitment:
                 seed = hash_bytes("sketch-seed", beacon.anchors[-1])
                 return nodes.SketchSeedReply(self.state.position, seed)
         raise UnavailableError(
-            f"this replica lacks the beacon chain {self.state.beacon_commitment.hex()}"
+            f"this replica lacks the beacon chain {self.state.audits.beacon_commitment.hex()}"
         )
 
     def _bind_public_endpoints(self) -> None:

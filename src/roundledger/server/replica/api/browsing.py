@@ -139,7 +139,7 @@ class BrowsingService:
 
     def _summarize_slot(self, contribution: Contribution) -> SlotSummary:
         header, pending_audit = contribution.header, None
-        if audit := self._state.audits.get(contribution.contribution_id):
+        if audit := self._state.audits.pending.get(contribution.contribution_id):
             pending_audit = PendingAudit(audit.reason, next(reversed(audit.assignees), None))
         return SlotSummary(
             round_number=header.slot.round_number,
@@ -147,6 +147,6 @@ class BrowsingService:
             executor_index=header.executor_index,
             accept_index=contribution.accept_index,
             is_reexecuted=contribution.is_reexecuted,
-            auditor_indexes=contribution.auditor_indexes,
+            auditor_indexes=contribution.audits.auditor_indexes,
             pending_audit=pending_audit,
         )

@@ -4,6 +4,7 @@ import asyncio
 
 from roundledger.concurrency import run_concurrently
 from roundledger.ledger import duties
+from roundledger.ledger.audits.duties import group_audit_tasks
 from roundledger.ledger.authentication import get_public_key
 from roundledger.ledger.conditions import find_open_blocker
 from roundledger.ledger.transition import Outcome
@@ -114,7 +115,7 @@ class DutyService:
         state = self._state
         if participant_index not in state.active_auditors:
             return ()
-        tasks = self._applier.memoize("audit_tasks", lambda: duties.group_audit_tasks(state))
+        tasks = self._applier.memoize("audit_tasks", lambda: group_audit_tasks(state))
         return tasks.get(participant_index, ())
 
     def _describe_delay(self) -> str | None:

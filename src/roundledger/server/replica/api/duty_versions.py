@@ -53,7 +53,7 @@ class DutyVersions:
         match command:
             case entries.AssignAudits():
                 deadline_ms = state.time_ms + state.policy.audit_timeout_ms
-                audits = state.audits.values()
+                audits = state.audits.pending.values()
                 return [audit.assignees[-1] for audit in audits if audit.deadline_ms == deadline_ms]
             case entries.AppointSubstitutes(_, appointments):
                 return [appointment.substitute_index for appointment in appointments]

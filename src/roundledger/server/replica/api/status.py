@@ -2,6 +2,7 @@
 
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.ledger import conditions
+from roundledger.ledger.audits.hooks import count_backlog_rounds
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.reads import Blocker, NodeHealth, Status
@@ -64,8 +65,8 @@ class StatusService:
             final_checkpoint_digest=state.build_checkpoint(state.final_commit).compute_digest(),
             head_checkpoint_digest=state.build_checkpoint(state.head_commit).compute_digest(),
             non_final_round_count=len(state.rounds),
-            backlog_round_count=conditions.count_backlog_rounds(state),
-            pending_audit_count=len(state.audits),
+            backlog_round_count=count_backlog_rounds(state),
+            pending_audit_count=len(state.audits.pending),
             open_dispute_count=len(state.disputes),
             host_count=len(state.active_hosts),
             auditor_count=len(state.active_auditors),

@@ -8,10 +8,11 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 from roundledger.ledger import disputes, participants
-from roundledger.ledger.audits import find_answered_audit
+from roundledger.ledger.audits.pending import find_answered_audit
+from roundledger.ledger.audits.state import Audit
 from roundledger.ledger.authentication import get_public_key, verify_command_signatures
 from roundledger.ledger.certification import build_final_slot
-from roundledger.ledger.state import Audit, ChallengeLimitError, RejectedCommandError
+from roundledger.ledger.state import ChallengeLimitError, RejectedCommandError
 from roundledger.protocol import entries
 from roundledger.protocol.api import participation
 from roundledger.protocol.api.common import Reply

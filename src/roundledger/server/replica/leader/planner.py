@@ -5,15 +5,15 @@ made from a state that includes all earlier plans, and whatever arrives meanwhil
 """
 
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import takewhile
+from itertools import chain, takewhile
 
 import msgspec
 
-from roundledger.ledger import conditions, planning
+from roundledger.ledger import conditions
 from roundledger.ledger.state import Contribution, LedgerState, Round
-from roundledger.ledger.substitutes import LateSlots, plan_substitutes
-from roundledger.ledger.throughput import AuditThroughput
 from roundledger.ledger.transition import Outcome
+from roundledger.planning.audit_planner import AuditPlanner
+from roundledger.planning.substitutes import LateSlots, plan_substitutes
 from roundledger.protocol import entries
 from roundledger.protocol.api.nodes import AggregatorReport
 from roundledger.protocol.api.participation import Presence
@@ -21,7 +21,6 @@ from roundledger.protocol.api.reads import Blocker
 from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.entries import Command
-from roundledger.protocol.errors import ConfigurationError
 from roundledger.server.replica.leader.clock import CLOCK_INTERVAL_MS, LedgerClock
 from roundledger.server.replica.leader.pending_headers import PendingHeaders
 from roundledger.server.replica.leader.reports import GroupReports
@@ -64,11 +63,10 @@ class Planner:
         self.finality_blocker: Blocker | None = None
         self._state = state
         self._settings = settings
-        self._beacons = {beacon.commitment: beacon for beacon in beacons}
+        self._audits = AuditPlanner(state, beacons)
         self._headers = PendingHeaders(state)
         # In order of expiry.
         self._presence_expiry_ms: dict[Presence, int] = {}
-        self._throughput = AuditThroughput(state.policy.round_ms)
         self._late_slots = LateSlots(state)
         self._suspected_hosts: list[int] = []
         self._reconnect_end_ms = 0
@@ -91,10 +89,13 @@ class Planner:
 
     def add_presences(self, presences: Iterable[Presence], now_ms: int) -> None:
         for presence in presences:
-            self._needs_scheduling |= self._presence_expiry_ms.pop(presence, None) is None
+            if self._presence_expiry_ms.pop(presence, None) is None:
+                self._audits.add_presence(presence)
+                self._needs_scheduling = True
             self._presence_expiry_ms[presence] = now_ms + LIVENESS_TIMEOUT_MS
 
     def observe_entry(self, outcome: Outcome) -> None:
+        self._needs_scheduling |= self._audits.observe_entry(outcome)
         match outcome.command:
             case entries.Accept(signed_headers):
                 self._headers.forget_accepted(signed_headers)
@@ -103,9 +104,6 @@ class Planner:
                 self._needs_scheduling |= bool(self._suspected_hosts)
             case entries.OpenRound() | entries.AppointSubstitutes() | entries.ApplyOrder():
                 self._headers.reconsider_headers()
-                self._needs_scheduling = True
-            case entries.RecordPasses() as command:
-                self._throughput.record_passes(command, self._state.time_ms)
                 self._needs_scheduling = True
             case entries.Tick() | entries.AssignAudits():
                 pass
@@ -226,37 +224,19 @@ class Planner:
             and oldest.seal_index is not None
             and conditions.find_finality_blocker(state, oldest, time_ms) is None
         ):
-            self.finality_blocker = self.reports.find_storage_blocker(oldest.seal_index)
+            storage_blocker = self.reports.find_storage_blocker(oldest.seal_index)
+            self.finality_blocker = self._audits.find_finality_blocker(oldest) or storage_blocker
             if self.finality_blocker is None:
                 yield entries.Finalize(oldest.seal_index)
-        if planning.needs_beacon(state, time_ms):
-            try:
-                yield entries.RevealBeacon(self._compute_beacon_value())
-            except ConfigurationError as error:
-                self.finality_blocker = Blocker("beacon", str(error))
-
-    def _compute_beacon_value(self) -> bytes:
-        commitment = self._state.beacon_commitment
-        if commitment not in self._beacons:
-            raise ConfigurationError(f"the leader lacks the beacon chain {commitment.hex()}")
-        return self._beacons[commitment].compute_value(self._state.beacon_position + 1)
 
     def _plan_assignments(self, now_ms: int) -> Iterator[Command]:
         expiries_ms = self._presence_expiry_ms
         for presence in list(takewhile(lambda key: expiries_ms[key] <= now_ms, expiries_ms)):
             del expiries_ms[presence]
-        capacities = {
-            presence.participant_index: presence.audit_capacity
-            for presence in expiries_ms
-            if presence.audit_capacity
-        }
-        capacities = self._throughput.limit_capacities(capacities, self.clock.time_ms)
-        if now_ms < self._reconnect_end_ms:
-            for index, capacity in self._state.audit_capacities.items():
-                capacities[index] = max(capacity, capacities.get(index, 0))
+            self._audits.remove_presence(presence)
         candidates = (item.participant_index for item in expiries_ms if item.accepts_substitution)
-        if audits := planning.plan_audits(self._state, self.clock.time_ms, capacities):
-            yield audits
+        yield from self._audits.plan_commands(self.clock.time_ms, now_ms < self._reconnect_end_ms)
+        self.finality_blocker = self._audits.blocker or self.finality_blocker
         self._suspected_hosts = self._list_suspected_hosts(now_ms)
         if appointments := plan_substitutes(
             self._state, self.clock.time_ms, candidates, self._suspected_hosts
@@ -278,7 +258,10 @@ class Planner:
         state = self._state
         interval_ms = self._settings.compute_tick_interval_ms(state.policy.round_ms)
         return self.clock.time_ms - state.time_ms >= interval_ms and any(
-            deadline_ms > state.time_ms for deadline_ms in _iterate_deadlines_ms(state)
+            deadline_ms > state.time_ms
+            for deadline_ms in chain(
+                _iterate_deadlines_ms(state), self._audits.iterate_deadlines_ms()
+            )
         )
 
 
@@ -305,4 +288,3 @@ def _iterate_deadlines_ms(state: LedgerState) -> Iterator[int]:
     for round_ in state.rounds.values():
         if round_.window_start_ms is not None:
             yield round_.window_start_ms + policy.window_ms
-    yield from (audit.deadline_ms for audit in state.audits.values())

@@ -9,15 +9,15 @@ from functools import cached_property
 from itertools import islice
 from operator import attrgetter
 
-from roundledger.ledger.assignment import count_free_capacities, list_due_audits
-from roundledger.ledger.audits import needs_referee
-from roundledger.ledger.conditions import (
-    find_finality_blocker,
+from roundledger.ledger.audits.assignment import count_free_capacities, list_due_audits
+from roundledger.ledger.audits.coverage import (
     is_coverage_due,
     iterate_uncovered,
     list_unaudited_surplus,
 )
-from roundledger.ledger.selection import list_undrawn_rounds
+from roundledger.ledger.audits.pending import needs_referee
+from roundledger.ledger.audits.selection import list_undrawn_rounds
+from roundledger.ledger.conditions import find_finality_blocker
 from roundledger.ledger.state import Contribution, LedgerState, Round
 from roundledger.protocol.entries import (
     AssignAudits,
@@ -36,7 +36,7 @@ def needs_beacon(state: LedgerState, time_ms: int) -> bool:
     if any(is_coverage_due(state, round_, time_ms) for round_ in list_undrawn_rounds(state)):
         return True
     oldest = state.oldest_round
-    if oldest is None or not state.undrawn_repeats:
+    if oldest is None or not state.audits.undrawn_repeats:
         return False
     blocker = find_finality_blocker(state, oldest, time_ms)
     return blocker is not None and blocker.code == "repeats"
@@ -95,7 +95,7 @@ def _iterate_coverage_targets(state: LedgerState, time_ms: int) -> Iterator[Audi
         is_accused = contribution.header.executor_index in accused
         return not (is_accused or contribution.contribution_id in pending_ids)
 
-    for audit in state.audits.values():
+    for audit in state.audits.pending.values():
         if audit.is_required:
             expect_pass(state.get_audited_contribution(audit))
     accused = {dispute.header.executor_index for dispute in state.disputes}
@@ -112,25 +112,25 @@ def _iterate_coverage_targets(state: LedgerState, time_ms: int) -> Iterator[Audi
 def _iterate_best_effort_targets(state: LedgerState) -> Iterator[AuditTarget]:
     """Serve the newest round first, since finalization cancels the oldest round's audits."""
     for round_ in reversed(state.rounds.values()):
-        if round_.audit_policy.best_effort:
-            for host_index in round_.unselected_hosts:
+        if round_.audits.policy.best_effort:
+            for host_index in round_.audits.unselected_hosts:
                 yield AuditTarget(round_.round_number, host_index)
 
 
 def _list_capacity_changes(
     state: LedgerState, capacities: Mapping[int, int]
 ) -> tuple[AuditCapacity, ...]:
-    indexes = {index for index, _ in state.audit_capacities.items() ^ capacities.items()}
+    indexes = {index for index, _ in state.audits.capacities.items() ^ capacities.items()}
     return tuple(AuditCapacity(index, capacities.get(index, 0)) for index in sorted(indexes))
 
 
 def _adds_referee_audit(state: LedgerState, live_auditors: Set[int], time_ms: int) -> bool:
     """Return whether logging `live_auditors` would move an audit to the referee."""
-    logged_auditors = state.audit_capacities.keys()
+    logged_auditors = state.audits.capacities.keys()
     return live_auditors != logged_auditors and any(
         needs_referee(state, audit, live_auditors, time_ms)
         and not needs_referee(state, audit, logged_auditors, time_ms)
-        for audit in state.audits.values()
+        for audit in state.audits.pending.values()
     )
 
 
@@ -149,7 +149,7 @@ def plan_audits(
     if state.active_auditors and not capacities:
         return None
     moved_audits = list_due_audits(state, capacities.keys(), time_ms)
-    required_audits = [audit for audit in state.audits.values() if audit.is_required]
+    required_audits = [audit for audit in state.audits.pending.values() if audit.is_required]
     if capacities:
         coverage_count = count_free_capacities(required_audits, capacities).total()
     else:
@@ -159,7 +159,7 @@ def plan_audits(
 
     # During re-derivation, auditors' cores are better spent on substituting.
     is_rederiving = state.head_round + 1 < state.last_opened_round
-    idle_count = count_free_capacities(state.audits.values(), capacities).total()
+    idle_count = count_free_capacities(state.audits.pending.values(), capacities).total()
     idle_count = 0 if is_rederiving else max(0, idle_count - len(moved_audits) - len(coverage))
     best_effort = tuple(islice(_iterate_best_effort_targets(state), idle_count))
     if not (

@@ -7,8 +7,9 @@ Going on or off line can therefore forgo an audit, but cannot attract another.
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence, Set
 
-from roundledger.ledger.audits import get_excluded_auditors, needs_referee
-from roundledger.ledger.state import Audit, LedgerState
+from roundledger.ledger.audits.pending import get_excluded_auditors, needs_referee
+from roundledger.ledger.audits.state import Audit
+from roundledger.ledger.state import LedgerState
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.digests import hash_values
 from roundledger.protocol.entries import AuditCapacity
@@ -29,12 +30,12 @@ def list_due_audits(state: LedgerState, live_auditors: Set[int], time_ms: int) -
         return (
             not (is_assigned and time_ms < audit.deadline_ms)
             # A screen can precede the round's first beacon value.
-            and state.rounds[audit.round_number].draw_index > 0
+            and state.rounds[audit.round_number].audits.draw_index > 0
             and not live_auditors <= {*get_excluded_auditors(state, audit), *audit.assignees[-1:]}
             and not needs_referee(state, audit, live_auditors, time_ms)
         )
 
-    return list(filter(is_due, state.audits.values()))
+    return list(filter(is_due, state.audits.pending.values()))
 
 
 def count_free_capacities(audits: Iterable[Audit], capacities: Mapping[int, int]) -> Counter[int]:
@@ -45,22 +46,24 @@ def count_free_capacities(audits: Iterable[Audit], capacities: Mapping[int, int]
 def _rank_first(state: LedgerState, audit: Audit, pool: Set[int], skipped: Set[int]) -> int:
     """Return the member of `pool - skipped` that comes first in the ranking for `audit`."""
     round_ = state.rounds[audit.round_number]
-    seed = hash_values("assignment", state.run_id, round_.beacon_value, audit.contribution_id)
+    seed = hash_values(
+        "assignment", state.run_id, round_.audits.beacon_value, audit.contribution_id
+    )
     factor, offset = int.from_bytes(seed[:8]), int.from_bytes(seed[8:16])
     for probe_number in range(_PROBE_COUNT):
-        index = (probe_number * factor + offset) % _RANK_MODULUS % round_.probe_modulus
+        index = (probe_number * factor + offset) % _RANK_MODULUS % round_.audits.probe_modulus
         if index in pool and index not in skipped:
             return index
     participants = state.participants
     return min(
         pool - skipped,
-        key=lambda index: (participants[index].rank_key * factor + offset) % _RANK_MODULUS,
+        key=lambda index: (participants[index].audits.rank_key * factor + offset) % _RANK_MODULUS,
     )
 
 
 def _assign_audit(state: LedgerState, audit: Audit, preferred_auditors: Set[int]) -> int:
     """Prefer auditors that have not had `audit`. Failing that, return it to the earliest one."""
-    live_auditors, excluded = state.audit_capacities.keys(), get_excluded_auditors(state, audit)
+    live_auditors, excluded = state.audits.capacities.keys(), get_excluded_auditors(state, audit)
     skipped = excluded.union(audit.assignees)
     pool = live_auditors if preferred_auditors <= skipped else preferred_auditors
     if pool <= skipped:
@@ -79,7 +82,7 @@ def _balances_load(state: LedgerState, audit: Audit) -> bool:
     Its target is predictable, so a host that could collude would simply not fake it. A substitute
     can have many slots in a round, and one colluder must not attract the audits of them all.
     """
-    coverage = state.rounds[audit.round_number].audit_policy.coverage
+    coverage = state.rounds[audit.round_number].audits.policy.coverage
     is_predictable = audit.reason is AuditReason.COVERAGE and coverage is Coverage.LATEST
     return (
         is_predictable
@@ -89,7 +92,7 @@ def _balances_load(state: LedgerState, audit: Audit) -> bool:
 
 
 def assign_audits(state: LedgerState, capacity_changes: Sequence[AuditCapacity]) -> None:
-    capacities = state.audit_capacities
+    capacities = state.audits.capacities
     for change in capacity_changes:
         if change.capacity and change.auditor_index in state.active_auditors:
             capacities[change.auditor_index] = change.capacity
@@ -103,7 +106,7 @@ def assign_audits(state: LedgerState, capacity_changes: Sequence[AuditCapacity])
             _assign_audit(state, audit, capacities.keys())
     if not balanced_audits:
         return
-    required_audits = (audit for audit in state.audits.values() if audit.is_required)
+    required_audits = (audit for audit in state.audits.pending.values() if audit.is_required)
     free_capacities = count_free_capacities(required_audits, capacities)
     for audit in balanced_audits:
         auditor_index = _assign_audit(state, audit, free_capacities.keys())
