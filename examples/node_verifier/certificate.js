@@ -30,7 +30,7 @@ export function verifyCertificate(bytes, ownerKey) {
 function verifyManifest(signedManifest, ownerKey) {
   const [manifest] = signedManifest;
   const [version, , manifestOwnerKey, , initialCheckpoint, , replicaKeys, beaconCommitment] = manifest;
-  ensure(version === 1, "the manifest's format_version is not 1");
+  ensure(version === 1 || version === 2, "the manifest's format_version is not 1 or 2");
   ensure(isEqual(manifestOwnerKey, ownerKey), "the manifest has another owner_key");
   const id = hashValues("run", manifest);
   verifySigned(id, "manifest", signedManifest, ownerKey);

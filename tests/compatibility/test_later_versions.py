@@ -153,8 +153,8 @@ def test_file_of_a_run_directory_is_refused(root, pattern):
 def test_manifest_of_a_later_ledger_is_refused(root):
     path = root / "run/manifest.bin"
     manifest, signature = read_record_file(path, "manifest", list)
-    write_record_file(path, "manifest", [[2, *manifest[1:]], signature])
-    with pytest.raises(ConfigurationError, match=EXPECTED_MESSAGE):
+    write_record_file(path, "manifest", [[3, *manifest[1:]], signature])
+    with pytest.raises(ConfigurationError, match="version 3; this release reads versions 1 to 2"):
         RunDirectory(root / "run").read_run()
 
 

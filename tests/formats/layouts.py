@@ -1,5 +1,6 @@
 """Derives the record tables of docs/formats.md from the record types."""
 
+import json
 from typing import get_args, get_origin
 
 from msgspec import inspect
@@ -9,6 +10,7 @@ from roundledger.owner.signing import _Counters, _OrderFile
 from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.enrollment import Redemption
 from roundledger.protocol.entries import Command, Entry
+from roundledger.protocol.manifest import UnsupportedManifest
 from roundledger.protocol.orders import Action
 from roundledger.protocol.signatures import Signed
 from roundledger.server.config import _KeyFile
@@ -48,6 +50,9 @@ def format_type(field_type, rows):
         case inspect.StructType():
             return add_row(field_type, rows)
         case inspect.UnionType(types=types):
+            types = [
+                item for item in types if getattr(item, "cls", None) is not UnsupportedManifest
+            ]
             names = [format_type(member, rows) for member in types]
             classes = frozenset(getattr(member, "cls", None) for member in types)
             return UNION_NAMES.get(classes, " or ".join(names))
@@ -69,7 +74,7 @@ def add_row(record_type, rows):
     if cls not in rows:
         assert record_type.array_like, f"{name} is not a record"
         rows[cls] = None  # A record precedes those in its fields.
-        elements = [f'`"{record_type.tag}"`'] if record_type.tag else []
+        elements = [f"`{json.dumps(record_type.tag)}`"] if record_type.tag else []
         elements += [
             f"`{item.name}: {format_type(item.type, rows)}`" for item in record_type.fields
         ]

@@ -12,7 +12,7 @@ from roundledger.protocol.encoding import decode_canonical, encode
 from roundledger.protocol.enrollment import Redemption, build_enrollment, verify_enrollment
 from roundledger.protocol.entries import Entry
 from roundledger.protocol.errors import ConfigurationError, DecodingError, VerificationError
-from roundledger.protocol.manifest import Manifest, verify_manifest
+from roundledger.protocol.manifest import SignedManifest, verify_manifest
 from roundledger.protocol.merkle import MerkleProof, MerkleTree, verify_merkle_proof
 from roundledger.protocol.signatures import Signed, verify_signature
 from tests.support.runs import build_test_run, derive_key
@@ -116,5 +116,5 @@ def test_any_changed_byte_invalidates_a_manifest(keyed_run):
             changed[offset] ^= mask
             with pytest.raises(VerificationError):
                 verify_manifest(
-                    decode_canonical(changed, Signed[Manifest]), keyed_run.owner_key.public_key
+                    decode_canonical(changed, SignedManifest), keyed_run.owner_key.public_key
                 )

@@ -5,7 +5,8 @@ from dataclasses import dataclass
 from roundledger.protocol.beacon import BeaconChain, build_beacon_chain
 from roundledger.protocol.digests import hash_values
 from roundledger.protocol.enrollment import Invite, build_enrollment
-from roundledger.protocol.manifest import Manifest, Policy, Run, sign_manifest
+from roundledger.protocol.manifest import Manifest, ManifestV2, Policy, PolicyV2, Run, sign_manifest
+from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.signatures import SigningKey
 from roundledger.training.aggregation import compute_initial_checkpoint
 from roundledger.training.program import create_initial_stripe
@@ -50,14 +51,19 @@ class KeyedRun:
 def build_test_run(
     policy=None, *, recipe=None, text=TEST_TEXT, replica_count=3, stripe_groups=None, seed=0
 ):
-    """Return a run of a small synthetic program, unless `recipe` (built on `text`) is given."""
+    """Return a run of a small synthetic program, unless `recipe` (built on `text`) is given.
+
+    A `PolicyV2` gives a version 2 manifest, and a `Policy` one of version 1.
+    """
     recipe = recipe or build_recipe("synthetic", {"parameter_count": 64}, text)
+    is_version_2 = isinstance(policy, PolicyV2)
+    if not is_version_2:
+        recipe = Recipe(*(getattr(recipe, name) for name in Recipe.__struct_fields__))
     program = load_program(recipe)
     owner_key = derive_key("owner")
     replica_keys = [derive_key("replica", index) for index in range(replica_count)]
     beacon = build_beacon_chain(derive_seed("beacon", seed), segment_count=4)
-    manifest = Manifest(
-        format_version=1,
+    manifest = (ManifestV2 if is_version_2 else Manifest)(
         name="test",
         owner_key=owner_key.public_key,
         recipe=recipe,

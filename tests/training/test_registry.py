@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from roundledger.protocol.encoding import decode_canonical, encode
 from roundledger.protocol.errors import ConfigurationError, VerificationError
-from roundledger.protocol.recipe import Recipe
+from roundledger.protocol.recipe import RecipeV2
 from roundledger.training.dataset import WholeDataset
 from roundledger.training.decoder.compiler import CompiledRoutine
 from roundledger.training.program import split_tensors
@@ -47,7 +47,7 @@ def test_third_party_program_passes_its_self_test_and_learns(installed_example):
 def test_built_in_program_has_a_known_answer_and_a_canonical_recipe(name):
     run_self_test(name)
     recipe = build_recipe(name)
-    assert decode_canonical(encode(recipe), Recipe) == recipe
+    assert decode_canonical(encode(recipe), RecipeV2) == recipe
 
 
 def test_self_test_detects_one_wrong_bit(monkeypatch):

@@ -10,8 +10,7 @@ from msgspec import Struct
 from roundledger.client.weights_cache import DEFAULT_CACHE_BYTES
 from roundledger.harness.scripted import HarnessEvent, ParticipantSpec
 from roundledger.protocol.encoding import decode
-from roundledger.protocol.manifest import Manifest
-from roundledger.protocol.signatures import Signed
+from roundledger.protocol.manifest import SignedManifest
 
 _LENGTH_BYTES = 4
 
@@ -37,7 +36,7 @@ class FleetEvent(Struct, frozen=True, array_like=True):
 
 
 class WorkerSetup(Struct, frozen=True):
-    manifest: Signed[Manifest]
+    manifest: SignedManifest
     node_urls: dict[str, str]
     settings: FleetSettings
 

@@ -25,7 +25,7 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Buffer, decode
 from roundledger.protocol.errors import RoundledgerError
 from roundledger.protocol.history import Advisory, ChainLink, CommittedRound, Conviction, Rollback
-from roundledger.protocol.manifest import AuditPolicy, Manifest, Policy, Run
+from roundledger.protocol.manifest import AnyManifest, AuditPolicy, Manifest, Policy, Run
 from roundledger.protocol.orders import Order
 from roundledger.protocol.replies import Position
 from roundledger.protocol.signatures import PublicKey, Signed
@@ -159,7 +159,7 @@ class Round(Struct):
 
 class LedgerState(Struct):
     run_id: Digest
-    manifest: Manifest
+    manifest: AnyManifest
     audits: AuditState
     replica_keys: list[PublicKey]
     last_round: int | None

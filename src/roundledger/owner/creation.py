@@ -19,7 +19,7 @@ from roundledger.owner.settings import RunSettings
 from roundledger.owner.signing import Owner, create_owner_directory, generate_seed
 from roundledger.protocol.beacon import SEGMENT_LENGTH, BeaconChain, build_beacon_chain
 from roundledger.protocol.errors import ConfigurationError
-from roundledger.protocol.manifest import Manifest, Run, sign_manifest
+from roundledger.protocol.manifest import Manifest, ManifestV2, Run, sign_manifest
 from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import KeySeed, SigningKey, parse_public_key
@@ -85,8 +85,7 @@ def create_run(path: Path, settings: RunSettings, *, text: bytes | None = None) 
     replica_seeds = [generate_seed() for _ in range(settings.cluster.replica_count)]
     segment_count = -(-settings.cluster.beacon_length // SEGMENT_LENGTH)
     beacon = build_beacon_chain(generate_seed(), segment_count)
-    manifest = Manifest(
-        format_version=1,
+    manifest = ManifestV2(
         name=settings.name,
         owner_key=owner_key.public_key,
         recipe=recipe,

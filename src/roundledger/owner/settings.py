@@ -7,7 +7,13 @@ from msgspec.structs import replace
 
 from roundledger.protocol.beacon import DEFAULT_SEGMENT_COUNT, SEGMENT_LENGTH
 from roundledger.protocol.encoding import Label, Positive, Unsigned
-from roundledger.protocol.manifest import MAX_REPLICA_COUNT, MILLION, AuditPolicy, Coverage, Policy
+from roundledger.protocol.manifest import (
+    MAX_REPLICA_COUNT,
+    MILLION,
+    AuditPolicy,
+    Coverage,
+    PolicyV2,
+)
 from roundledger.protocol.recipe import (
     LARGE_MODEL_CODEC,
     LARGE_MODEL_OPTIMIZER,
@@ -15,7 +21,7 @@ from roundledger.protocol.recipe import (
     CodecName,
     CodecSpec,
     OptimizerSpec,
-    Recipe,
+    RecipeV2,
 )
 from roundledger.server.config import NodeSettings
 from roundledger.training.registry import build_recipe
@@ -28,7 +34,7 @@ Seconds = Annotated[float, Meta(ge=0.001, le=MAX_SECONDS)]
 Rate = Annotated[float, Meta(ge=0, le=1)]
 NodeCount = Annotated[int, Meta(ge=1, le=MAX_NODE_COUNT)]
 
-_POLICY = Policy()
+_POLICY = PolicyV2()
 _OPTIMIZER = OptimizerSpec()
 
 
@@ -74,7 +80,7 @@ class TrainingSettings(Struct, frozen=True, forbid_unknown_fields=True):
     def __post_init__(self) -> None:
         self._build_optimizer_spec(CodecSpec())
 
-    def build_recipe(self, text: bytes | None = None) -> Recipe:
+    def build_recipe(self, text: bytes | None = None) -> RecipeV2:
         recipe = build_recipe(
             self.program,
             self.program_settings,
@@ -203,14 +209,14 @@ class RunSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # Copied to the node.toml of every node, where it can be changed later.
     nodes: NodeSettings = NodeSettings()
 
-    def build_policy(self) -> Policy:
+    def build_policy(self) -> PolicyV2:
         rounds = self.rounds
 
         def convert_to_ms(seconds: float | None, default_round_count: int) -> int:
             default_seconds = default_round_count * rounds.round_seconds
             return round(1000 * (default_seconds if seconds is None else seconds))
 
-        return Policy(
+        return PolicyV2(
             round_ms=convert_to_ms(None, 1),
             window_ms=convert_to_ms(rounds.window_seconds, DEFAULT_WINDOW_ROUNDS),
             history_bound=rounds.history_bound,

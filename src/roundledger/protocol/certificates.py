@@ -5,7 +5,7 @@ from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Positive, Record, Unsigned
 from roundledger.protocol.history import Advisory, ChainLink
-from roundledger.protocol.manifest import Manifest
+from roundledger.protocol.manifest import SignedManifest
 from roundledger.protocol.merkle import MerkleProof
 from roundledger.protocol.orders import Order
 from roundledger.protocol.signatures import Signature, Signed, Statement
@@ -39,7 +39,7 @@ class Cosignature(Record, frozen=True):
 class Certificate(Record, frozen=True):
     """Valid with cosignatures of a majority of replicas. Checking it needs only the owner's key."""
 
-    manifest: Signed[Manifest]
+    manifest: SignedManifest
     finalization: Finalization
     cosignatures: tuple[Cosignature, ...]
 

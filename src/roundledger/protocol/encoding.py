@@ -85,8 +85,8 @@ def convert_to_json(value: object) -> Any:
             fields = {
                 name: convert_to_json(getattr(value, name)) for name in value.__struct_fields__
             }
-            tag = value.__struct_config__.tag
-            return fields if tag is None else {"type": tag, **fields}
+            config = value.__struct_config__
+            return fields if config.tag is None else {config.tag_field: config.tag, **fields}
         case bytes() | bytearray() | memoryview():
             return value.hex()
         case Enum():

@@ -1,8 +1,12 @@
-"""The owner-signed description of a run. Its digest is the run id."""
+"""The owner-signed description of a run. Its digest is the run id.
+
+Records are positional, so a version 2 record is a subclass of the released one. For each field that
+it adds, the released record has a property with the meaning of version 1.
+"""
 
 from dataclasses import dataclass
 from enum import StrEnum
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated, TypeAlias, cast
 
 import msgspec
 
@@ -10,7 +14,7 @@ from roundledger.protocol.checkpoints import Checkpoint
 from roundledger.protocol.digests import Digest, hash_values
 from roundledger.protocol.encoding import Label, Positive, Record, Unsigned
 from roundledger.protocol.errors import VerificationError
-from roundledger.protocol.recipe import Recipe
+from roundledger.protocol.recipe import Recipe, RecipeV2
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import (
     PublicKey,
@@ -20,7 +24,7 @@ from roundledger.protocol.signatures import (
     verify_signature,
 )
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 MAX_REPLICA_COUNT = 9
 MILLION = 1_000_000
 PartsPerMillion = Annotated[int, msgspec.Meta(ge=0, le=MILLION)]
@@ -54,6 +58,16 @@ class AuditPolicy(Record, frozen=True):
     best_effort: bool = True
 
 
+class Rederivation(StrEnum):
+    """Which updates a conviction recomputes. See journal/selective-rederivation.md."""
+
+    # Those that were computed on weights which a proved fake had influenced.
+    SELECTIVE = "selective"
+    # All after the offender's first non-final round, so that the lineage is byte-identical to a
+    # run without the offender.
+    FULL = "full"
+
+
 class Policy(Record, frozen=True):
     round_ms: Positive = 90_000
     window_ms: Unsigned = 360_000
@@ -70,6 +84,14 @@ class Policy(Record, frozen=True):
     dispute_arity: Annotated[int, msgspec.Meta(ge=2, le=256)] = 8
     audit: AuditPolicy = AuditPolicy()
 
+    @property
+    def rederivation(self) -> Rederivation:
+        return Rederivation.FULL
+
+
+class PolicyV2(Policy, frozen=True):
+    rederivation: Rederivation = Rederivation.FULL
+
 
 class ParentLink(Record, frozen=True):
     """The final checkpoint of an earlier run whose weights this run starts from."""
@@ -81,11 +103,9 @@ class ParentLink(Record, frozen=True):
     unaudited_count: Unsigned
 
 
-class Manifest(Statement, frozen=True):
+class Manifest(Statement, frozen=True, tag_field="format_version", tag=1):
     DOMAIN = "manifest"
 
-    # The version of the manifest, of every ledger entry and of the transition rules.
-    format_version: Unsigned
     name: Label
     owner_key: PublicKey
     recipe: Recipe
@@ -100,11 +120,6 @@ class Manifest(Statement, frozen=True):
     parent: ParentLink | None = None
 
     def __post_init__(self) -> None:
-        if self.format_version != FORMAT_VERSION:
-            raise ValueError(
-                f"the manifest has format version {self.format_version}; "
-                f"this release reads version {FORMAT_VERSION}"
-            )
         stripe_count = self.recipe.stripe_count
         if {len(self.stripe_groups), len(self.initial_checkpoint.stripe_weights)} != {stripe_count}:
             raise ValueError(f"stripe_groups and initial_checkpoint need {stripe_count} stripes")
@@ -112,6 +127,11 @@ class Manifest(Statement, frozen=True):
             raise ValueError(f"stripe_groups={self.stripe_groups} has an empty or repeating group")
         if len(set(self.replica_keys)) != len(self.replica_keys):
             raise ValueError("replica_keys contains a key twice")
+
+    @property
+    def format_version(self) -> int:
+        """The version of the manifest and of the transition rules."""
+        return cast(int, self.__struct_config__.tag)
 
     @property
     def aggregator_count(self) -> int:
@@ -124,12 +144,37 @@ class Manifest(Statement, frozen=True):
         return list(map(NodeRole.AGGREGATOR.format_name, self.stripe_groups[stripe_index]))
 
 
+class ManifestV2(Manifest, frozen=True, tag=2):
+    recipe: RecipeV2
+    policy: PolicyV2
+
+
+class UnsupportedManifest(
+    msgspec.Struct, array_like=True, tag_field="format_version", tag=FORMAT_VERSION + 1
+):
+    """Makes the error for the next release's manifest name its version."""
+
+    def __post_init__(self) -> None:
+        raise ValueError(
+            f"the manifest has format version {FORMAT_VERSION + 1}; "
+            f"this release reads versions 1 to {FORMAT_VERSION}"
+        )
+
+
+if TYPE_CHECKING:
+    AnyManifest: TypeAlias = Manifest
+else:
+    # The type of a field that is decoded: msgspec needs every version listed.
+    AnyManifest = Manifest | ManifestV2 | UnsupportedManifest
+SignedManifest: TypeAlias = Signed[AnyManifest]
+
+
 @dataclass(frozen=True)
 class Run:
     """A manifest whose signature has been verified."""
 
     run_id: Digest
-    signed_manifest: Signed[Manifest]
+    signed_manifest: SignedManifest
 
     @property
     def manifest(self) -> Manifest:
@@ -145,7 +190,7 @@ def sign_manifest(manifest: Manifest, owner_key: SigningKey) -> Run:
     return verify_manifest(owner_key.sign(run_id, manifest), manifest.owner_key)
 
 
-def verify_manifest(signed_manifest: Signed[Manifest], owner_key: PublicKey) -> Run:
+def verify_manifest(signed_manifest: SignedManifest, owner_key: PublicKey) -> Run:
     manifest = signed_manifest.body
     if manifest.owner_key != owner_key:
         raise VerificationError(

@@ -110,3 +110,7 @@ class Recipe(Record, frozen=True):
 
     def get_stripe_range(self, stripe_index: int) -> range:
         return range(self.stripe_bounds[stripe_index], self.stripe_bounds[stripe_index + 1])
+
+
+class RecipeV2(Recipe, frozen=True):
+    """The recipe of a version 2 manifest."""

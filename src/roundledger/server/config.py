@@ -11,9 +11,9 @@ from roundledger.network.settings import HttpSettings, PeerSettings
 from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.encoding import Record, Unsigned
 from roundledger.protocol.errors import ConfigurationError
-from roundledger.protocol.manifest import Manifest, Run, verify_manifest
+from roundledger.protocol.manifest import Run, SignedManifest, verify_manifest
 from roundledger.protocol.rpc import NodeRole
-from roundledger.protocol.signatures import KeySeed, Signed, SigningKey
+from roundledger.protocol.signatures import KeySeed, SigningKey
 from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.server.referee.settings import RefereeSettings
 from roundledger.server.replica.settings import ReplicaSettings
@@ -93,7 +93,7 @@ def write_manifest(directory: Path, run: Run) -> None:
 
 
 def read_manifest(directory: Path) -> Run:
-    signed = read_record_file(directory / MANIFEST_FILE, "manifest", Signed[Manifest])
+    signed = read_record_file(directory / MANIFEST_FILE, "manifest", SignedManifest)
     return verify_manifest(signed, signed.body.owner_key)
 
 

@@ -7,7 +7,7 @@ from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import create_hasher, hash_values
 from roundledger.protocol.encoding import MAX_INTEGER
 from roundledger.protocol.errors import ConfigurationError, VerificationError
-from roundledger.protocol.recipe import CodecSpec, OptimizerSpec, ProgramSpec, Recipe
+from roundledger.protocol.recipe import CodecSpec, OptimizerSpec, ProgramSpec, Recipe, RecipeV2
 from roundledger.training.dataset import WholeDataset, load_default_text
 from roundledger.training.execution import execute_contribution
 from roundledger.training.layout import compute_stripe_bounds
@@ -67,7 +67,7 @@ def build_recipe(
     delta_codec: CodecSpec | None = None,
     optimizer: OptimizerSpec | None = None,
     norm_cap: int | None = None,
-) -> Recipe:
+) -> RecipeV2:
     """Return a validated recipe. None and omitted settings select the defaults."""
     program_class = find_program_class(program_name)
     defaults = {name: setting.default for name, setting in program_class.SETTINGS.items()}
@@ -79,7 +79,7 @@ def build_recipe(
     _validate_integer("norm_cap", norm_cap, 1, MAX_INTEGER)
     parameter_count = _count_parameters(program_class, spec.settings)
     try:
-        recipe = Recipe(
+        recipe = RecipeV2(
             program=spec,
             seed=seed,
             dataset=WholeDataset(load_default_text() if text is None else text).spec,

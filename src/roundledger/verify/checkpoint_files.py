@@ -17,8 +17,8 @@ from safetensors.numpy import save_file
 from roundledger.protocol.checkpoints import Checkpoint
 from roundledger.protocol.encoding import Positive, Record, decode_canonical, encode
 from roundledger.protocol.errors import ConfigurationError, DecodingError, VerificationError
-from roundledger.protocol.manifest import Manifest, Run, verify_manifest
-from roundledger.protocol.signatures import PublicKey, Signed, parse_public_key
+from roundledger.protocol.manifest import Run, SignedManifest, verify_manifest
+from roundledger.protocol.signatures import PublicKey, parse_public_key
 from roundledger.protocol.versions import FormatVersionError, check_encoded_version
 from roundledger.storage.disk import StorageError
 from roundledger.storage.local_files import replace_file
@@ -39,7 +39,7 @@ _WEIGHT_SCALE = np.float32(2**WEIGHT_FRACTION_BITS)
 class _NonFinalClaim(Record, frozen=True, tag="non_final"):
     """What one replica said about a committed round. Nobody signed it."""
 
-    manifest: Signed[Manifest]
+    manifest: SignedManifest
     round_number: Positive
     checkpoint: Checkpoint
 

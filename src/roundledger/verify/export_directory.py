@@ -16,9 +16,9 @@ from roundledger.protocol.encoding import Record
 from roundledger.protocol.entries import extend_chain
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.history import ChainLink
-from roundledger.protocol.manifest import Manifest, Run, verify_manifest
+from roundledger.protocol.manifest import Run, SignedManifest, verify_manifest
 from roundledger.protocol.recipe import Recipe
-from roundledger.protocol.signatures import PublicKey, Signed
+from roundledger.protocol.signatures import PublicKey
 from roundledger.storage.local_files import read_file, read_record_file, write_record_file
 from roundledger.training.aggregation import StripeSum, deserialize_weights
 from roundledger.training.codecs import create_codec
@@ -37,7 +37,7 @@ LARGE_STRIPE_BATCH_COUNT = 16
 
 
 class _ManifestFile(Record, frozen=True):
-    manifest: Signed[Manifest]
+    manifest: SignedManifest
 
 
 class _LedgerSegment(Record, frozen=True):

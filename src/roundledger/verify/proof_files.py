@@ -6,8 +6,7 @@ from roundledger.protocol.certificates import Certificate, InclusionProof
 from roundledger.protocol.encoding import Record
 from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.evidence import EquivocationProof, FraudProof
-from roundledger.protocol.manifest import Manifest
-from roundledger.protocol.signatures import Signed
+from roundledger.protocol.manifest import SignedManifest
 from roundledger.storage.local_files import read_record_file, write_record_file
 
 CERTIFICATE_NAME = "certificate.proof"
@@ -24,13 +23,13 @@ class InclusionEvidence(Record, frozen=True, tag="inclusion"):
 
 
 class FraudEvidence(Record, frozen=True, tag="fraud"):
-    manifest: Signed[Manifest]
+    manifest: SignedManifest
     enrollment: Enrollment
     proof: FraudProof
 
 
 class EquivocationEvidence(Record, frozen=True, tag="equivocation"):
-    manifest: Signed[Manifest]
+    manifest: SignedManifest
     enrollment: Enrollment
     proof: EquivocationProof
 

@@ -14,9 +14,8 @@ from roundledger.network.openapi import list_public_endpoints
 from roundledger.protocol.contributions import Header
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import decode, encode
-from roundledger.protocol.manifest import Manifest
+from roundledger.protocol.manifest import SignedManifest
 from roundledger.protocol.replies import ErrorReply
-from roundledger.protocol.signatures import Signed
 from roundledger.protocol.versions import check_encoded_version
 
 SUMMARY_FILE = "summary.bin"
@@ -91,7 +90,7 @@ class FaultRecord(Struct, frozen=True):
 class Summary(Struct, frozen=True):
     # The version of every file of the history.
     format_version: Literal[1]
-    manifest: Signed[Manifest]
+    manifest: SignedManifest
     participants: tuple[ParticipantTruth, ...]
     # Every header that a cheater created and that differs from the honest result of its slot.
     fake_headers: tuple[Header, ...]

@@ -9,7 +9,7 @@ from msgspec import Struct
 
 from roundledger.harness.loadtest.history import iterate_records
 from roundledger.harness.loadtest.scenario import ParticipantGroup, Scenario
-from roundledger.protocol.manifest import Manifest
+from roundledger.protocol.manifest import AnyManifest
 from roundledger.protocol.recipe import WEIGHT_BYTES, CodecSpec
 from roundledger.training.codecs import create_codec
 
@@ -29,7 +29,7 @@ class LoadPlan(Struct, frozen=True):
     """All that a client process needs."""
 
     scenario: Scenario
-    manifest: Manifest
+    manifest: AnyManifest
     node_urls: dict[str, str]
     system_roots: bool
     first_participant_index: int

@@ -170,7 +170,6 @@ class LedgerModel:
 
     def _build_run(self, policy: Policy) -> Run:
         manifest = Manifest(
-            format_version=1,
             name="model",
             owner_key=_DIGEST,
             recipe=build_recipe("synthetic", {"parameter_count": 1}, text=b"unused"),

@@ -8,9 +8,9 @@ from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Message, Positive, Unsigned
 from roundledger.protocol.history import Advisory, CommittedRound, Conviction, Rollback
-from roundledger.protocol.manifest import Manifest
+from roundledger.protocol.manifest import SignedManifest
 from roundledger.protocol.rpc import Endpoint, NodeRole, Route
-from roundledger.protocol.signatures import PublicKey, Signed
+from roundledger.protocol.signatures import PublicKey
 
 
 class Phase(StrEnum):
@@ -23,7 +23,7 @@ class Phase(StrEnum):
 
 
 class RunReply(Reply, frozen=True):
-    manifest: Signed[Manifest]
+    manifest: SignedManifest
     # The base URL at which clients reach each node, by node name.
     node_urls: dict[str, str]
 
