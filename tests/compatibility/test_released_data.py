@@ -59,8 +59,12 @@ def test_run_file_describes_the_same_run(root):
     settings = read_settings(directory.run_file_path, RunSettings)
     manifest = directory.read_run().manifest
     text = (root / "export/dataset.bin").read_bytes()
-    assert settings.build_policy() == manifest.policy
-    assert settings.training.build_recipe(text) == manifest.recipe
+    for built, signed in (
+        (settings.build_policy(), manifest.policy),
+        (settings.training.build_recipe(text), manifest.recipe),
+    ):
+        for name in signed.__struct_fields__:
+            assert getattr(built, name) == getattr(signed, name)
 
 
 def test_volunteer_restores_its_weights(root):
