@@ -22,7 +22,13 @@ from roundledger.training.codecs.base import (
 )
 from roundledger.training.jit import view_read_only
 from roundledger.training.memory import allocate_array
-from roundledger.training.optimizer import MAX_RESIDUAL, Int16Array, compute_steps, limit_steps
+from roundledger.training.optimizer import (
+    MAX_RESIDUAL,
+    Int16Array,
+    compute_steps,
+    limit_steps,
+    scale_rates,
+)
 
 # Keeps the scaled sum of the largest valid updates within the optimizer's exact range.
 MAX_UPDATE_COUNT = 2**24
@@ -193,7 +199,8 @@ def _step_optimizer(
             stripe_sum.totals[block],
             stripe_sum.update_count,
             step_number,
-            recipe.optimizer.rate_shift,
+            *scale_rates(recipe.optimizer.rate_shift, 10**6, 0),
+            block_weights,
             rows[0],
             rows[1],
         )

@@ -4,21 +4,19 @@ The graph is in static single-assignment form: each operation defines one value,
 operation's name. The graph depends only on the recipe, so every party derives the same one.
 """
 
-import math
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
-import numpy as np
-from numpy.typing import NDArray
-
 from roundledger.protocol.contributions import Slot
-from roundledger.protocol.digests import Digest, hash_object
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.recipe import Recipe
-
-Value = NDArray[Any]
-Shape = tuple[int, ...]
+from roundledger.training.values import Region
+from roundledger.training.values import Shape as Shape
+from roundledger.training.values import Value as Value
+from roundledger.training.values import ValueType as ValueType
+from roundledger.training.values import hash_value as hash_value
+from roundledger.training.values import serialize_value as serialize_value
 
 
 def get_base_name(stripe_index: int) -> str:
@@ -31,47 +29,6 @@ def get_update_name(stripe_index: int) -> str:
     return f"update/{stripe_index}"
 
 
-def serialize_value(value: Value) -> memoryview:
-    """Return the elements of `value` in row-major order as little-endian bytes."""
-    array = np.ascontiguousarray(value, value.dtype.newbyteorder("<"))
-    return array.reshape(-1).view(np.uint8).data
-
-
-def hash_value(value: Value) -> Digest:
-    """Hash the elements of `value`. The graph, not the digest, fixes its shape and dtype."""
-    return hash_object(serialize_value(value))
-
-
-@dataclass(frozen=True)
-class ValueType:
-    shape: Shape
-    dtype: type[np.integer[Any]] = np.int32
-    # Operations that read the value need to be exact only up to this absolute value.
-    max_magnitude: int | None = None
-
-    def verify_value(self, name: str, value: Value) -> None:
-        if value.shape != self.shape or value.dtype.type != self.dtype:
-            raise VerificationError(
-                f"value {name!r} has shape={value.shape} and dtype={value.dtype}; "
-                f"expected shape={self.shape} and dtype={self.dtype.__name__}"
-            )
-        limit = self.max_magnitude
-        if limit is not None and max(int(value.max()), -int(value.min())) > limit:
-            raise VerificationError(f"value {name!r} exceeds max_magnitude={limit}")
-
-    def parse_value(self, name: str, data: bytes) -> Value:
-        """Invert `serialize_value`. Raise unless `data` is a value of this type."""
-        dtype = np.dtype(self.dtype).newbyteorder("<")
-        expected_bytes = math.prod(self.shape) * dtype.itemsize
-        if len(data) != expected_bytes:
-            raise VerificationError(
-                f"value {name!r} has {len(data)} bytes; expected {expected_bytes}"
-            )
-        value = np.frombuffer(data, dtype).reshape(self.shape)
-        self.verify_value(name, value)
-        return value
-
-
 @dataclass(frozen=True)
 class OperationContext:
     slot: Slot
@@ -81,6 +38,19 @@ class OperationContext:
 
 def _select_no_data(round_number: int, host_index: int) -> Sequence[range]:
     return ()
+
+
+@dataclass(frozen=True)
+class Tiling:
+    """Computes a region of an operation's output from regions of its inputs.
+
+    The output region is one tile or, without `ValueType.tile_shape`, about 1 KiB of whole rows.
+    """
+
+    # Maps the output region to the region of each input, or to None for an input it does not need.
+    select_inputs: Callable[[Region], Sequence[Region | None]]
+    # `compute(context, output_region, *selected_elements)`, without the inputs that have None.
+    compute: Callable[..., Value]
 
 
 @dataclass(frozen=True)
@@ -97,11 +67,14 @@ class Operation:
     compute: Callable[..., Value]
     # Maps (round_number, host_index) to the byte ranges of the dataset that `compute` receives.
     select_data: Callable[[int, int], Sequence[range]] = _select_no_data
+    # Lets a dispute descend to one tile. Without it, a witness holds the whole inputs.
+    tiling: Tiling | None = None
 
 
 # Takes step indexes, a context with the data of all their operations, and the values that are live
-# before them. Returns each output that is live after any of those steps.
-FusedFunction = Callable[[Sequence[int], OperationContext, Mapping[str, Value]], dict[str, Value]]
+# before them. Returns each output that is live after any of those steps, as a `Value` or as a
+# `ResidentValue`. It may overwrite the resident values that it receives.
+FusedFunction = Callable[[Sequence[int], OperationContext, Mapping[str, Any]], dict[str, Any]]
 
 
 @dataclass(frozen=True)
@@ -135,7 +108,7 @@ class Graph:
             raise ValueError(f"the program has no operations named {missing_names}")
         input_names = {name for operation in operations for name in operation.inputs}
         self.reads_weights = not input_names.isdisjoint(self.base_names)
-        self._names_after = self._compute_liveness()
+        self._names_after, self._last_reads = self._compute_liveness()
         self._data_selectors = [
             [item.select_data for item in step.operations if item.select_data != _select_no_data]
             for step in steps
@@ -154,9 +127,21 @@ class Graph:
 
     def get_live_names(self, step_index: int, completed_count: int) -> tuple[str, ...]:
         """Return the names in the state after `completed_count` operations of a step."""
-        if completed_count:
-            return self._names_after[step_index][completed_count - 1]
-        return self._names_after[step_index - 1][-1] if step_index else self.base_names
+        operations = self.steps[step_index].operations
+        if completed_count == len(operations):
+            return self._names_after[step_index]
+        names_before = self._names_after[step_index - 1] if step_index else self.base_names
+        if not completed_count:
+            return names_before
+        names = set(names_before)
+        for operation in operations[:completed_count]:
+            names.add(operation.name)
+            names.difference_update(self.get_last_reads(operation))
+        return tuple(sorted(names))
+
+    def get_last_reads(self, operation: Operation) -> tuple[str, ...]:
+        """Return the inputs of `operation` that are not live after it, in any order."""
+        return self._last_reads[operation.name]
 
     def select_data(
         self, step_indexes: Sequence[int], round_number: int, host_index: int
@@ -177,19 +162,17 @@ class Graph:
                 raise ValueError(f"operation {operation.name!r} reads undefined value {name!r}")
         self.value_types[operation.name] = operation.output_type
 
-    def _compute_liveness(self) -> list[list[tuple[str, ...]]]:
+    def _compute_liveness(self) -> tuple[list[tuple[str, ...]], dict[str, tuple[str, ...]]]:
+        """Return the names that are live after each step, and those that each operation ends."""
         live_names = set(self.update_names)
-        names_after: list[list[tuple[str, ...]]] = []
+        names_after, last_reads = [], {}
         for step in reversed(self.steps):
-            step_names = []
+            names_after.append(tuple(sorted(live_names)))
             for operation in reversed(step.operations):
                 if operation.name not in live_names:
                     raise ValueError(f"the output of operation {operation.name!r} is never read")
-                step_names.append(tuple(sorted(live_names)))
                 live_names.remove(operation.name)
+                last_reads[operation.name] = tuple(set(operation.inputs) - live_names)
                 live_names.update(operation.inputs)
-            names_after.append(step_names[::-1])
-        names_after.reverse()
         # The last state lists the leaves of the update's Merkle tree, in stripe order.
-        names_after[-1][-1] = self.update_names
-        return names_after
+        return [*names_after[:0:-1], self.update_names], last_reads

@@ -1,4 +1,4 @@
-"""The outer optimizer: integer Adam, with each moment rounded to 16 bits between rounds.
+"""The outer optimizer: integer AdamW, with each moment rounded to 16 bits between rounds.
 
 Every quantity is an integer below 2 ** 52. The kernel holds them in float64, where sums and
 products are exact and the floor of a quotient or square root equals the integer result, because
@@ -8,6 +8,7 @@ integer division and square roots do not vectorize.
 import numpy as np
 from numpy.typing import NDArray
 
+from roundledger.protocol.manifest import MILLION
 from roundledger.training.codecs.base import Accumulator, Int32Array
 from roundledger.training.jit import jit
 
@@ -22,11 +23,21 @@ FIRST_MOMENT_ROUNDS = 4
 SECOND_MOMENT_ROUNDS = 32
 EPSILON = 16
 MAX_RESIDUAL = 2**15 - 1
+# Rates have this many more fraction bits than the weights, so that a step is rounded only once.
+RATE_FRACTION_BITS = 10
+DECAY_FRACTION_BITS = 28
 
 # A packed moment is the bit length of its magnitude, then the 10 bits after the leading one.
 # That is a float64 with a smaller exponent bias and without the last 42 of its 52 fraction bits.
 _DROPPED_BITS = 42
 _BIAS_DIFFERENCE = 1022 << 10
+
+
+def scale_rates(rate_shift: int, factor_ppm: int, weight_decay_ppm: int) -> tuple[int, int]:
+    """Return one step's learning rate, and the share of each weight that decays, in fixed point."""
+    rate = (factor_ppm << (WEIGHT_FRACTION_BITS + RATE_FRACTION_BITS - rate_shift)) // MILLION
+    decay = (factor_ppm * weight_decay_ppm << (DECAY_FRACTION_BITS - rate_shift)) // MILLION**2
+    return rate, decay
 
 
 @jit
@@ -50,13 +61,18 @@ def compute_steps(
     totals: Accumulator,
     update_count: int,
     step_number: int,
-    rate_shift: int,
+    rate: int,
+    decay: int,
+    weights: Int32Array,
     first_moments: Int16Array,
     second_moments: Int16Array,
 ) -> Int32Array:
-    """Update the packed moments in place, and return the Adam steps. Steps count from 1."""
+    """Update the packed moments in place, and return the AdamW steps. Steps count from 1.
+
+    `rate` and `decay` are the results of `scale_rates`.
+    """
     steps = np.empty(len(totals), np.int32)
-    rate = float(1 << (WEIGHT_FRACTION_BITS - rate_shift))
+    decay_factor = decay / (1 << (DECAY_FRACTION_BITS - RATE_FRACTION_BITS))
     second_rounds = float(min(step_number, SECOND_MOMENT_ROUNDS))
     for index in range(len(totals)):
         mean = _divide_rounded(MEAN_MULTIPLIER * float(totals[index]), float(update_count))
@@ -65,7 +81,10 @@ def compute_steps(
         first += _divide_rounded(mean - first, float(FIRST_MOMENT_ROUNDS))
         second = _unpack_magnitude(second_moments[index] & 0xFFFF)
         second += _divide_rounded(mean * mean - second, second_rounds)
-        steps[index] = _divide_rounded(rate * first, np.floor(np.sqrt(second)) + EPSILON)
+        step = np.floor(rate * first / (np.floor(np.sqrt(second)) + EPSILON))
+        # The decay is part of the delta, so that applying a delta remains an invertible addition.
+        step -= np.floor(decay_factor * weights[index])
+        steps[index] = _divide_rounded(step, float(1 << RATE_FRACTION_BITS))
         packed_first = _pack_magnitude(abs(first))
         first_moments[index] = -packed_first if first < 0 else packed_first
         second_moments[index] = _pack_magnitude(second)

@@ -13,8 +13,9 @@ from roundledger.protocol.encoding import Label, Record
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.merkle import compute_merkle_root
 from roundledger.training.dataset import Dataset, DatasetChunk, PartialDataset, list_chunk_indexes
-from roundledger.training.graph import Graph, Operation, OperationContext, Value, hash_value
+from roundledger.training.graph import Graph, Operation, OperationContext, Value
 from roundledger.training.program import Program
+from roundledger.training.values import load_value
 
 
 class StateEntry(Record, frozen=True):
@@ -48,7 +49,7 @@ def compute_output(
 ) -> Value:
     """Run `operation`, and check that its output has the declared type."""
     data = dataset.read_ranges(operation.select_data(slot.round_number, slot.host_index))
-    output = operation.compute(OperationContext(slot, data), *inputs)
+    output = operation.compute(OperationContext(slot, data), *map(load_value, inputs))
     operation.output_type.verify_value(operation.name, output)
     return output
 
@@ -73,25 +74,46 @@ def execute_operation(
     """
     graph = program.graph
     operation = graph.get_operation(step_index, operation_index)
+    position = (step_index, operation_index)
+    digests = verify_opening(graph, slot, *position, state_digest, witness.opening)
+    inputs = _parse_inputs(graph, operation, digests, witness.inputs)
+    dataset = verify_chunks(program, slot, operation, witness.chunks)
+    output = compute_output(operation, slot, inputs, dataset)
+    digests[operation.name] = operation.output_type.compute_digest(output)
+    return hash_state(graph, step_index, operation_index + 1, digests)
+
+
+def verify_opening(
+    graph: Graph,
+    slot: Slot,
+    step_index: int,
+    operation_index: int,
+    state_digest: Digest,
+    opening: Sequence[StateEntry],
+) -> dict[str, Digest]:
+    """Return the digests of the values in `state_digest`, the state before an operation."""
+    operation = graph.get_operation(step_index, operation_index)
     if step_index == operation_index == 0 and state_digest != slot.base_digest:
         raise VerificationError(
             f"the first state is {state_digest.hex()}, not base_digest={slot.base_digest.hex()}"
         )
     names = graph.get_live_names(step_index, operation_index)
-    if tuple(entry.name for entry in witness.opening) != names:
+    if tuple(entry.name for entry in opening) != names:
         raise VerificationError(f"the opening does not list the values live at {operation.name!r}")
-    digests = {entry.name: entry.digest for entry in witness.opening}
+    digests = {entry.name: entry.digest for entry in opening}
     if hash_state(graph, step_index, operation_index, digests) != state_digest:
         raise VerificationError(f"the opening does not match state_digest={state_digest.hex()}")
+    return digests
 
-    inputs = _parse_inputs(graph, operation, digests, witness.inputs)
+
+def verify_chunks(
+    program: Program, slot: Slot, operation: Operation, chunks: Sequence[DatasetChunk]
+) -> Dataset:
+    """Return `chunks` as a dataset. Raise unless they are exactly those that `operation` reads."""
     chunk_indexes = list_operation_chunks(program, slot, operation)
-    if [chunk.proof.leaf_index for chunk in witness.chunks] != chunk_indexes:
+    if [chunk.proof.leaf_index for chunk in chunks] != chunk_indexes:
         raise VerificationError(f"{operation.name!r} needs exactly dataset chunks {chunk_indexes}")
-    dataset = PartialDataset(program.recipe.dataset, witness.chunks)
-
-    digests[operation.name] = hash_value(compute_output(operation, slot, inputs, dataset))
-    return hash_state(graph, step_index, operation_index + 1, digests)
+    return PartialDataset(program.recipe.dataset, chunks)
 
 
 def _parse_inputs(

@@ -11,6 +11,7 @@ from roundledger.protocol.recipe import CodecName, CodecSpec, Recipe
 from roundledger.training.aggregation import StripeState, StripeSum, advance_stripe
 from roundledger.training.codecs import create_codec
 from roundledger.training.codecs.base import MAX_MAGNITUDE
+from roundledger.training.hash_tree import HashTree
 from roundledger.training.registry import build_recipe, run_self_test
 from roundledger.training.screens import StatisticsCollector
 
@@ -23,6 +24,7 @@ _UPDATE_COUNTS = (1, 2**31 // MAX_MAGNITUDE)
 def compile_kernels(codecs: Iterable[CodecSpec] = ALL_CODECS) -> None:
     """Compile, or load from the cache, the kernels of the decoder and of runs with `codecs`."""
     run_self_test("decoder")
+    HashTree(1).hash_content(range(1), b"\0")
     for spec in codecs:
         settings = {"parameter_count": _PARAMETER_COUNT}
         recipe = build_recipe(
