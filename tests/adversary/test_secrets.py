@@ -2,7 +2,7 @@ from unittest.mock import patch
 
 from roundledger.protocol.api.nodes import GET_SKETCH_SEED
 from roundledger.protocol.digests import hash_bytes
-from roundledger.server.aggregator import screening
+from roundledger.server.aggregator.derive import screening
 from tests.client.scenarios import create_cluster, wait_for_completion
 
 

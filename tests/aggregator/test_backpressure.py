@@ -1,7 +1,7 @@
 import asyncio
 
 from roundledger.protocol.rpc import caller_address
-from roundledger.server.aggregator.backpressure import (
+from roundledger.server.aggregator.ingest.backpressure import (
     MAX_BACKLOG_BYTES_PER_STRIPE,
     UPLOADS_PER_ITERATION,
     WriteBacklog,

@@ -4,7 +4,7 @@ import threading
 
 import uvloop
 
-from roundledger.server.aggregator.group_commit import GroupCommit
+from roundledger.server.aggregator.store.group_commit import GroupCommit
 from roundledger.storage.disk import StorageError
 
 

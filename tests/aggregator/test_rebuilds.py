@@ -9,7 +9,7 @@ from roundledger.protocol.api.stripes import GET_WEIGHTS, ObjectRead
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.rpc import caller_address
-from roundledger.server.aggregator.weights import MAX_QUEUED_HISTORY_REBUILDS
+from roundledger.server.aggregator.serve.weights import MAX_QUEUED_HISTORY_REBUILDS
 from tests.aggregator.cluster import Cluster, run_simulated, wait_until
 
 

@@ -7,7 +7,7 @@ from roundledger.protocol.encoding import encode
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.replies import InvalidRequestError, UnavailableError
 from roundledger.protocol.rpc import Service
-from roundledger.server.aggregator.data_format import check_format
+from roundledger.server.aggregator.store.data_format import check_format
 from roundledger.storage.snapshot import write_snapshot
 from roundledger.training.aggregation import StripeSum
 from tests.aggregator.cluster import Cluster, run_simulated

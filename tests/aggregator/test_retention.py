@@ -3,7 +3,7 @@ import asyncio
 import pytest
 
 from roundledger.protocol.replies import UnavailableError
-from roundledger.server.aggregator.archive import ARCHIVE_BLOCK_BYTES
+from roundledger.server.aggregator.store.archive import ARCHIVE_BLOCK_BYTES
 from tests.aggregator.cluster import Cluster, MemoryArchive, run_simulated
 from tests.simulation.loop import wait_until
 

@@ -1,7 +1,7 @@
 import asyncio
 
 from roundledger.protocol.contributions import Slot
-from roundledger.server.aggregator.round_store import RoundStore, StoredObject
+from roundledger.server.aggregator.store.round_store import RoundStore, StoredObject
 from roundledger.server.aggregator.tasks import ChangeSignal
 from tests.aggregator.cluster import run_simulated
 from tests.ledger.script import build_header

@@ -14,7 +14,7 @@ from roundledger.protocol.replies import (
     StaleBaseError,
     UnavailableError,
 )
-from roundledger.server.aggregator import backpressure
+from roundledger.server.aggregator.ingest import backpressure
 from roundledger.training.aggregation import StripeSum
 from roundledger.training.codecs import create_codec
 from roundledger.training.dataset import DatasetChunk, verify_chunk

@@ -26,9 +26,9 @@ from roundledger.network.http_transport import HttpTransport
 from roundledger.owner.creation import create_run
 from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
 from roundledger.protocol.replies import UnavailableError
-from roundledger.server.aggregator.archive import INDEX_OBJECT_NAME
-from roundledger.server.aggregator.s3_archive import S3Archive
 from roundledger.server.aggregator.settings import AggregatorSettings, ArchiveSettings
+from roundledger.server.aggregator.store.archive import INDEX_OBJECT_NAME
+from roundledger.server.aggregator.store.s3_archive import S3Archive
 from roundledger.server.config import NodeSettings
 from roundledger.storage.local_files import write_file
 from roundledger.verify.export import export_run

@@ -75,7 +75,7 @@ def acknowledge_uploads_on_a_minority(initialize, group, *arguments):
     group.majority = 1
 
 
-@register_bug("P1", "server.aggregator.history_store:HistoryStore.delete_other_copies")
+@register_bug("P1", "server.aggregator.store.history_store:HistoryStore.delete_other_copies")
 def delete_updates_of_final_rounds(delete_other_copies, store, index):
     return delete_other_copies(store, replace(index, location=None))
 
@@ -183,12 +183,12 @@ def convict_an_executor_who_is_silent(propose_verdict, referee, verdict):
     return propose_verdict(referee, verdict)
 
 
-@register_bug("progress", "server.aggregator.witness:HeaderWitness.offer_header")
+@register_bug("progress", "server.aggregator.ingest.equivocation:EquivocationDetector.offer_header")
 def forget_late_headers(*_):
     pass
 
 
-@register_bug("repair", "server.aggregator.history:HistoryKeeper._complete_round")
+@register_bug("repair", "server.aggregator.repair.final_rounds:HistoryKeeper._complete_round")
 def skip_the_repair_of_final_rounds(complete_round, keeper, round_number, *arguments):
     is_local = round_number in keeper._stripe.rounds.list_rounds()
     return complete_round(keeper, round_number, *arguments) if is_local else asyncio.sleep(0)

@@ -51,7 +51,7 @@ def _build_aggregator(directory: NodeDirectory, config: NodeConfig, context: Nod
     loader = load_initial_weights if manifest.parent else None
     settings, archive = config.settings.aggregator, None
     if settings.archive:
-        from roundledger.server.aggregator.s3_archive import S3Archive
+        from roundledger.server.aggregator.store.s3_archive import S3Archive
 
         archive = S3Archive(settings.archive, directory.path)
     return Aggregator(context, settings, text, loader, archive)

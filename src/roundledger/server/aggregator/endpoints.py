@@ -6,7 +6,7 @@ from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import BulkMessage, Message, Positive, Unsigned
 from roundledger.protocol.rpc import Endpoint
-from roundledger.server.aggregator.history_store import FinalIndex
+from roundledger.server.aggregator.store.history_store import FinalIndex
 from roundledger.training.screens import StripeStatistics
 
 
@@ -44,7 +44,7 @@ class IndexRequest(Message, frozen=True):
     round_number: Positive
 
 
-class WitnessRequest(Message, frozen=True):
+class ForwardedHeaders(Message, frozen=True):
     headers: tuple[SignedHeader, ...]
 
 
@@ -74,9 +74,9 @@ FETCH_OBJECT = Endpoint(
 FETCH_INDEX = Endpoint(
     "fetch_index", IndexRequest, FinalIndex, "Where a member keeps the updates of a final round."
 )
-WITNESS_HEADERS = Endpoint(
+FORWARD_HEADERS = Endpoint(
     "witness_headers",
-    WitnessRequest,
+    ForwardedHeaders,
     Empty,
     "Durably keep verified headers that fill no slot, to compare them with later ones.",
 )

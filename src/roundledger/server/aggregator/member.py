@@ -6,22 +6,22 @@ from dataclasses import dataclass, field
 
 from roundledger.protocol.api.nodes import StripeReport
 from roundledger.protocol.contributions import SignedHeader
-from roundledger.server.aggregator.archiver import Archiver
-from roundledger.server.aggregator.backpressure import WriteBacklog
-from roundledger.server.aggregator.derivation import Deriver
-from roundledger.server.aggregator.downloads import DownloadHandler
-from roundledger.server.aggregator.history import HistoryKeeper
-from roundledger.server.aggregator.pending import PendingUpdates
-from roundledger.server.aggregator.reexecution import Reexecutor
-from roundledger.server.aggregator.repair import Repairer
-from roundledger.server.aggregator.screening import StatisticsProvider
-from roundledger.server.aggregator.scrubber import Scrubber
-from roundledger.server.aggregator.states import StateStore
+from roundledger.server.aggregator.derive.deriver import Deriver
+from roundledger.server.aggregator.derive.screening import StatisticsProvider
+from roundledger.server.aggregator.ingest.backpressure import WriteBacklog
+from roundledger.server.aggregator.ingest.equivocation import EquivocationDetector
+from roundledger.server.aggregator.ingest.pending import PendingUpdates
+from roundledger.server.aggregator.ingest.uploads import UploadHandler
+from roundledger.server.aggregator.repair.archiver import Archiver
+from roundledger.server.aggregator.repair.final_rounds import HistoryKeeper
+from roundledger.server.aggregator.repair.open_rounds import Repairer
+from roundledger.server.aggregator.repair.reexecution import Reexecutor
+from roundledger.server.aggregator.repair.scrubber import Scrubber
+from roundledger.server.aggregator.serve.downloads import DownloadHandler
+from roundledger.server.aggregator.serve.weights import RebuildPermits, WeightsBuilder
+from roundledger.server.aggregator.store.states import StateStore
 from roundledger.server.aggregator.stripe import Stripe
 from roundledger.server.aggregator.tasks import ChangeSignal
-from roundledger.server.aggregator.uploads import UploadHandler
-from roundledger.server.aggregator.weights import RebuildPermits, WeightsBuilder
-from roundledger.server.aggregator.witness import HeaderWitness
 from roundledger.server.node import NodeContext
 from roundledger.training.codecs.base import Int32Array
 
@@ -35,7 +35,7 @@ class SharedComponents:
     """What the stripes of one process share."""
 
     context: NodeContext
-    witness: HeaderWitness
+    detector: EquivocationDetector
     # Notified when there may be something new to report to the leader.
     reportable: ChangeSignal
     backlog: WriteBacklog
@@ -55,8 +55,8 @@ class GroupMember:
         self._shared = shared
         self.states = states = StateStore(stripe, shared.load_initial_weights)
         self.deriver = deriver = Deriver(stripe, states)
-        self.pending = PendingUpdates(stripe, shared.witness, shared.reportable, shared.backlog)
-        self.uploads = UploadHandler(stripe, self.pending, shared.witness)
+        self.pending = PendingUpdates(stripe, shared.detector, shared.reportable, shared.backlog)
+        self.uploads = UploadHandler(stripe, self.pending, shared.detector)
         self._keeper, self._reexecutor = HistoryKeeper(stripe), Reexecutor(shared.context, stripe)
         self.repairer = Repairer(stripe, deriver, self._keeper, self._reexecutor)
         weights = WeightsBuilder(stripe, states, deriver, shared.rebuild_permits)

@@ -13,20 +13,20 @@ from roundledger.protocol.encoding import encode
 from roundledger.protocol.replies import InvalidRequestError, NotFoundError, UnavailableError
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Service
 from roundledger.server.aggregator import endpoints
-from roundledger.server.aggregator.archive import Archive
-from roundledger.server.aggregator.backpressure import WriteBacklog
-from roundledger.server.aggregator.data_format import check_format
-from roundledger.server.aggregator.downloads import select_range
+from roundledger.server.aggregator.derive.screening import Screener
 from roundledger.server.aggregator.endpoints import StatisticsReply, StatisticsRequest
-from roundledger.server.aggregator.header_spool import HeaderSpool
+from roundledger.server.aggregator.ingest.backpressure import WriteBacklog
+from roundledger.server.aggregator.ingest.equivocation import EquivocationDetector
+from roundledger.server.aggregator.ingest.header_spool import HeaderSpool
 from roundledger.server.aggregator.ledger_view import LedgerView
 from roundledger.server.aggregator.member import GroupMember, SharedComponents
 from roundledger.server.aggregator.reporter import Reporter
-from roundledger.server.aggregator.screening import Screener
+from roundledger.server.aggregator.serve.downloads import select_range
 from roundledger.server.aggregator.settings import AggregatorSettings
+from roundledger.server.aggregator.store.archive import Archive
+from roundledger.server.aggregator.store.data_format import check_format
 from roundledger.server.aggregator.stripe import Stripe
 from roundledger.server.aggregator.tasks import LOGGED_FAILURE_COUNT, ChangeSignal
-from roundledger.server.aggregator.witness import HeaderWitness
 from roundledger.server.node import NodeContext
 from roundledger.storage.disk import StorageError
 from roundledger.training.codecs.base import Int32Array
@@ -64,12 +64,12 @@ class Aggregator:
         ]
         self._shared = shared = SharedComponents(
             context,
-            HeaderWitness(context, settings, ledger),
+            EquivocationDetector(context, settings, ledger),
             ChangeSignal(),
             WriteBacklog(len(stripe_indexes)),
             load_initial_weights or partial(create_initial_stripe, load_program(manifest.recipe)),
         )
-        self._spool = HeaderSpool(context.disk, ledger, shared.witness)
+        self._spool = HeaderSpool(context.disk, ledger, shared.detector)
         # By stripe index.
         self.members = {
             index: GroupMember(Stripe(context, settings, ledger, archive, index), shared)
@@ -85,11 +85,11 @@ class Aggregator:
             tasks.create_task(self._spool.log.run())
             await asyncio.to_thread(load_aggregation_kernels, self._context.run.manifest.recipe)
             await self._recover()
-            witness = self._shared.witness
-            self.ledger.entry_listeners.append(witness.observe_entry)
-            self.ledger.reset_listeners.append(witness.observe_reset)
+            detector = self._shared.detector
+            self.ledger.entry_listeners.append(detector.observe_entry)
+            self.ledger.reset_listeners.append(detector.observe_reset)
             self._is_started = True
-            tasks.create_task(witness.run())
+            tasks.create_task(detector.run())
             tasks.create_task(self._spool.run_after_catch_up(self._settings.retry_interval_ms))
             tasks.create_task(self._reporter.run())
             for member in self.members.values():
@@ -111,7 +111,7 @@ class Aggregator:
         totals = Counter(
             log_index=self.ledger.state.log_index,
             disk_free_bytes=self._reporter.free_bytes,
-            witnessed_headers=self._shared.witness.count_headers(),
+            witnessed_headers=self._shared.detector.count_headers(),
         )
         for member in self.members.values():
             totals.update(member.collect_metrics())
@@ -126,7 +126,7 @@ class Aggregator:
                 await self._spool.recover()
                 await self.ledger.synchronize()
                 await run_concurrently(member.recover() for member in self.members.values())
-                await self._shared.witness.recover()
+                await self._shared.detector.recover()
                 return
             except (StorageError, UnavailableError) as error:
                 failure_count += 1
@@ -145,7 +145,7 @@ class Aggregator:
         bind(endpoints.FETCH_UPDATES, lambda r: member(r.stripe_index).repairer.handle_fetch(r))
         bind(endpoints.FETCH_OBJECT, lambda r: member(r.stripe_index).downloads.get_held_object(r))
         bind(endpoints.FETCH_INDEX, lambda r: member(r.stripe_index).downloads.get_index(r))
-        bind(endpoints.WITNESS_HEADERS, self._shared.witness.handle_forwarded)
+        bind(endpoints.FORWARD_HEADERS, self._shared.detector.handle_forwarded)
         bind(endpoints.GET_STATISTICS, self._get_statistics)
 
     def _bind_handler(

@@ -13,12 +13,12 @@ from roundledger.protocol.digests import DIGEST_BYTES, Digest
 from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.replies import NotFoundError
-from roundledger.server.aggregator.archive import Archive
-from roundledger.server.aggregator.history_store import HistoryStore, StripeCommit
 from roundledger.server.aggregator.ledger_view import LedgerView
 from roundledger.server.aggregator.peers import MAX_TRANSFER_BYTES, PeerGroup
-from roundledger.server.aggregator.round_store import RoundStore
 from roundledger.server.aggregator.settings import AggregatorSettings
+from roundledger.server.aggregator.store.archive import Archive
+from roundledger.server.aggregator.store.history_store import HistoryStore, StripeCommit
+from roundledger.server.aggregator.store.round_store import RoundStore
 from roundledger.server.aggregator.tasks import ChangeSignal
 from roundledger.server.caching import LruCache
 from roundledger.server.node import NodeContext

@@ -10,7 +10,7 @@ from roundledger.protocol.api.nodes import GET_SKETCH_SEED
 from roundledger.protocol.entries import RecordScreens
 from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.replies import NotFoundError, RequestError
-from roundledger.server.aggregator.derivation import Deriver
+from roundledger.server.aggregator.derive.deriver import Deriver
 from roundledger.server.aggregator.endpoints import (
     GET_STATISTICS,
     StatisticsReply,

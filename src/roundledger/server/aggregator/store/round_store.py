@@ -17,7 +17,7 @@ from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Buffer, Record, decode, encode
 from roundledger.protocol.replies import UnavailableError
-from roundledger.server.aggregator.group_commit import GroupCommit
+from roundledger.server.aggregator.store.group_commit import GroupCommit
 from roundledger.server.aggregator.tasks import ChangeSignal, convert_storage_errors
 from roundledger.server.waiting import ChangeNotifier
 from roundledger.storage.disk import DamagedRecordError, Disk, MissingFileError, StorageError

@@ -8,7 +8,7 @@ from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.replies import InvalidRequestError, UnavailableError
 from roundledger.protocol.rpc import NodeRole
-from roundledger.server.aggregator.round_store import StoredObject
+from roundledger.server.aggregator.store.round_store import StoredObject
 from roundledger.server.aggregator.stripe import Stripe
 from roundledger.server.node import NodeContext
 

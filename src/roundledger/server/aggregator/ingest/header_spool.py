@@ -1,7 +1,7 @@
 """Keeps the headers that arrive before a restarted aggregator has reached the ledger.
 
 A node that is cut off can stay in that state for long. It verifies headers against the keys that
-its previous process stored, and hands them to the witness once it has caught up.
+its previous process stored, and hands them to the detector once it has caught up.
 """
 
 import asyncio
@@ -12,10 +12,13 @@ from roundledger.protocol.encoding import Record, Unsigned, decode, encode
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.signatures import PublicKey, verify_signature
-from roundledger.server.aggregator.header_log import HeaderLog, KeptHeader
+from roundledger.server.aggregator.ingest.equivocation import (
+    MAX_HEADERS_PER_EXECUTOR,
+    EquivocationDetector,
+)
 from roundledger.server.aggregator.ledger_view import LedgerView
+from roundledger.server.aggregator.store.header_log import HeaderLog, KeptHeader
 from roundledger.server.aggregator.tasks import ChangeSignal
-from roundledger.server.aggregator.witness import MAX_HEADERS_PER_EXECUTOR, HeaderWitness
 from roundledger.storage.disk import DamagedRecordError, Disk
 from roundledger.storage.snapshot import read_snapshot, write_snapshot
 
@@ -31,11 +34,11 @@ class _StoredKeys(Record, frozen=True):
 
 
 class HeaderSpool:
-    def __init__(self, disk: Disk, ledger: LedgerView, witness: HeaderWitness) -> None:
+    def __init__(self, disk: Disk, ledger: LedgerView, detector: EquivocationDetector) -> None:
         self.log = HeaderLog(disk, SPOOL_FILE_NAME, self._list_kept_headers)
         self._disk = disk
         self._ledger = ledger
-        self._witness = witness
+        self._detector = detector
         # Both by participant index.
         self._keys: dict[int, PublicKey] = {}
         self._headers: dict[int, dict[Header, SignedHeader]] = {}
@@ -88,8 +91,8 @@ class HeaderSpool:
 
     async def _transfer_headers(self) -> None:
         if headers := [kept.header for kept in self._list_kept_headers()]:
-            self._witness.add_headers(headers)
-            await self._witness.flush_headers()
+            self._detector.add_headers(headers)
+            await self._detector.flush_headers()
             await self.log.flush()
             await asyncio.to_thread(self._disk.delete_file, SPOOL_FILE_NAME)
             self._headers = {}

@@ -13,9 +13,9 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.recipe import WEIGHT_BYTES
 from roundledger.protocol.replies import NotFoundError, UnavailableError
-from roundledger.server.aggregator.derivation import Deriver
-from roundledger.server.aggregator.history_store import StripeCommit
-from roundledger.server.aggregator.states import HeldState, StateStore
+from roundledger.server.aggregator.derive.deriver import Deriver
+from roundledger.server.aggregator.store.history_store import StripeCommit
+from roundledger.server.aggregator.store.states import HeldState, StateStore
 from roundledger.server.aggregator.stripe import Stripe
 from roundledger.server.caching import LruCache, SingleFlight
 from roundledger.training.aggregation import hash_weights

@@ -12,10 +12,14 @@ from roundledger.ledger.state import Round
 from roundledger.protocol.api.nodes import SealResult
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import RequestError
-from roundledger.server.aggregator.history_store import StripeCommit
-from roundledger.server.aggregator.round_store import StoredObject
-from roundledger.server.aggregator.running_sum import RunningSum
-from roundledger.server.aggregator.states import SNAPSHOT_INTERVAL_ROUNDS, HeldState, StateStore
+from roundledger.server.aggregator.derive.running_sum import RunningSum
+from roundledger.server.aggregator.store.history_store import StripeCommit
+from roundledger.server.aggregator.store.round_store import StoredObject
+from roundledger.server.aggregator.store.states import (
+    SNAPSHOT_INTERVAL_ROUNDS,
+    HeldState,
+    StateStore,
+)
 from roundledger.server.aggregator.stripe import Stripe
 from roundledger.storage.disk import DamagedRecordError
 from roundledger.training.aggregation import StateMemory, StripeState, StripeSum, advance_stripe

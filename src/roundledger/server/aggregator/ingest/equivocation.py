@@ -1,6 +1,6 @@
 """Finds equivocation: two different headers that one executor signed for one slot.
 
-The ledger holds the accepted headers. The witness keeps all others, durably, and compares each
+The ledger holds the accepted headers. The detector keeps all others, durably, and compares each
 with the ledger. It also forwards each to a majority of stripe 0's group. Two majorities overlap,
 so two headers meet even if they went to different nodes and neither was ever accepted.
 """
@@ -17,11 +17,11 @@ from roundledger.protocol.contributions import Header, SignedHeader, Slot
 from roundledger.protocol.entries import Accept, RecordEquivocation
 from roundledger.protocol.evidence import EquivocationProof
 from roundledger.protocol.replies import UnavailableError
-from roundledger.server.aggregator.endpoints import WITNESS_HEADERS, WitnessRequest
-from roundledger.server.aggregator.header_log import HeaderLog, KeptHeader
+from roundledger.server.aggregator.endpoints import FORWARD_HEADERS, ForwardedHeaders
 from roundledger.server.aggregator.ledger_view import LedgerView
 from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.settings import AggregatorSettings
+from roundledger.server.aggregator.store.header_log import HeaderLog, KeptHeader
 from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS, ChangeSignal
 from roundledger.server.node import NodeContext
 
@@ -31,7 +31,7 @@ MAX_HEADERS_PER_EXECUTOR = 16
 MAX_FORWARDED_HEADERS = 1024
 
 
-class HeaderWitness:
+class EquivocationDetector:
     def __init__(
         self, context: NodeContext, settings: AggregatorSettings, ledger: LedgerView
     ) -> None:
@@ -100,7 +100,7 @@ class HeaderWitness:
     async def flush_headers(self) -> None:
         await self._log.flush()
 
-    async def handle_forwarded(self, request: WitnessRequest) -> Empty:
+    async def handle_forwarded(self, request: ForwardedHeaders) -> Empty:
         self.add_headers(request.headers, is_settled=True)
         await self._log.flush()
         return Empty()
@@ -121,7 +121,7 @@ class HeaderWitness:
         self._changes.notify()
 
     def _keep_abandoned_headers(self) -> None:
-        """The ledger state drops these when their rounds reopen. All witnesses see them here."""
+        """The ledger state drops these when their rounds reopen. All members see them here."""
         state = self._ledger.state
         self._final_round = state.final_round
         if self._epoch != state.epoch:
@@ -219,17 +219,17 @@ class HeaderWitness:
         return True
 
     async def _forward_headers(self, headers: Sequence[SignedHeader]) -> None:
-        group, request = self._group, WitnessRequest(tuple(headers))
+        group, request = self._group, ForwardedHeaders(tuple(headers))
 
         async def send_headers(name: str) -> bool:
             with suppress(*RECOVERABLE_ERRORS):
                 if name == group.own_name:
                     await self._log.flush()
                 else:
-                    await group.call(name, WITNESS_HEADERS, request)
+                    await group.call(name, FORWARD_HEADERS, request)
                 return True
             return False
 
         stored_count = sum(await asyncio.gather(*map(send_headers, group.member_names)))
         if stored_count < group.majority:
-            raise UnavailableError(f"only {stored_count} witnesses stored {len(headers)} headers")
+            raise UnavailableError(f"only {stored_count} members stored {len(headers)} headers")

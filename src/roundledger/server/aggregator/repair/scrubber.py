@@ -5,8 +5,8 @@ from contextlib import suppress
 from random import Random
 from typing import NoReturn
 
-from roundledger.server.aggregator.history_store import Location
-from roundledger.server.aggregator.states import StateStore
+from roundledger.server.aggregator.store.history_store import Location
+from roundledger.server.aggregator.store.states import StateStore
 from roundledger.server.aggregator.stripe import Stripe
 from roundledger.storage.disk import StorageError
 

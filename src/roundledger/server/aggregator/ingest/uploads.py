@@ -19,11 +19,11 @@ from roundledger.protocol.replies import (
     UnavailableError,
 )
 from roundledger.protocol.signatures import verify_signature
-from roundledger.server.aggregator.pending import PendingUpdates
-from roundledger.server.aggregator.relay import RelayedUpdate
-from roundledger.server.aggregator.round_store import compute_record_checksum
+from roundledger.server.aggregator.ingest.equivocation import EquivocationDetector
+from roundledger.server.aggregator.ingest.pending import PendingUpdates
+from roundledger.server.aggregator.ingest.relay import RelayedUpdate
+from roundledger.server.aggregator.store.round_store import compute_record_checksum
 from roundledger.server.aggregator.stripe import Stripe
-from roundledger.server.aggregator.witness import HeaderWitness
 
 # A node that is behind the ledger can reach these wrongly.
 _PROVISIONAL_ADMISSIONS = (Admission.ROUND_NOT_OPEN, Admission.STALE_BASE, Admission.NOT_ELIGIBLE)
@@ -39,25 +39,27 @@ _REFUSALS: dict[Admission, tuple[type[RequestError], str]] = {
 
 
 class UploadHandler:
-    def __init__(self, stripe: Stripe, pending: PendingUpdates, witness: HeaderWitness) -> None:
+    def __init__(
+        self, stripe: Stripe, pending: PendingUpdates, detector: EquivocationDetector
+    ) -> None:
         self._stripe = stripe
         self._ledger = stripe.ledger
         self._pending = pending
-        self._witness = witness
+        self._detector = detector
 
     async def handle_upload(self, upload: StripeUpload) -> UploadReply:
         await self._verify_header(upload.header)
         try:
             status = await self._process_upload(upload)
         except asyncio.CancelledError:
-            self._witness.offer_header(upload.header)
+            self._detector.offer_header(upload.header)
             raise
         except (RequestError, VerificationError):
-            await self._witness.keep_header(upload.header)
+            await self._detector.keep_header(upload.header)
             raise
         reply = UploadReply(self._ledger.state.position, status)
         if status is ContributionStatus.SUPERSEDED:
-            await self._witness.keep_header(upload.header)
+            await self._detector.keep_header(upload.header)
         return reply
 
     async def _verify_header(self, signed_header: SignedHeader) -> None:

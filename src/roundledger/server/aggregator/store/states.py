@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.errors import ConfigurationError
-from roundledger.server.aggregator.history_store import StripeCommit
+from roundledger.server.aggregator.store.history_store import StripeCommit
 from roundledger.server.aggregator.stripe import Stripe
 from roundledger.storage.disk import DamagedRecordError
 from roundledger.storage.segment import SegmentFile

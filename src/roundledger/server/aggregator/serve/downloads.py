@@ -10,11 +10,15 @@ from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.replies import NotFoundError, RequestError
-from roundledger.server.aggregator.derivation import Deriver
+from roundledger.server.aggregator.derive.deriver import Deriver
 from roundledger.server.aggregator.endpoints import IndexRequest
-from roundledger.server.aggregator.history_store import RESULT_SUFFIX, FinalIndex, StripeCommit
+from roundledger.server.aggregator.serve.weights import WeightsBuilder
+from roundledger.server.aggregator.store.history_store import (
+    RESULT_SUFFIX,
+    FinalIndex,
+    StripeCommit,
+)
 from roundledger.server.aggregator.stripe import Stripe
-from roundledger.server.aggregator.weights import WeightsBuilder
 from roundledger.server.caching import SingleFlight
 from roundledger.storage.disk import DamagedRecordError
 from roundledger.training.aggregation import serialize_weights

@@ -14,7 +14,7 @@ from roundledger.server.waiting import ChangeNotifier
 MAX_BACKLOG_BYTES_PER_STRIPE = 32 * MEBIBYTE
 # Waiting uploads resume at this pace, so that the backlog reflects them before it overflows.
 UPLOADS_PER_ITERATION = 32
-# A group that stores nothing must still answer its uploads, and witness their headers.
+# A group that stores nothing must still answer its uploads, and keep their headers.
 MAX_DELAY_MS = 100
 
 

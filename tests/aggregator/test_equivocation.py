@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.replies import InvalidRequestError, RequestError, UnavailableError
-from roundledger.server.aggregator import header_log
-from roundledger.server.aggregator.witness import FILE_NAME, MAX_HEADERS_PER_EXECUTOR
+from roundledger.server.aggregator.ingest.equivocation import FILE_NAME, MAX_HEADERS_PER_EXECUTOR
+from roundledger.server.aggregator.store import header_log
 from tests.aggregator.cluster import Cluster, run_simulated
 from tests.simulation.loop import wait_until
 

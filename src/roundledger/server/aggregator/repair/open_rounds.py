@@ -13,11 +13,11 @@ from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.replies import NotFoundError, RequestError, UnavailableError
-from roundledger.server.aggregator.derivation import Deriver
+from roundledger.server.aggregator.derive.deriver import Deriver
 from roundledger.server.aggregator.endpoints import FETCH_UPDATES, FetchReply, FetchRequest
-from roundledger.server.aggregator.history import HistoryKeeper, fetch_delta
-from roundledger.server.aggregator.reexecution import Reexecutor
-from roundledger.server.aggregator.round_store import StoredObject
+from roundledger.server.aggregator.repair.final_rounds import HistoryKeeper, fetch_delta
+from roundledger.server.aggregator.repair.reexecution import Reexecutor
+from roundledger.server.aggregator.store.round_store import StoredObject
 from roundledger.server.aggregator.stripe import Stripe
 from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS
 

@@ -11,15 +11,19 @@ import asyncio
 
 from roundledger.protocol.digests import Digest, hash_object
 from roundledger.protocol.replies import UnavailableError
-from roundledger.server.aggregator.archive import (
+from roundledger.server.aggregator.repair.final_rounds import HistoryKeeper
+from roundledger.server.aggregator.store.archive import (
     ARCHIVE_BLOCK_BYTES,
     Archive,
     format_block_name,
     format_delta_name,
 )
-from roundledger.server.aggregator.history import HistoryKeeper
-from roundledger.server.aggregator.history_store import FinalIndex, Location, build_result_objects
-from roundledger.server.aggregator.states import StateStore
+from roundledger.server.aggregator.store.history_store import (
+    FinalIndex,
+    Location,
+    build_result_objects,
+)
+from roundledger.server.aggregator.store.states import StateStore
 from roundledger.server.aggregator.stripe import Stripe
 
 # A member waits this long, times its rank, without progress before it uploads a round itself.

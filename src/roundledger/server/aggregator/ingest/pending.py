@@ -11,13 +11,13 @@ from roundledger.ledger.admission import Admission, judge_header
 from roundledger.ledger.transition import Outcome
 from roundledger.protocol import entries as commands
 from roundledger.protocol.contributions import SignedHeader, Slot
-from roundledger.server.aggregator.backpressure import WriteBacklog
 from roundledger.server.aggregator.endpoints import RelayReply, RelayRequest
-from roundledger.server.aggregator.relay import Relay, RelayedUpdate
-from roundledger.server.aggregator.round_store import StoredObject
+from roundledger.server.aggregator.ingest.backpressure import WriteBacklog
+from roundledger.server.aggregator.ingest.equivocation import EquivocationDetector
+from roundledger.server.aggregator.ingest.relay import Relay, RelayedUpdate
+from roundledger.server.aggregator.store.round_store import StoredObject
 from roundledger.server.aggregator.stripe import Stripe
 from roundledger.server.aggregator.tasks import ChangeSignal
-from roundledger.server.aggregator.witness import HeaderWitness
 from roundledger.server.waiting import ChangeNotifier
 from roundledger.storage.disk import StorageError
 
@@ -55,12 +55,12 @@ class PendingUpdates:
     def __init__(
         self,
         stripe: Stripe,
-        witness: HeaderWitness,
+        detector: EquivocationDetector,
         reportable: ChangeSignal,
         backlog: WriteBacklog,
     ) -> None:
         self._stripe = stripe
-        self._witness = witness
+        self._detector = detector
         self._reportable = reportable
         self._backlog = backlog
         self.relay = Relay(stripe, self.store_updates)
@@ -84,7 +84,7 @@ class PendingUpdates:
         if pending is None:
             pending = self.updates[key] = self._unjudged[key] = PendingUpdate(header, log_index)
         elif pending.header.body != header.body:
-            self._witness.add_headers([pending.header, header])
+            self._detector.add_headers([pending.header, header])
             return None
         elif log_index > pending.log_index:
             pending.log_index = log_index
@@ -136,7 +136,7 @@ class PendingUpdates:
                     self._resolve_update(key)
                     if admission is not Admission.ACCEPTED:
                         unaccepted.append(pending.header)
-        self._witness.add_headers(unaccepted)
+        self._detector.add_headers(unaccepted)
 
     async def run_adoption(self) -> NoReturn:
         """Complete the writes whose receiver may have died between acknowledging and reporting."""

@@ -16,7 +16,7 @@ from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import NotFoundError, RequestError, UnavailableError
 from roundledger.server.aggregator.endpoints import FETCH_INDEX, IndexRequest
-from roundledger.server.aggregator.history_store import (
+from roundledger.server.aggregator.store.history_store import (
     LOCAL_LOCATIONS,
     RESULT_SUFFIX,
     ROUNDS_PER_DIRECTORY,
@@ -24,7 +24,7 @@ from roundledger.server.aggregator.history_store import (
     Location,
     StripeCommit,
 )
-from roundledger.server.aggregator.round_store import Extent
+from roundledger.server.aggregator.store.round_store import Extent
 from roundledger.server.aggregator.stripe import Stripe, split_buffer
 from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS
 from roundledger.storage.disk import MissingFileError, StorageError

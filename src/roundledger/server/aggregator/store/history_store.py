@@ -14,14 +14,14 @@ from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.digests import DIGEST_BYTES, Digest, hash_object
 from roundledger.protocol.encoding import Record, Unsigned, decode, encode
 from roundledger.protocol.replies import UnavailableError
-from roundledger.server.aggregator.archive import (
+from roundledger.server.aggregator.store.archive import (
     ARCHIVE_BLOCK_BYTES,
     INDEX_OBJECT_NAME,
     Archive,
     format_block_name,
     format_delta_name,
 )
-from roundledger.server.aggregator.round_store import Extent, read_extents
+from roundledger.server.aggregator.store.round_store import Extent, read_extents
 from roundledger.server.caching import LruCache, SingleFlight
 from roundledger.storage.disk import DamagedRecordError, Disk, StorageError
 from roundledger.storage.framing import HEADER_BYTES

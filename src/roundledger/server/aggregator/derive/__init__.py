@@ -1,0 +1,1 @@
+"""Computes a round's sum, checkpoint and screening statistics."""

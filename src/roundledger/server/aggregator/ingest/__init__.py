@@ -1,0 +1,1 @@
+"""Verifies uploads, writes them to a majority of the group, and detects equivocation."""

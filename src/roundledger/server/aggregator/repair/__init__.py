@@ -1,0 +1,1 @@
+"""Makes the disk and the archive hold what the ledger names."""

@@ -1,0 +1,1 @@
+"""Serves weights, deltas and updates by digest."""

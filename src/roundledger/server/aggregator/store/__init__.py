@@ -1,0 +1,1 @@
+"""The files of an aggregator, and the archive."""
