@@ -9,8 +9,8 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from roundledger.consensus.membership import NO_QUORUM
-from roundledger.ledger import selection
 from roundledger.ledger.admission import Admission
+from roundledger.ledger.audits import selection
 from tests.simulation.patching import replace_attribute
 
 
@@ -134,10 +134,12 @@ def finalize_with_an_open_challenge(find_finality_blocker, state, *arguments):
 
 @register_bug("P6", "ledger.conditions:find_finality_blocker")
 def finalize_with_pending_audits(find_finality_blocker, state, *arguments):
-    return find_finality_blocker(replace(state, audits={}), *arguments)
+    return find_finality_blocker(
+        replace(state, audits=replace(state.audits, pending={})), *arguments
+    )
 
 
-@register_bug("P6", "ledger.conditions:iterate_uncovered")
+@register_bug("P6", "ledger.audits.coverage:iterate_uncovered")
 def finalize_substituted_slots_without_coverage(iterate_uncovered, *arguments):
     return (item for item in iterate_uncovered(*arguments) if not item.is_substituted)
 
@@ -155,7 +157,7 @@ def reveal_the_beacon_before_the_seal(seal_round, state, open_index):
     """The seal draws its sample with the value that is already public."""
     seal_round(state, open_index)
     selection._draw_sample(state, state.current_round)
-    state.current_round.draw_index += 1
+    state.current_round.audits.draw_index += 1
 
 
 @register_bug("P6", "ledger.conditions:find_open_blocker")
