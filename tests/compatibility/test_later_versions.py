@@ -24,7 +24,7 @@ from tests.compatibility.generate import RELEASES_DIRECTORY
 from tests.compatibility.test_released_data import restore_weights
 from tests.support.commands import TIMEOUT_SECONDS, run_failing, start_cluster
 
-EXPECTED_MESSAGE = "has format version '?2'?; this release reads version 1"
+EXPECTED_MESSAGE = r"has format version '?\d+'?; this release reads versions? \d.*"
 
 
 @pytest.fixture
@@ -49,7 +49,7 @@ def raise_field_version(payload):
     """Also add a field, as a later version would."""
     value = msgspec.msgpack.decode(payload)
     is_map = isinstance(value, dict)
-    yield msgspec.msgpack.encode({"format_version": 2, "new": 0} if is_map else [2, *value])
+    yield msgspec.msgpack.encode({"format_version": 99, "new": 0} if is_map else [99, *value])
 
 
 @contextmanager

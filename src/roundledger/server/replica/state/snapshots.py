@@ -1,13 +1,17 @@
 """The state snapshot from which a replica restarts. It is derived from the log."""
 
 import logging
+from dataclasses import dataclass
 from typing import Literal
 
 import msgspec
 
-from roundledger.ledger.state import LedgerState, create_state
+from roundledger.ledger.snapshots import compute_layout_digest, encode_canonical_state
+from roundledger.ledger.state import LedgerState, create_state, decode_state
+from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.errors import ConfigurationError, DecodingError
+from roundledger.protocol.history import ChainLink
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.versions import check_encoded_version
 from roundledger.storage.disk import Disk, MissingFileError, StorageError
@@ -18,36 +22,75 @@ SNAPSHOT_NAME = "state.snapshot"
 logger = logging.getLogger(__name__)
 
 
-class Snapshot(msgspec.Struct):
-    format_version: Literal[1]
+@dataclass
+class Snapshot:
     state: LedgerState
     # By executor: its contributions to final rounds that nobody re-executed.
+    unaudited_counts: dict[int, int]
+    # An entry that an earlier process applied, which the ledger must therefore contain.
+    known_link: ChainLink
+
+
+class _Position(msgspec.Struct):
+    run_id: Digest
+    log_index: int
+    chain_digest: Digest
+
+
+class _AnyVersion(msgspec.Struct):
+    """What versions 1 and 2 share. In version 1, `state` is the whole state."""
+
+    format_version: Literal[1, 2]
+    state: _Position
+
+
+class _StoredSnapshot(msgspec.Struct):
+    format_version: Literal[2]
+    state: _Position
+    layout_digest: Digest
+    encoded_state: bytes
     unaudited_counts: dict[int, int]
 
 
 def create_snapshot(run: Run) -> Snapshot:
-    return Snapshot(1, create_state(run), {})
+    state = create_state(run)
+    return Snapshot(state, {}, state.link)
 
 
 def encode_snapshot(snapshot: Snapshot) -> bytes:
-    # Not the canonical encoder, which would lose the insertion order of the state's dictionaries.
-    return msgspec.msgpack.encode(snapshot)
+    state = snapshot.state
+    stored = _StoredSnapshot(
+        2,
+        _Position(state.run_id, state.log_index, state.chain_digest),
+        compute_layout_digest(),
+        encode_canonical_state(state),
+        snapshot.unaudited_counts,
+    )
+    return msgspec.msgpack.encode(stored)  # The canonical encoder has no integer keys.
 
 
 def load_snapshot(run: Run, disk: Disk) -> Snapshot:
     """Return the stored snapshot. Without a usable one, the whole log is applied again."""
     try:
         payload = read_snapshot(disk, SNAPSHOT_NAME)
-        check_encoded_version(SNAPSHOT_NAME, payload, Snapshot)
-        snapshot = decode(payload, Snapshot)
+        try:
+            header = decode(payload, _AnyVersion)
+        except DecodingError:
+            check_encoded_version(SNAPSHOT_NAME, payload, _StoredSnapshot)
+            raise
+        if header.state.run_id != run.run_id:
+            raise ConfigurationError(
+                f"the data directory belongs to run {header.state.run_id.hex()}, "
+                f"not to run {run.run_id.hex()}"
+            )
+        link = ChainLink(header.state.log_index, header.state.chain_digest)
+        stored = decode(payload, _StoredSnapshot) if header.format_version == 2 else None
+        if stored and stored.layout_digest == compute_layout_digest():
+            return Snapshot(decode_state(stored.encoded_state), stored.unaudited_counts, link)
+        logger.info("rebuilding the state from the log: another release wrote %s", SNAPSHOT_NAME)
+        return Snapshot(create_state(run), {}, link)
     except MissingFileError:
         return create_snapshot(run)
     except (StorageError, DecodingError) as error:
         logger.warning("rebuilding the state from the log: %s", error)
         return create_snapshot(run)
-    if snapshot.state.run_id != run.run_id:
-        raise ConfigurationError(
-            f"the data directory belongs to run {snapshot.state.run_id.hex()}, "
-            f"not to run {run.run_id.hex()}"
-        )
-    return snapshot
