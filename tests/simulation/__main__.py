@@ -1,5 +1,6 @@
 """Run the production nodes and clients under seeded faults, and check every promise."""
 
+import dataclasses
 import gc
 import logging
 import multiprocessing
@@ -17,6 +18,7 @@ from roundledger.network.runtime import count_usable_cores
 from roundledger.protocol.digests import hash_values
 from roundledger.protocol.recipe import CodecSpec
 from roundledger.training.warmup import compile_kernels
+from tests.simulation.features import FEATURES
 from tests.simulation.loop import CURRENT_PROCESS
 from tests.simulation.planted_bugs import PLANTED_BUGS, plant_bug
 from tests.simulation.recorder import check_recorded_calls
@@ -43,11 +45,12 @@ class TraceFormatter(logging.Formatter):
         return f"{self._loop.get_true_time():9.4f} {name:<16} {super().format(record)}"
 
 
-def run_seed(seed, verbosity, bug_name, checks_history):
+def run_seed(seed, verbosity, bug_name, checks_history, feature_name, field_pattern):
     start_seconds = time.process_time()
     gc.collect()
-    scenario, failure = Scenario(seed), None
-    simulation = scenario.simulation
+    set_pattern = partial(dataclasses.replace, corruption_pattern=field_pattern)
+    scenario = Scenario(seed, adjust_configuration=set_pattern, feature_name=feature_name)
+    simulation, failure = scenario.simulation, None
     logging.root.handlers[0].setFormatter(TraceFormatter(simulation.loop))
     try:
         with (
@@ -57,6 +60,8 @@ def run_seed(seed, verbosity, bug_name, checks_history):
             scenario.run()
     except Exception as error:
         failure = f"{type(error).__name__}: {error}"
+        if description := simulation.monitor.wrong_value_description:
+            failure = f"[{description}] {failure}"
         if verbosity:
             traceback.print_exc()
     return SeedResult(
@@ -78,6 +83,8 @@ def run_seeds(seeds, arguments):
         verbosity=arguments.verbose,
         bug_name=arguments.planted_bug,
         checks_history=arguments.check_history,
+        feature_name=arguments.feature,
+        field_pattern=arguments.field,
     )
     with ProcessPoolExecutor(process_count, multiprocessing.get_context("fork")) as pool:
         for result in pool.map(run_one, seeds):
@@ -98,6 +105,10 @@ def main():
     )
     parser.add_argument("--planted-bug", choices=PLANTED_BUGS, metavar="NAME", help="add this bug")
     parser.add_argument("--check-history", action="store_true", help="add the load test's checker")
+    parser.add_argument("--feature", choices=FEATURES, help="give every seed this feature")
+    parser.add_argument(
+        "--field", default="", metavar="REGEX", help="corrupt only fields that match this"
+    )
     arguments = parser.parse_args()
     if min(arguments.seed_count, arguments.process_count) < 1:
         parser.error("--seed-count and --process-count must be positive")

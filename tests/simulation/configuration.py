@@ -85,6 +85,9 @@ class Configuration:
     # Unlike the synthetic program, the decoder makes auditors download weights and data.
     uses_decoder: bool = False
     has_archive: bool = False
+    archive_sync_delay_ms: int = 0
+    # A wrong value goes only into a field whose description matches this regular expression.
+    corruption_pattern: str = ""
     # Keys of `REDUCED_LIMITS`.
     reduced_limits: tuple = ()
     replica_settings: ReplicaSettings = field(default_factory=ReplicaSettings)

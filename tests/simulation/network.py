@@ -39,6 +39,8 @@ class SimulatedNetwork:
         self.blocked_links = set()  # (source name, target name)
         # Called with (source, target, endpoint, request, reply or error) when a handler ends.
         self.observe_call = None
+        # Each maps (source, target, endpoint, message type, encoding) to the encoding to deliver.
+        self.message_editors = []
         self.message_count = 0
         self._nodes = {}
         self._unowned_context = contextvars.Context()
@@ -95,7 +97,13 @@ class SimulatedNetwork:
             error = UnavailableError(f"{target} refused the connection")
             self.transmit(target, source, _resolve_call, future, error)
 
+    def edit_message(self, source, target, endpoint, message_type, data):
+        for edit_message in self.message_editors:
+            data = edit_message(source, target, endpoint, message_type, data)
+        return data
+
     async def _serve_request(self, service, source, target, endpoint, data, future):
+        data = self.edit_message(source, target, endpoint, endpoint.request_type, data)
         try:
             request = decode(data, endpoint.request_type)
         except DecodingError as error:
@@ -136,4 +144,8 @@ class SimulatedTransport:
             raise UnavailableError(f"{node_name} did not answer {endpoint.name} in {timeout_ms} ms")
         if isinstance(outcome, RequestError):
             raise outcome
-        return decode(outcome, endpoint.reply_type)
+        outcome = network.edit_message(*reversed(link), endpoint, endpoint.reply_type, outcome)
+        try:
+            return decode(outcome, endpoint.reply_type)
+        except DecodingError as error:
+            raise UnavailableError(f"{node_name} sent a malformed reply: {error}") from error

@@ -2,12 +2,13 @@
 
 import asyncio
 import logging
-from contextlib import nullcontext
+from contextlib import ExitStack
 from random import Random
 
 from roundledger.consensus.status import ReplicaHealth, ReplicaState
 from tests.simulation.configuration import draw_configuration
 from tests.simulation.faults import FAULTS, TRIGGER_COMMANDS, disable_minority
+from tests.simulation.features import draw_feature
 from tests.simulation.injector import FaultInjector
 from tests.simulation.simulation import Simulation
 from tests.simulation.workload import (
@@ -22,16 +23,18 @@ logger = logging.getLogger(__name__)
 
 
 class Scenario:
-    def __init__(self, seed, *, faults=None, adjust_configuration=None):
+    def __init__(self, seed, *, faults=None, adjust_configuration=None, feature_name=None):
         """The keyword arguments narrow what the seed draws, to aim at one kind of bug."""
         self._random = random = Random(f"scenario-{seed}")
-        configuration = draw_configuration(random)
+        self._feature = draw_feature(seed, "none" if faults else feature_name)
+        configuration = self._feature.adjust_configuration(draw_configuration(random), random)
         if adjust_configuration:
             configuration = adjust_configuration(configuration)
         self.simulation = Simulation(seed, configuration)
         all_faults = FAULTS + INTERVENTIONS
         fault_count = random.choice([1, 2, 3, 5, 8, len(all_faults)])
         self._faults = faults or random.sample(all_faults, fault_count)
+        self._faults = [*self._faults, *self._feature.faults * len(self._faults)]
         self._injector = FaultInjector(self.simulation, random)
 
     def run(self):
@@ -53,14 +56,22 @@ class Scenario:
             await audit_unassigned(self._injector)
         # A replica that has not rejoined cannot stand in for one that fails next.
         await simulation.wait_until_healthy(self._find_inactive_replica, "progress")
-        with disable_minority(self._injector) if random.random() < 0.4 else nullcontext():
+        with ExitStack() as lasting_faults:
+            if random.random() < 0.4:
+                lasting_faults.enter_context(disable_minority(self._injector))
+            if simulation.configuration.archive_sync_delay_ms and random.random() < 0.5:
+                self._injector.record_fault("progress_despite_archive_outage")
+                lasting_faults.enter_context(simulation.archive.fail_requests(random))
             await simulation.check_progress()
         await simulation.check_completion()
-        if random.random() < 0.2:
+        if has_wrong_value := bool(simulation.monitor.faulty_name):
+            await replay_offline(simulation)
+        if random.random() < 0.2 or has_wrong_value:
             logger.info("restarting every node, so that reads come from the disks")
             self._injector.kill_processes(simulation.node_names, loses_power=True)
             self._injector.start_processes(simulation.node_names)
             await simulation.wait_for_repair()
+            simulation.monitor.faulty_name = None
             await read_every_copy(simulation)
             simulation.monitor.counts["read_of_every_copy"] += 1
         if random.random() < 0.2:

@@ -15,8 +15,8 @@ from roundledger.protocol.recipe import CHUNK_PARAMETERS
 from roundledger.server.referee.settings import RefereeSettings
 from roundledger.storage.disk import StorageError
 from roundledger.training.registry import build_recipe
-from tests.aggregator.cluster import MemoryArchive
 from tests.client.scenarios import build_decoder_recipe
+from tests.simulation.archive import SimulatedArchive
 from tests.simulation.checkers import ViolationError, require_condition
 from tests.simulation.checkers.monitor import Monitor
 from tests.simulation.cluster import SimulatedCluster, format_participant_name
@@ -64,7 +64,8 @@ class Simulation(SimulatedCluster):
         self.replica_settings = configuration.replica_settings
         self.aggregator_settings = configuration.aggregator_settings
         self.referee_settings = RefereeSettings(standby_delay_ms=20, records_loss=False)
-        self.archive = MemoryArchive() if configuration.has_archive else None
+        if configuration.has_archive:
+            self.archive = SimulatedArchive(self.loop, configuration.archive_sync_delay_ms)
         plans = list(enumerate(configuration.participants))
         self.monitor = Monitor(self, {index for index, plan in plans if plan.is_honest})
         # Both by process name.
@@ -136,14 +137,14 @@ class Simulation(SimulatedCluster):
             return
         try:
             self.start_node(name)
-        except StorageError as error:
+        except Exception as error:
             self._restart_after_error(name, error)
 
     def serve_node(self, name, node, process):
         async def run_node():
             try:
                 await node.run()
-            except* StorageError as error:
+            except* Exception as error:
                 self._restart_after_error(name, error)
 
         # Monotonic clocks of different processes have unrelated origins.
@@ -152,11 +153,15 @@ class Simulation(SimulatedCluster):
         process.start(run_node())
 
     def _restart_after_error(self, name, error):
-        """Act as the supervisor of a node that cannot open its files on a failing disk."""
-        if name not in self.monitor.replies.failing_disk_names:
+        """Act as the supervisor of a node that exits on a failing disk or on a wrong value."""
+        is_disk_error = isinstance(_find_first_error(error), StorageError)
+        if is_disk_error and name in self.monitor.replies.failing_disk_names:
+            self.monitor.counts["exit_on_failing_disk"] += 1
+        elif name == self.monitor.faulty_name:
+            self.monitor.counts["exit_on_wrong_value"] += 1
+        else:
             raise error
         logger.info("%s exits: %r", name, error)
-        self.monitor.counts["exit_on_failing_disk"] += 1
         self.kill_process(name, loses_power=False)
         self.schedule_restart(name)
 
@@ -242,8 +247,10 @@ class Simulation(SimulatedCluster):
             node = self.nodes.get(name)
             if node is None or node.service.get_position() != expected.position:
                 return f"{name} is behind {expected.position}"
-            if name in self.replica_names:
-                require_condition(node.state == expected, "P5", "%s has another state", name)
+            if name in self.replica_names and node.state != expected:
+                is_faulty = name == self.monitor.faulty_name
+                require_condition(is_faulty, "P5", "%s has another state", name)
+                return f"{name} has not rebuilt its state"
             if defect := self.monitor.durability.find_missing_data(name, ignores_damage=True):
                 return defect
         return None

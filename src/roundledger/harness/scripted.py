@@ -75,6 +75,7 @@ class ScriptedParticipant:
         random: Random,
         on_event: Callable[[HarnessEvent], None],
     ) -> None:
+        self.resources = resources
         self._on_event = on_event
         self._task: asyncio.Task[None] | None = None
         signing_key = spec.derive_signing_key()

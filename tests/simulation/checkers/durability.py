@@ -32,6 +32,8 @@ class DurabilityChecker:
         self._damage_markers = defaultdict(list)
         # The nodes that lost data and had not recovered when that was last examined.
         self._degraded_names = set()
+        # The nodes whose copy or acknowledgement may be the one wrong value of P8.
+        self.unreliable_names = set()
         for name, disk in cluster.disks.items():
             disk.after_removal = partial(guard_check, self._check_removal, name)
 
@@ -56,7 +58,7 @@ class DurabilityChecker:
     def can_lose_data(self, *names):
         """Return whether the fault model allows the disks of `names` to lose data now."""
         self._degraded_names = set(filter(self.find_missing_data, self._degraded_names))
-        degraded_names = self._degraded_names.union(names)
+        degraded_names = self._degraded_names.union(names, self.unreliable_names)
         return all(2 * len(degraded_names & set(group)) < len(group) for group in self._groups)
 
     def record_data_loss(self, name):
@@ -85,12 +87,13 @@ class DurabilityChecker:
 
     def _is_archived(self, data):
         archive = self._cluster.archive
-        return archive is not None and any(data in block for block in archive.objects.values())
+        return archive is not None and archive.is_durable(data)
 
     def _require_majority(self, obligation, has_copy):
         description, data, group_names = obligation
         holders = [name for name in group_names if has_copy(name, data)]
-        is_safe = 2 * len(holders) > len(group_names) or self._is_archived(data)
+        has_wrong_copy = bool(self.unreliable_names.intersection(group_names).difference(holders))
+        is_safe = 2 * (len(holders) + has_wrong_copy) > len(group_names) or self._is_archived(data)
         require_condition(is_safe, "P1", "%s is durable only on %s", description, holders)
 
     def _check_removal(self, name, removed_content):

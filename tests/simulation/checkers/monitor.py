@@ -11,8 +11,9 @@ from roundledger.ledger.state import create_state
 from roundledger.ledger.transition import apply_entry
 from roundledger.protocol import entries
 from roundledger.protocol.api.nodes import GET_COMMIT_POSITION, PROPOSE, REPORT_STRIPES
+from roundledger.protocol.api.reads import CertificateReply
 from roundledger.protocol.api.stripes import UPLOAD_STRIPE
-from roundledger.protocol.replies import RequestError, build_error
+from roundledger.protocol.replies import RequestError, UnavailableError, build_error
 from roundledger.protocol.rpc import NodeRole
 from roundledger.server.waiting import ChangeNotifier
 from tests.simulation.checkers import require_condition
@@ -31,6 +32,7 @@ logger = logging.getLogger(__name__)
 class Monitor:
     def __init__(self, cluster, honest_indexes):
         self._loop = cluster.loop
+        self._disks = cluster.disks
         self._manifest = cluster.run.manifest
         # How often the run reached each notable situation.
         self.counts = Counter()
@@ -51,6 +53,12 @@ class Monitor:
         # An ordered set.
         self._lineage_headers = {}
         self._outage_start_seconds = None
+        # The process that holds the one wrong value of P8. Only what others take from it is judged.
+        self.faulty_name = self.wrong_value_description = None
+
+    def record_wrong_value(self, name, sender_name, description):
+        self.faulty_name, self.wrong_value_description = name, description
+        self.durability.unreliable_names.update({name, sender_name or name})
 
     def observe_replicas(self, is_any_running):
         """Ledger time must stand still while every replica is dead or paused."""
@@ -86,7 +94,15 @@ class Monitor:
         start_index = 0 if name.startswith(NodeRole.REFEREE) else len(self.log)
         return _CheckedService(self, name, node.service, start_index)
 
+    def _is_replicated(self, name, encoded_entry):
+        other_names = set(self._manifest.list_replica_names()) - {name}
+        return any(self._disks[other].is_durable(encoded_entry) for other in other_names)
+
     def _check_applied(self, name, log_index, encoded_entry):
+        if name == self.faulty_name and not (
+            log_index == len(self.log) + 1 and self._is_replicated(name, encoded_entry)
+        ):
+            return
         if log_index <= len(self.log):
             is_equal = encoded_entry == self.log[log_index - 1]
             require_condition(is_equal, "P1", "%s applies another entry %d", name, log_index)
@@ -170,15 +186,26 @@ class _CheckedService:
         min_log_index = len(monitor.log) if endpoint is GET_COMMIT_POSITION else self._start_index
         if endpoint in (PROPOSE, REPORT_STRIPES):
             min_log_index = 0  # The position in a forwarded reply is the leader's.
-        check = monitor.replies.check_reply, self._node_name, endpoint, request
         try:
             reply = await self._service.dispatch(endpoint, request)
         except RequestError as error:
             logger.debug("%s failed: %r", endpoint.name, error)
             sent_error = build_error(error.build_reply(self.get_position()))
-            monitor.guard_check(*check, sent_error, min_log_index)
+            self._check_reply(endpoint, request, sent_error, min_log_index)
             raise
+        except Exception as error:
+            if self._node_name != monitor.faulty_name:
+                raise
+            raise UnavailableError(f"{self._node_name} failed with {error!r}") from error
         if endpoint is REPORT_STRIPES and reply.leader_name == self._node_name:
             min_log_index = self._start_index
-        monitor.guard_check(*check, reply, min_log_index)
+        self._check_reply(endpoint, request, reply, min_log_index)
         return reply
+
+    def _check_reply(self, endpoint, request, reply, min_log_index):
+        monitor, name = self._monitor, self._node_name
+        if name != monitor.faulty_name:
+            check_reply = monitor.replies.check_reply
+            monitor.guard_check(check_reply, name, endpoint, request, reply, min_log_index)
+        elif isinstance(reply, CertificateReply):
+            monitor.guard_check(monitor.replies.check_unreliable_certificate, reply.certificate)

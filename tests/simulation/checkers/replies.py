@@ -118,6 +118,13 @@ class ReplyChecker:
                 expected = view.rounds[request.round_number].headers.get(request.host_index)
                 require_equal(reply.proof.header.body, expected, "P3", "the included header")
 
+    def check_unreliable_certificate(self, certificate):
+        """A node with a wrong value may serve a certificate that is invalid, but none that lies."""
+        with suppress(VerificationError):
+            verified = verify_certificate(certificate, self._manifest.owner_key)
+            round_number = verified.finalization.round_number
+            self._check_finalization(verified, round_number, self._lineage.views[-1])
+
     def _build_checkpoint(self, round_number, view):
         if round_number == 0:
             return self._manifest.initial_checkpoint

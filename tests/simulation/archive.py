@@ -1,0 +1,75 @@
+"""An object store that acknowledges and serves a write before it is durable, and its faults."""
+
+import asyncio
+from contextlib import contextmanager
+
+from roundledger.protocol.replies import UnavailableError
+
+# The time after which the store has synced a write.
+SYNC_DELAY_MS = 1_000
+REPLY_DELAY_MS = 10
+
+
+class SimulatedArchive:
+    def __init__(self, loop, sync_delay_ms):
+        self._loop = loop
+        self._sync_delay_ms = sync_delay_ms
+        self._objects = {}
+        # By key: the true time from which the object survives a power loss.
+        self._sync_times = {}
+        # One per outage in progress: how long a request takes to fail.
+        self._failure_delays_ms = []
+
+    async def read_object(self, key, max_bytes):
+        await self._wait_for_reply()
+        return self._objects[key][: max_bytes + 1] if key in self._objects else None
+
+    async def write_object(self, key, data):
+        await self._wait_for_reply()
+        if self._objects.get(key) != data:
+            self._objects[key] = bytes(data)
+            self._sync_times[key] = self._loop.get_true_time() + self._sync_delay_ms / 1000
+
+    def is_durable(self, data):
+        return any(
+            data in content and self._is_synced(key) for key, content in self._objects.items()
+        )
+
+    def lose_power(self, random):
+        """Keep, drop or truncate each unsynced object."""
+        for key in [key for key in self._objects if not self._is_synced(key)]:
+            content = self._objects.pop(key)
+            if random.random() < 0.4:
+                self._objects[key] = random.choice([content, content[: len(content) // 2]])
+
+    @contextmanager
+    def fail_requests(self, random):
+        delay_ms = random.choice([REPLY_DELAY_MS, 10_000])
+        self._failure_delays_ms.append(delay_ms)
+        yield
+        self._failure_delays_ms.remove(delay_ms)
+
+    def _is_synced(self, key):
+        return self._sync_times[key] <= self._loop.get_true_time()
+
+    async def _wait_for_reply(self):
+        await asyncio.sleep(max([REPLY_DELAY_MS, *self._failure_delays_ms]) / 1000)
+        if self._failure_delays_ms:
+            raise UnavailableError("the archive does not answer")
+
+
+async def stop_archive(injector):
+    injector.record_fault("archive_outage")
+    with injector.simulation.archive.fail_requests(injector.random):
+        await injector.hold_fault()
+
+
+async def cut_archive_power(injector):
+    simulation, random = injector.simulation, injector.random
+    names = simulation.node_names if random.random() < 0.5 else []
+    injector.record_fault("archive_power_loss", names)
+    simulation.archive.lose_power(random)
+    injector.kill_processes(names, loses_power=True)
+    with simulation.archive.fail_requests(random):
+        await injector.hold_fault()
+    injector.start_processes(names)

@@ -1,0 +1,41 @@
+"""Groups of faults that need a configuration of their own. A seed has one feature."""
+
+import dataclasses
+from collections.abc import Callable
+from random import Random
+from typing import NamedTuple
+
+from tests.simulation.archive import SYNC_DELAY_MS, cut_archive_power, stop_archive
+from tests.simulation.corruption import corrupt_cached_value, corrupt_message
+
+
+class Feature(NamedTuple):
+    # Its share of the seeds. With 0, only `--feature` selects it.
+    weight: int
+    faults: tuple = ()
+    adjust_configuration: Callable = lambda configuration, random: configuration
+
+
+def _prepare_corruption(configuration, random):
+    """P8 needs three copies. Only the decoder fills the caches of weights."""
+    groups = tuple(group if len(group) >= 3 else (0, 1, 2) for group in configuration.stripe_groups)
+    uses_decoder = configuration.uses_decoder or random.random() < 0.2
+    return dataclasses.replace(configuration, stripe_groups=groups, uses_decoder=uses_decoder)
+
+
+def _add_archive(configuration, random):
+    return dataclasses.replace(configuration, has_archive=True, archive_sync_delay_ms=SYNC_DELAY_MS)
+
+
+FEATURES = {
+    "none": Feature(5),
+    "wrong_message": Feature(0, (corrupt_message,), _prepare_corruption),
+    "wrong_cache": Feature(0, (corrupt_cached_value,), _prepare_corruption),
+    "archive": Feature(0, (stop_archive, cut_archive_power), _add_archive),
+}
+
+
+def draw_feature(seed, name=None):
+    features = list(FEATURES.values())
+    [drawn] = Random(f"feature-{seed}").choices(features, [item.weight for item in features])
+    return FEATURES[name] if name else drawn
