@@ -1,18 +1,20 @@
 """What clients other than `HttpTransport` see, and how `HttpTransport` treats other servers."""
 
 import asyncio
+import gzip
 import json
 import socket
 import sys
 from contextlib import asynccontextmanager, closing
+from email.utils import parsedate_to_datetime
 from unittest.mock import Mock
 
 import pytest
 import uvloop
 
 from roundledger.client.session import STALL_TIMEOUT_MS
-from roundledger.network import http_pages
-from roundledger.network.http_client import ConnectionPool
+from roundledger.network import http_client, http_pages
+from roundledger.network.http_mapping import MESSAGEPACK_TYPE
 from roundledger.network.http_transport import HttpTransport
 from roundledger.protocol.api.stripes import GET_DATASET_CHUNK, DatasetRead
 from roundledger.protocol.encoding import encode
@@ -274,14 +276,67 @@ def test_capped_transfer_outlasts_its_timeout_while_it_progresses(option):
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="names a Linux socket option")
-def test_client_probes_a_silent_connection_long_before_its_call_times_out():
+def test_client_probes_a_silent_connection_long_before_its_call_times_out(monkeypatch):
     async def scenario():
         async with start_http() as fixture:
-            with closing(ConnectionPool(f"http://127.0.0.1:{fixture.port}", TRUST)) as pool:
-                client = (await pool.open_connection()).transport.get_extra_info("socket")
-                assert client.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE)
-                for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
-                    interval_ms = 1000 * client.getsockopt(socket.IPPROTO_TCP, option)
-                    assert interval_ms <= STALL_TIMEOUT_MS / 4
+            await fixture.call(ECHO, Echo())
+            [client] = enable_keepalive.call_args.args
+            assert client.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE)
+            for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
+                interval_ms = 1000 * client.getsockopt(socket.IPPROTO_TCP, option)
+                assert interval_ms <= STALL_TIMEOUT_MS / 4
+
+    enable_keepalive = Mock(wraps=http_client.enable_keepalive)
+    monkeypatch.setattr(http_client, "enable_keepalive", enable_keepalive)
+    asyncio.run(scenario())
+
+
+def test_client_obeys_the_retry_after_of_a_proxy():
+    async def fetch_retry_after_ms(value):
+        async with start_fixed_server(429, f"Retry-After: {value}", b"") as (transport, _):
+            with pytest.raises(UnavailableError) as raised:
+                await transport.call("node", GET_ITEM, ItemRead(1), timeout_ms=TIMEOUT_MS)
+            return raised.value.retry_after_ms
+
+    expected = {"7": 7000, "86400": 60_000, "Fri, 01 Jan 2100 00:00:00 GMT": 60_000, "soon": None}
+    assert {value: asyncio.run(fetch_retry_after_ms(value)) for value in expected} == expected
+
+
+def test_client_reads_a_compressed_reply_that_ends_with_its_connection():
+    async def send_reply(reader, writer):
+        await reader.readuntil(b"\r\n\r\n")
+        head = f"HTTP/1.0 200 OK\r\nContent-Type: {MESSAGEPACK_TYPE}\r\nContent-Encoding: gzip"
+        writer.write(f"{head}\r\n\r\n".encode() + gzip.compress(encode(ItemRead(5))))
+        writer.close()
+
+    async def scenario():
+        async with await asyncio.start_server(send_reply, "127.0.0.1", 0) as server:
+            urls = {"node": f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"}
+            async with HttpTransport(urls, TRUST) as transport:
+                return await transport.call("node", GET_ITEM, ItemRead(5), timeout_ms=TIMEOUT_MS)
+
+    assert asyncio.run(scenario()) == ItemRead(5)
+
+
+def test_server_accepts_an_absolute_target_and_dates_its_reply():
+    response, _ = exchange_once(build_request("GET", "http://127.0.0.1:1/items/7?text=a"))
+    assert json.loads(response.body).items() >= {"item_index": 7, "text": "a"}.items()
+    assert parsedate_to_datetime(response.headers["Date"]).tzname() == "UTC"
+
+
+def test_server_answers_an_expectation_only_if_it_will_read_the_body():
+    async def scenario():
+        async with start_http() as fixture:
+            body = encode(Echo(b"late"))
+            reader, writer = await asyncio.open_connection("127.0.0.1", fixture.port)
+            with closing(writer):
+                headers = {"Expect": "100-continue", "Content-Length": len(body)}
+                writer.write(build_request("POST", "/echo", headers))
+                assert (await read_response(reader)).status == 100
+                writer.write(body)
+                assert json.loads((await read_response(reader)).body)["payload"] == b"late".hex()
+                headers["Content-Length"] = MAX_ECHO_BYTES + 1
+                writer.write(build_request("POST", "/echo", headers))
+                assert (await read_response(reader)).status == 413
 
     uvloop.run(scenario())

@@ -137,7 +137,7 @@ def test_urls():
 
 @pytest.mark.parametrize("iteration_count", range(6))
 def test_cancelling_a_reset_connection_logs_no_error(monkeypatch, iteration_count):
-    start_connection, logged_errors = aiohappyeyeballs.start_connection, []
+    start_connection, logged_errors, call_tasks = aiohappyeyeballs.start_connection, [], []
 
     def cancel_later(task, remaining_count):
         if remaining_count:
@@ -149,7 +149,7 @@ def test_cancelling_a_reset_connection_logs_no_error(monkeypatch, iteration_coun
         connected_socket = await start_connection(*arguments, **options)
         with listener.accept()[0] as accepted_socket:
             accepted_socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-        cancel_later(asyncio.current_task(), iteration_count)
+        cancel_later(call_tasks[0], iteration_count)
         return connected_socket
 
     async def scenario():
@@ -157,8 +157,10 @@ def test_cancelling_a_reset_connection_logs_no_error(monkeypatch, iteration_coun
         urls = {"replica-0": f"https://127.0.0.1:{listener.getsockname()[1]}"}
         async with HttpTransport(urls, TRUST) as transport:
             call = transport.call("replica-0", ECHO, Echo(), timeout_ms=TIMEOUT_MS)
+            call_tasks.append(asyncio.create_task(call))
             with pytest.raises((asyncio.CancelledError, UnavailableError)):
-                await asyncio.create_task(call)
+                await call_tasks[0]
+            call_tasks.clear()
 
     monkeypatch.setattr(aiohappyeyeballs, "start_connection", connect_and_reset)
     with socket.create_server(("127.0.0.1", 0)) as listener:
@@ -195,14 +197,13 @@ def test_cancelled_call_keeps_its_connection_if_the_reply_is_small(tmp_path, rep
         async with start_http(build_context(tmp_path, RunAuthority(RUN_ID, OWNER_SEED))) as fixture:
             call = asyncio.create_task(fixture.call(ECHO, Echo(bytes(reply_bytes), is_gated=True)))
             await wait_until(lambda: fixture.service.request_count)
-            [pool] = fixture.transport._pools.values()
-            [connection] = pool._open_connections
+            [connection] = connections = fixture.server._limits.connections
             call.cancel()
             await asyncio.wait([call])
             fixture.service.gate.set()
-            await wait_until(lambda: not pool._drain_tasks)
+            await wait_until(lambda: not fixture.transport._drain_tasks)
             assert await fixture.call(ECHO, Echo(b"next")) == Echo(b"next")
-            assert (pool._open_connections == {connection}) == (reply_bytes < MAX_DRAINED_BYTES)
+            assert (connections == {connection}) == (reply_bytes < MAX_DRAINED_BYTES)
 
     run_without_stalls(scenario())
 

@@ -2,9 +2,9 @@
 
 The servers serve a `protocol.rpc.Service`, and the transports implement its `Transport`.
 
-    HTTP server  http_server, http_connections, http_objects, openapi
+    HTTP server  http_server, http_connections, http_stream, http_objects, openapi
     HTTP client  http_transport, http_client, bandwidth
-    Both         http_stream, http_mapping
+    Both         http_mapping, sockets, resolver
     Nodes        peer_server, peer_transport, peer_connection, peer_bulk, peer_handshake
     TLS          tls, tls_stream, certificates
     Limits       settings, listener, fair_share, scheduler

@@ -1,228 +1,230 @@
-"""Kept-alive connections to one server, and one request and response on them."""
+"""aiohttp's client, set up for slow links, and one request and response on it."""
 
 import asyncio
 import socket
-import ssl
-import sys
-from contextlib import suppress
+import urllib.request
+from collections.abc import Awaitable, Callable
+from contextvars import ContextVar
+from dataclasses import dataclass
 from functools import partial
-from http import HTTPStatus
-from urllib.parse import quote, urlsplit
+from typing import Any, cast
 
-import aiohappyeyeballs
-import httptools
+import aiohttp
+from aiohttp.abc import AbstractResolver, AbstractStreamWriter, ResolveResult
+from aiohttp.http import HttpProcessingError, StreamWriter
+from yarl import URL
 
 from roundledger.network.bandwidth import PACED_CHUNK_BYTES, BandwidthLimit
-from roundledger.network.http_stream import WRITE_CHUNK_BYTES, HttpStream, format_head
+from roundledger.network.http_mapping import MESSAGEPACK_TYPE
+from roundledger.network.resolver import AddressInfo, resolve_host
+from roundledger.network.sockets import enable_keepalive, limit_unsent_bytes
 from roundledger.network.tls import ServerTrust, get_client_context
-from roundledger.network.tls_stream import TlsStream
-from roundledger.protocol.errors import DecodingError
+from roundledger.protocol.errors import ConfigurationError, DecodingError
 from roundledger.protocol.rpc import progress_listener
 
 # A larger write buffer would hide an upload's progress.
 BUFFER_BYTES = 64 * 1024
+# A body up to this size leaves in one write, together with the head.
+MAX_SINGLE_WRITE_BYTES = 256 * 1024
 # Shorter than the servers' default `idle_timeout_ms`, so that a request never meets their close.
 MAX_IDLE_SECONDS = 840
-# RFC 8305: the head start of one address of a host name before the next is tried as well.
-_CONNECTION_ATTEMPT_DELAY_SECONDS = 0.25
 # The response to a cancelled request is awaited within these limits.
 MAX_DRAINED_BYTES = 256 * 1024
 DRAIN_TIMEOUT_SECONDS = 10
-KEEPALIVE_INTERVAL_SECONDS = 3
-if sys.platform == "darwin":
-    _TCP_KEEPIDLE = socket.TCP_KEEPALIVE
-else:
-    _TCP_KEEPIDLE = socket.TCP_KEEPIDLE
+# A handshake that ends this soon after its call was cancelled still yields a pooled connection.
+HANDSHAKE_GRACE_SECONDS = 0.1
+# What an exchange raises if the server cannot be reached, authenticated or understood.
+EXCHANGE_ERRORS = (OSError, aiohttp.ClientError, HttpProcessingError, DecodingError)
 
 
-class ServerConnection(HttpStream[httptools.HttpResponseParser]):
-    def __init__(self, open_connections: set["ServerConnection"]) -> None:
-        super().__init__(httptools.HttpResponseParser, BUFFER_BYTES)
-        self.status = 0
-        self._open_connections = open_connections
-
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        super().connection_made(transport)
-        self._open_connections.add(self)
-
-    def connection_lost(self, exc: Exception | None) -> None:
-        super().connection_lost(exc)
-        self._open_connections.discard(self)
-
-    def on_headers_complete(self) -> None:
-        super().on_headers_complete()
-        self.status = self.parser.get_status_code()
-
-    def on_message_complete(self) -> None:
-        if self.status < HTTPStatus.OK:
-            self.expect_message()  # A proxy may send informational responses before the final one.
-        else:
-            super().on_message_complete()
+@dataclass
+class _ExchangeState:
+    is_connected: bool = False
+    is_cancelled: bool = False
 
 
-def _enable_keepalive(connected_socket: socket.socket) -> None:
-    """A server that lost power closes nothing. Once it is back, it answers a probe with a reset."""
-    connected_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-    for option in (_TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
-        connected_socket.setsockopt(socket.IPPROTO_TCP, option, KEEPALIVE_INTERVAL_SECONDS)
+_exchange_state: ContextVar[_ExchangeState] = ContextVar("exchange_state")
 
 
-class ConnectionPool:
-    def __init__(self, base_url: str, trust: ServerTrust) -> None:
-        url = urlsplit(base_url)
-        self.host_header = url.netloc
-        self.path_prefix = quote(url.path, safe="/%")
-        self._tls_context = get_client_context(trust) if url.scheme == "https" else None
-        self._host = url.hostname
-        self._port = url.port or (443 if self._tls_context else 80)
-        self._open_connections: set[ServerConnection] = set()
-        # With the time after which each is no longer used, the most recent last.
-        self._idle_connections: list[tuple[ServerConnection, float]] = []
-        self._drain_tasks: set[asyncio.Task[None]] = set()
+class _Connector(aiohttp.TCPConnector):
+    """Observes connecting, for which aiohttp's tracing would cost several calls per request."""
 
-    def take_idle_connection(self) -> ServerConnection | None:
-        while self._idle_connections:
-            connection, expiry_time = self._idle_connections.pop()
-            if connection.is_reusable and connection.loop.time() < expiry_time:
-                connection.expect_message()
-                return connection
-            connection.transport.abort()
-        return None
-
-    def add_idle_connection(self, connection: ServerConnection) -> None:
-        self._idle_connections.append((connection, connection.loop.time() + MAX_IDLE_SECONDS))
-
-    def drain_connection(self, connection: ServerConnection) -> None:
-        """Reuse a TLS connection after the response to its cancelled request.
-
-        An overloaded server makes clients cancel, and their new handshakes would sustain the
-        overload. See journal/separate-machines.md.
-        """
-        if self._tls_context is None:
-            connection.transport.abort()
-            return
-        task = connection.loop.create_task(self._discard_response(connection))
-        self._drain_tasks.add(task)
-        task.add_done_callback(self._drain_tasks.discard)
-
-    async def open_connection(self) -> ServerConnection:
-        loop = asyncio.get_running_loop()
-        connected_socket = await aiohappyeyeballs.start_connection(
-            await loop.getaddrinfo(self._host, self._port, type=socket.SOCK_STREAM),
-            happy_eyeballs_delay=_CONNECTION_ATTEMPT_DELAY_SECONDS,
-        )
-        # Otherwise the kernel takes megabytes at once, and a slow upload appears to stall.
-        connected_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, BUFFER_BYTES)
-        _enable_keepalive(connected_socket)
-        if self._tls_context is None:
-            create_connection = partial(ServerConnection, self._open_connections)
-            return (await loop.create_connection(create_connection, sock=connected_socket))[1]
-        stream = TlsStream(self._tls_context, self._host)
-        await loop.create_connection(lambda: stream, sock=connected_socket)
-        try:
-            await stream.complete_client_handshake()
-        except BaseException:
-            stream.abort()
-            raise
-        stream.attach_protocol(connection := ServerConnection(self._open_connections))
+    async def connect(self, *arguments: Any, **options: Any) -> aiohttp.connector.Connection:
+        connection, state = await super().connect(*arguments, **options), _exchange_state.get()
+        if state.is_cancelled:
+            connection.release()
+            raise asyncio.CancelledError
+        state.is_connected = True
         return connection
 
-    def close(self) -> None:
-        for task in self._drain_tasks:
-            task.cancel()
-        for connection in list(self._open_connections):
-            connection.transport.abort()
 
-    async def _discard_response(self, connection: ServerConnection) -> None:
-        byte_count = 0
-        with suppress(OSError):
-            async with asyncio.timeout(DRAIN_TIMEOUT_SECONDS):
-                await connection.wait_for_head()
-                while byte_count <= MAX_DRAINED_BYTES:
-                    if not (chunks := await connection.read_chunks(BUFFER_BYTES)):
-                        self.add_idle_connection(connection)
-                        return
-                    byte_count += sum(map(len, chunks))
-        connection.transport.abort()
+class _Resolver(AbstractResolver):
+    async def resolve(
+        self, host: str, port: int = 0, family: socket.AddressFamily = socket.AF_INET
+    ) -> list[ResolveResult]:
+        return [
+            ResolveResult(hostname=host, host=address[0], port=port, family=kind, proto=0, flags=0)
+            for kind, *_, address in await resolve_host(host, port)
+        ]
+
+    async def close(self) -> None:
+        return
+
+
+def _create_socket(address_info: AddressInfo) -> socket.socket:
+    tcp_socket = socket.socket(*address_info[:3])
+    limit_unsent_bytes(tcp_socket, BUFFER_BYTES)
+    enable_keepalive(tcp_socket)
+    return tcp_socket
+
+
+def _find_proxy(base_url: str) -> URL | None:
+    """aiohttp's `trust_env` would switch threads twice per request, and send `.netrc` passwords."""
+    url, setting = URL(base_url), urllib.request.getproxies().get("https", "").strip()
+    if url.scheme != "https" or not setting or urllib.request.proxy_bypass(url.authority):
+        return None
+    message = "HTTPS_PROXY must have the form http://[USER:PASSWORD@]HOST:PORT"
+    try:
+        proxy = URL(setting if "://" in setting else f"http://{setting}")
+    except ValueError:
+        raise ConfigurationError(message) from None
+    if proxy.scheme not in ("http", "https") or not proxy.host:
+        raise ConfigurationError(message)
+    return proxy
+
+
+def create_session(base_url: str, trust: ServerTrust) -> aiohttp.ClientSession:
+    """Return a pool of kept-alive connections to one server."""
+    connector = _Connector(
+        ssl=get_client_context(trust) if base_url.startswith("https") else True,
+        limit=0,
+        keepalive_timeout=MAX_IDLE_SECONDS,
+        resolver=_Resolver(),
+        use_dns_cache=False,
+        socket_factory=_create_socket,
+    )
+    return aiohttp.ClientSession(
+        connector=connector,
+        proxy=_find_proxy(base_url),
+        cookie_jar=aiohttp.DummyCookieJar(),
+        skip_auto_headers=("Accept-Encoding", "User-Agent"),
+        timeout=aiohttp.ClientTimeout(),
+    )
+
+
+class _ChunkedBody(aiohttp.Payload):
+    """A body of known length that awaits `record_progress` before each short write."""
+
+    _autoclose = True
+
+    def __init__(
+        self, body: bytes, chunk_bytes: int, record_progress: Callable[[int], Awaitable[None]]
+    ) -> None:
+        super().__init__(memoryview(body), content_type=MESSAGEPACK_TYPE)
+        self._size = self.unsent_bytes = len(body)
+        self._chunk_bytes = chunk_bytes
+        self._record_progress = record_progress
+
+    def decode(self, encoding: str = "utf-8", errors: str = "strict") -> str:
+        return str(self._value, encoding, errors)
+
+    async def write(self, writer: AbstractStreamWriter) -> None:
+        if transport := cast(StreamWriter, writer).transport:
+            transport.set_write_buffer_limits(BUFFER_BYTES)
+        for offset in range(0, len(self._value), self._chunk_bytes):
+            chunk = self._value[offset : offset + self._chunk_bytes]
+            await self._record_progress(len(chunk))
+            await writer.write(chunk)
+            self.unsent_bytes -= len(chunk)
 
 
 class Exchange:
     """One request and its response. Use it inside `timeout`, which moving bytes postpone."""
 
-    def __init__(self, pool: ConnectionPool, timeout_ms: int) -> None:
+    def __init__(self, session: aiohttp.ClientSession, timeout_ms: int) -> None:
         self.timeout = asyncio.timeout(timeout_ms / 1000)
-        self._pool = pool
+        self._state = _ExchangeState()
+        self._session = session
         self._timeout_ms = timeout_ms
-        self._is_connected = self._is_request_sent = False
+        self._chunked_body: _ChunkedBody | None = None
+        self._response: aiohttp.ClientResponse | None = None
 
     async def send_request(
         self,
         method: str,
-        target: str,
+        url: str,
         headers: dict[str, str],
-        body: bytes,
+        body: bytes | None,
         limit: BandwidthLimit | None,
-    ) -> None:
-        """Return once `status` and the response's headers have arrived."""
-        pool = self._pool
-        connection = pool.take_idle_connection() or await pool.open_connection()
-        self._connection, self._is_connected = connection, True
-        start_line = f"{method} {pool.path_prefix}{target} HTTP/1.1"
-        head, view = (
-            format_head(start_line, {"Host": pool.host_header, **headers}),
-            memoryview(body),
+    ) -> aiohttp.ClientResponse:
+        """Return once the response's headers have arrived."""
+        data: Any = body
+        if body and (limit or len(body) > MAX_SINGLE_WRITE_BYTES):
+            chunk_bytes = PACED_CHUNK_BYTES if limit else BUFFER_BYTES
+            record_progress = partial(self._record_progress, limit=limit)
+            data = self._chunked_body = _ChunkedBody(body, chunk_bytes, record_progress)
+        _exchange_state.set(self._state)
+        self._response = await self._session.request(
+            method, URL(url, encoded=True), headers=headers, data=data, allow_redirects=False
         )
-        # Progress is visible only between writes, so a long body takes short ones.
-        unpaced_bytes = WRITE_CHUNK_BYTES if len(view) <= WRITE_CHUNK_BYTES else BUFFER_BYTES
-        chunk_bytes = PACED_CHUNK_BYTES if limit else unpaced_bytes
-        # A server can refuse a request before it has read the body.
-        while (head or view) and not connection.has_head:
-            chunk, view = view[:chunk_bytes], view[chunk_bytes:]
-            if limit or not head:
-                await self._record_progress(len(head) + len(chunk), limit)
-            await connection.write_buffers(head, chunk)
-            head = b""
-        self._is_request_sent = not (head or view)
-        await connection.wait_for_head()
-        self.status = connection.status
-
-    def get_header(self, lowercase_name: bytes) -> str:
-        return self._connection.get_header(lowercase_name)
+        return self._response
 
     async def read_body(self, max_bytes: int, limit: BandwidthLimit | None) -> bytes:
-        connection, body_bytes = self._connection, 0
-        body: list[bytes] = []
-        while chunks := await connection.read_chunks(PACED_CHUNK_BYTES if limit else max_bytes):
-            body += chunks
-            body_bytes += (byte_count := sum(map(len, chunks)))
-            if body_bytes > max_bytes:
+        content, body_bytes = cast(aiohttp.ClientResponse, self._response).content, 0
+        chunks: list[bytes] = []
+        while chunk := await (content.read(PACED_CHUNK_BYTES) if limit else content.readany()):
+            chunks.append(chunk)
+            body_bytes += len(chunk)
+            if body_bytes > (MAX_DRAINED_BYTES if self._state.is_cancelled else max_bytes):
                 raise DecodingError(f"the reply exceeds the limit of {max_bytes} bytes")
-            if limit or not connection.is_complete:
-                await self._record_progress(byte_count, limit)
-        return b"".join(body)
+            if limit or not content.is_eof():
+                await self._record_progress(len(chunk), limit)
+        return b"".join(chunks)
 
-    def release_connection(self, *, may_drain: bool) -> None:
-        """Keep the connection only if both messages are complete, so no reply is misattributed."""
-        if not self._is_connected:
-            return
-        if self._is_request_sent and self._connection.is_complete and self._connection.is_reusable:
-            self._pool.add_idle_connection(self._connection)
-        elif self._is_request_sent and may_drain:
-            self._pool.drain_connection(self._connection)
-        else:
-            self._connection.transport.abort()
+    def start_draining(self) -> float:
+        """Return the seconds that this cancelled exchange may take to leave a reusable connection.
+
+        An overloaded server makes clients cancel, and their new TLS handshakes would sustain the
+        overload. See journal/separate-machines.md.
+        """
+        self._state.is_cancelled = True
+        if not self._state.is_connected:
+            return HANDSHAKE_GRACE_SECONDS
+        return (
+            0 if self._chunked_body and self._chunked_body.unsent_bytes else DRAIN_TIMEOUT_SECONDS
+        )
+
+    def release_connection(self) -> None:
+        """The connection of a complete response is in the pool already."""
+        if self._response:
+            self._response.close()
+        self._response = self._chunked_body = None  # Breaks a reference cycle around the body.
 
     def describe_failure(self, error: Exception) -> str:
+        """aiohttp's own messages can hold the proxy's password."""
         if self.timeout.expired():
             return f"no progress for timeout_ms={self._timeout_ms}"
-        if isinstance(error, ssl.SSLCertVerificationError):
-            return f"its TLS certificate is not trusted for this run ({error.verify_message})"
-        cause = str(error) or type(error).__name__
-        return cause if self._is_connected else f"cannot connect ({cause})"
+        match error:
+            case aiohttp.ClientConnectorCertificateError():
+                cause = getattr(error.certificate_error, "verify_message", "")
+                return f"its TLS certificate is not trusted for this run ({cause})"
+            case aiohttp.ClientHttpProxyError():
+                return f"the proxy of HTTPS_PROXY refused the tunnel with status {error.status}"
+            case aiohttp.ClientProxyConnectionError():
+                return f"cannot connect to the proxy of HTTPS_PROXY ({error.os_error})"
+            case aiohttp.ClientConnectorError():
+                return f"cannot connect ({error.os_error})"
+            case aiohttp.ClientResponseError() | HttpProcessingError():
+                return f"malformed HTTP: {error.message!r:.200}"
+            case aiohttp.ClientConnectionError():
+                return "the peer closed the connection"
+        return str(error) or type(error).__name__
 
     async def _record_progress(self, byte_count: int, limit: BandwidthLimit | None) -> None:
         delay = limit.reserve_delay(byte_count) if limit else 0.0
-        self.timeout.reschedule(self._connection.loop.time() + delay + self._timeout_ms / 1000)
+        if not self.timeout.expired():
+            now = asyncio.get_running_loop().time()
+            self.timeout.reschedule(now + delay + self._timeout_ms / 1000)
         if listener := progress_listener.get():
             listener(1000 * delay)
         if delay:

@@ -2,8 +2,10 @@
 
 import asyncio
 import math
+import re
 from collections import Counter
 from collections.abc import Awaitable, Callable
+from email.utils import formatdate
 from http import HTTPStatus
 
 import httptools
@@ -33,7 +35,12 @@ SMALL_BODY_BYTES = 64 * 1024
 ROUND_REQUESTS_PER_ITERATION = 32
 READER_REQUESTS_PER_ITERATION = 16
 ADDRESS_MS_PER_ITERATION = 5
+_ABSOLUTE_FORM_PREFIX = re.compile(rb"^https?://[^/?]*/?", re.IGNORECASE)
 _STATUS_LINES = {item.value: f"HTTP/1.1 {item.value} {item.phrase}".encode() for item in HTTPStatus}
+
+
+def _format_date_line() -> bytes:
+    return b"Date: %b\r\n" % formatdate(usegmt=True).encode()
 
 
 class TrafficClass:
@@ -57,6 +64,7 @@ class ClientLimits:
         self.small_body_share = FairShare(settings.max_small_body_bytes)
         self.json_share = FairShare(settings.max_json_ms_per_second)
         self.counters: Counter[str] = Counter()
+        self.date_line = _format_date_line()
 
     async def run(self) -> None:
         """Start each rate window and enforce deadlines, which is cheaper than a timer each."""
@@ -65,6 +73,7 @@ class ClientLimits:
             # Taken before the sleep, so that a pause of this process does not count as a stall.
             cutoff = loop.time()
             await asyncio.sleep(1)
+            self.date_line = _format_date_line()
             self.request_share.release_all()
             self.json_share.release_all()
             for connection in [item for item in self.connections if item.deadline < cutoff]:
@@ -84,7 +93,7 @@ class ClientLimits:
         )
 
 
-class ClientConnection(HttpStream[httptools.HttpRequestParser]):
+class ClientConnection(HttpStream):
     """A connection and its current request, which `handle_request` answers."""
 
     def __init__(
@@ -93,7 +102,7 @@ class ClientConnection(HttpStream[httptools.HttpRequestParser]):
         limits: ClientLimits,
         handle_request: Callable[["ClientConnection"], Awaitable[None]],
     ) -> None:
-        super().__init__(httptools.HttpRequestParser, BUFFER_BYTES)
+        super().__init__(BUFFER_BYTES)
         self.limits = limits
         self.address = permit.address
         # The event loop time after which the connection is aborted.
@@ -147,6 +156,8 @@ class ClientConnection(HttpStream[httptools.HttpRequestParser]):
         # httptools would skip such a body and report the request as complete.
         if self.parser.should_upgrade() and self.get_header(b"content-length").strip("0"):
             raise MalformedHttpError("a request with a body cannot ask for an Upgrade")
+        if not self.target.startswith(b"/"):
+            self.target = _ABSOLUTE_FORM_PREFIX.sub(b"/", self.target)
         super().on_headers_complete()
 
     def abort(self) -> None:
@@ -163,6 +174,8 @@ class ClientConnection(HttpStream[httptools.HttpRequestParser]):
         self.deadline = self._compute_deadline(0)
         self.data_received(start)
         try:
+            if not start and self.get_header(b"expect").lower() == "100-continue":
+                await self.write_buffers(b"HTTP/1.1 100 Continue\r\n\r\n")
             while not self.is_complete:
                 self._check_input()
                 await self._wait_for_event()
@@ -181,7 +194,7 @@ class ClientConnection(HttpStream[httptools.HttpRequestParser]):
             self.is_reusable = False
             header_lines += b"Connection: close\r\n"
         self.has_sent_head = True
-        head = b"%b\r\n%b\r\n" % (_STATUS_LINES[status], header_lines)
+        head = b"%b\r\n%b%b\r\n" % (_STATUS_LINES[status], self.limits.date_line, header_lines)
         return self.send_body(b"" if self.method == b"HEAD" else body, head)
 
     async def send_body(self, data: Buffer, head: bytes = b"") -> None:

@@ -1,4 +1,4 @@
-"""One HTTP/1.1 message at a time on a connection, for both servers and clients.
+"""One HTTP/1.1 request at a time on a server's connection.
 
 llhttp does the parsing. This class adds limits and flow control in both directions. See
 journal/http-engine.md for why there is no framework in between.
@@ -7,8 +7,8 @@ journal/http-engine.md for why there is no framework in between.
 import asyncio
 import ctypes
 import threading
-from collections.abc import Callable, Mapping
-from typing import Generic, TypeVar, cast
+from collections.abc import Mapping
+from typing import cast
 
 import httptools
 
@@ -17,8 +17,6 @@ from roundledger.protocol.encoding import Buffer
 MAX_HEAD_BYTES = 16 * 1024
 MAX_HEADER_COUNT = 64
 WRITE_CHUNK_BYTES = 256 * 1024
-
-ParserT = TypeVar("ParserT", httptools.HttpRequestParser, httptools.HttpResponseParser)
 
 _allocate_bytearray = ctypes.PYFUNCTYPE(ctypes.py_object, ctypes.c_char_p, ctypes.c_ssize_t)(
     ("PyByteArray_FromStringAndSize", ctypes.pythonapi)
@@ -32,10 +30,6 @@ class MalformedHttpError(ConnectionError):
 def format_headers(headers: Mapping[str, str]) -> bytes:
     """Callers pass only text that they generated or quoted themselves."""
     return "".join([f"{name}: {value}\r\n" for name, value in headers.items()]).encode()
-
-
-def format_head(start_line: str, headers: Mapping[str, str]) -> bytes:
-    return b"%b\r\n%b\r\n" % (start_line.encode(), format_headers(headers))
 
 
 def allocate_buffer(byte_count: int) -> memoryview:
@@ -53,14 +47,14 @@ class _ReceiveBuffer(threading.local):
 receive_buffer = _ReceiveBuffer()
 
 
-class HttpStream(asyncio.BufferedProtocol, Generic[ParserT]):
+class HttpStream(asyncio.BufferedProtocol):
     """Pipelining is not supported: a second message that arrives early ends the keep-alive."""
 
-    def __init__(self, create_parser: Callable[[object], ParserT], buffer_bytes: int) -> None:
+    def __init__(self, buffer_bytes: int) -> None:
         """`buffer_bytes` bounds the input that is read ahead, and the output left by a write."""
         self._buffer_bytes = buffer_bytes
         self.loop = asyncio.get_running_loop()
-        self.parser: ParserT = create_parser(self)
+        self.parser = httptools.HttpRequestParser(self)
         # Another message may follow the current one.
         self.is_reusable = True
         self.is_discarding_input = False
@@ -76,7 +70,6 @@ class HttpStream(asyncio.BufferedProtocol, Generic[ParserT]):
         self.has_head = self.is_complete = False
         self._chunks: list[bytes] = []
         self._bytes_since_body = self._head_bytes = self._header_count = self._buffered_bytes = 0
-        self._max_buffered_bytes = self._buffer_bytes
         self._resume_reading()
 
     def is_closing(self) -> bool:
@@ -85,19 +78,6 @@ class HttpStream(asyncio.BufferedProtocol, Generic[ParserT]):
     def get_header(self, lowercase_name: bytes, default: str = "") -> str:
         value = self.headers.get(lowercase_name)
         return default if value is None else value.decode("latin-1").strip()
-
-    async def wait_for_head(self) -> None:
-        while not self.has_head:
-            self._check_input()
-            await self._wait_for_event()
-
-    async def read_chunks(self, max_buffered_bytes: int) -> list[bytes]:
-        """Return the body's next chunks, or none at its end. Read ahead up to the given size."""
-        self._max_buffered_bytes = max_buffered_bytes
-        while not self._chunks and not self.is_complete:
-            self._check_input()
-            await self._wait_for_event()
-        return self._take_chunks()
 
     async def write_buffers(self, *buffers: Buffer) -> None:
         """Write `buffers`, and wait while the peer is behind."""
@@ -133,7 +113,7 @@ class HttpStream(asyncio.BufferedProtocol, Generic[ParserT]):
         self._notify_waiter()
 
     def get_buffer(self, sizehint: int) -> memoryview:
-        return receive_buffer.view[: 2 * self._max_buffered_bytes or None]
+        return receive_buffer.view[: 2 * self._buffer_bytes]
 
     def buffer_updated(self, nbytes: int) -> None:
         self.data_received(receive_buffer.view[:nbytes])
@@ -155,7 +135,7 @@ class HttpStream(asyncio.BufferedProtocol, Generic[ParserT]):
                 is_wrapped = isinstance(error, httptools.HttpParserCallbackError)
                 self.parse_error = str(error.__context__ if is_wrapped else error)
             self.discard_input()
-        if self._buffered_bytes > self._max_buffered_bytes and not self.is_complete:
+        if self._buffered_bytes > self._buffer_bytes and not self.is_complete:
             self._pause_reading()
         self._notify_waiter()
 

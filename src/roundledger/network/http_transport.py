@@ -1,13 +1,16 @@
 """The `Transport` of volunteers, auditors, readers and the owner."""
 
+from __future__ import annotations
+
 import asyncio
 import re
+import time
 from collections.abc import Mapping
+from email.utils import mktime_tz, parsedate_tz
 from http import HTTPStatus
-from typing import Any, Self, cast
+from typing import TYPE_CHECKING, Any, Self, cast
 
 from roundledger.network.bandwidth import BandwidthLimit
-from roundledger.network.http_client import ConnectionPool, Exchange
 from roundledger.network.http_mapping import MESSAGEPACK_TYPE, RANGE_FIELDS, format_target
 from roundledger.network.tls import ServerTrust, normalize_url
 from roundledger.protocol.api.stripes import ByteRange, RangeRead
@@ -21,8 +24,16 @@ from roundledger.protocol.replies import (
 )
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Route
 
+if TYPE_CHECKING:
+    from aiohttp import ClientResponse, ClientSession
+
+    from roundledger.network.http_client import Exchange
+
 MAX_REPLY_BYTES = 256 * MEBIBYTE
 MAX_ERROR_BYTES = MEBIBYTE
+# A proxy's longer Retry-After is shortened to this.
+MAX_RETRY_AFTER_SECONDS = 60
+_CLOSE_GRACE_SECONDS = 0.05
 _RANGE_STATUSES = (
     HTTPStatus.OK,
     HTTPStatus.PARTIAL_CONTENT,
@@ -32,7 +43,7 @@ _CONTENT_RANGE = re.compile(r"bytes (?:([0-9]{1,18})-[0-9]{1,18}|\*)/([0-9]{1,18
 
 
 class HttpTransport:
-    """Keeps connections alive, follows no redirect and uses no proxy.
+    """Keeps connections alive, follows no redirect, and obeys `HTTPS_PROXY` and `NO_PROXY`.
 
     A node that cannot be reached, authenticated or understood raises `UnavailableError`.
     """
@@ -46,11 +57,13 @@ class HttpTransport:
         download_bytes_per_second: float | None = None,
     ) -> None:
         self.node_urls: dict[str, str] = {}
+        self._alternative_urls: dict[str, str] = {}
         self.add_node_urls(node_urls)
         self._trust = trust
         self._upload_limit = _create_limit(upload_bytes_per_second)
         self._download_limit = _create_limit(download_bytes_per_second)
-        self._pools: dict[str, ConnectionPool] = {}
+        self._sessions: dict[str, ClientSession] = {}
+        self._drain_tasks: set[asyncio.Task[Any]] = set()
 
     async def __aenter__(self) -> Self:
         return self
@@ -59,16 +72,21 @@ class HttpTransport:
         await self.close()
 
     def add_node_urls(self, node_urls: Mapping[str, str]) -> None:
-        """Learn the URLs of further nodes. Known names keep theirs."""
+        """Learn further URLs. A known node alternates between its two whenever one fails."""
         for node_name, url in node_urls.items():
-            if node_name not in self.node_urls:
-                self.node_urls[node_name] = normalize_url(url)
+            base_url = normalize_url(url)
+            if self.node_urls.setdefault(node_name, base_url) != base_url:
+                self._alternative_urls[node_name] = base_url
 
     async def close(self) -> None:
         """Close all connections. A later call opens new ones."""
-        while self._pools:
-            self._pools.popitem()[1].close()
-        await asyncio.sleep(0)  # The event loop closes the sockets in its next iteration.
+        if self._drain_tasks:
+            # uvloop logs an error if a handshake is cancelled just as its connection is reset.
+            await asyncio.wait(self._drain_tasks, timeout=_CLOSE_GRACE_SECONDS)
+        for task in self._drain_tasks:
+            task.cancel()
+        sessions, self._sessions = self._sessions, {}
+        await asyncio.gather(*(session.close() for session in sessions.values()))
 
     async def call(
         self,
@@ -78,45 +96,88 @@ class HttpTransport:
         *,
         timeout_ms: int,
     ) -> ReplyT:
+        # Importing aiohttp takes 0.2 s, which a command that makes no request does not pay.
+        from roundledger.network import http_client
+
         route = endpoint.route
         if route is None:
             raise InvalidRequestError(f"only nodes can call {endpoint.name}")
         base_url = self.node_urls.get(node_name)
         if base_url is None:
             raise UnavailableError(f"the URL of node {node_name!r} is unknown")
-        if base_url not in self._pools:
-            self._pools[base_url] = ConnectionPool(base_url, self._trust)
-        exchange, may_drain = Exchange(self._pools[base_url], timeout_ms), False
+        if base_url not in self._sessions:
+            self._sessions[base_url] = http_client.create_session(base_url, self._trust)
+        exchange = http_client.Exchange(self._sessions[base_url], timeout_ms)
+        reply = self._run_exchange(exchange, base_url, route, request, endpoint.reply_type)
+        try:
+            # Drained bytes would bypass a download limit.
+            if base_url.startswith("https") and self._download_limit is None:
+                return await self._drain_if_cancelled(exchange, asyncio.create_task(reply))
+            return await reply
+        except http_client.EXCHANGE_ERRORS as error:
+            if self.node_urls[node_name] == base_url and node_name in self._alternative_urls:
+                self.node_urls[node_name] = self._alternative_urls[node_name]
+                self._alternative_urls[node_name] = base_url
+            raise UnavailableError(
+                f"{node_name} at {base_url}: {exchange.describe_failure(error)}",
+                retry_after_ms=_parse_retry_after_ms(getattr(error, "headers", None) or {}),
+            ) from error
+
+    async def _drain_if_cancelled(self, exchange: Exchange, task: asyncio.Task[ReplyT]) -> ReplyT:
+        try:
+            await asyncio.wait([task])
+            return task.result()
+        except asyncio.CancelledError:
+            timer = task.get_loop().call_later(exchange.start_draining(), task.cancel)
+
+            def finish_draining(_: object) -> None:
+                timer.cancel()
+                self._drain_tasks.remove(task)
+                if not task.cancelled():
+                    task.exception()  # Marks it as retrieved.
+
+            self._drain_tasks.add(task)
+            task.add_done_callback(finish_draining)
+            raise
+
+    async def _run_exchange(
+        self,
+        exchange: Exchange,
+        base_url: str,
+        route: Route,
+        request: Any,
+        reply_type: type[ReplyT],
+    ) -> ReplyT:
+        method, target, headers, body = _build_request(route, request)
         try:
             async with exchange.timeout:
-                await exchange.send_request(*_build_request(route, request), self._upload_limit)
-                if route.immutable and exchange.status in _RANGE_STATUSES:
-                    return cast(ReplyT, await self._read_range(exchange, cast(RangeRead, request)))
-                return await self._read_reply(exchange, endpoint.reply_type)
-        except (OSError, DecodingError) as error:
-            raise UnavailableError(
-                f"{node_name} at {base_url}: {exchange.describe_failure(error)}"
-            ) from error
-        except asyncio.CancelledError:
-            may_drain = self._download_limit is None  # Drained bytes would bypass the limit.
-            raise
+                response = await exchange.send_request(
+                    method, base_url + target, headers, body, self._upload_limit
+                )
+                if route.immutable and response.status in _RANGE_STATUSES:
+                    return cast(ReplyT, await self._read_range(exchange, response, request))
+                return await self._read_reply(exchange, response, reply_type)
         finally:
-            exchange.release_connection(may_drain=may_drain)
+            exchange.release_connection()
 
-    async def _read_reply(self, exchange: Exchange, reply_type: type[ReplyT]) -> ReplyT:
-        if not exchange.get_header(b"content-type").startswith(MESSAGEPACK_TYPE):
-            raise DecodingError(f"HTTP status {exchange.status} without a typed reply")
-        if exchange.status != HTTPStatus.OK:
+    async def _read_reply(
+        self, exchange: Exchange, response: ClientResponse, reply_type: type[ReplyT]
+    ) -> ReplyT:
+        if not response.headers.get("Content-Type", "").startswith(MESSAGEPACK_TYPE):
+            raise _UntypedReplyError(response)
+        if response.status != HTTPStatus.OK:
             body = await exchange.read_body(MAX_ERROR_BYTES, self._download_limit)
             raise build_error(decode(body, ErrorReply))
         return decode(await exchange.read_body(MAX_REPLY_BYTES, self._download_limit), reply_type)
 
-    async def _read_range(self, exchange: Exchange, read: RangeRead) -> ByteRange:
-        if exchange.status == HTTPStatus.OK:
+    async def _read_range(
+        self, exchange: Exchange, response: ClientResponse, read: RangeRead
+    ) -> ByteRange:
+        if response.status == HTTPStatus.OK:
             # A cache may ignore the range and send the whole object.
             body = await exchange.read_body(MAX_REPLY_BYTES, self._download_limit)
             return ByteRange(memoryview(body)[read.offset :][: read.max_bytes], len(body))
-        match = _CONTENT_RANGE.fullmatch(exchange.get_header(b"content-range"))
+        match = _CONTENT_RANGE.fullmatch(response.headers.get("Content-Range", ""))
         if match is None or int(match[1] or read.offset) != read.offset:
             raise DecodingError(f"Content-Range does not start at offset={read.offset}")
         if match[1] is None:
@@ -125,21 +186,38 @@ class HttpTransport:
         return ByteRange(memoryview(body), int(match[2]))
 
 
+class _UntypedReplyError(DecodingError):
+    """A proxy or a cache answered instead of the node."""
+
+    def __init__(self, response: ClientResponse) -> None:
+        super().__init__(f"HTTP status {response.status} without a typed reply")
+        self.headers = response.headers
+
+
+def _parse_retry_after_ms(headers: Mapping[str, str]) -> int | None:
+    value = headers.get("Retry-After", "").strip()
+    if re.fullmatch(r"[0-9]{1,9}", value):
+        seconds = float(value)
+    elif (date := parsedate_tz(value)) and 1970 < date[0] < 3000:
+        seconds = max(0, mktime_tz(date) - time.time())
+    else:
+        return None
+    return int(1000 * min(seconds, MAX_RETRY_AFTER_SECONDS))
+
+
 def _create_limit(bytes_per_second: float | None) -> BandwidthLimit | None:
     return None if bytes_per_second is None else BandwidthLimit(bytes_per_second)
 
 
-def _build_request(route: Route, request: Any) -> tuple[str, str, dict[str, str], bytes]:
+def _build_request(route: Route, request: Any) -> tuple[str, str, dict[str, str], bytes | None]:
     """Return the method, target, headers and body."""
     headers = {"Accept": MESSAGEPACK_TYPE}
     if route.method == "POST":
-        body = encode(request)
-        headers |= {"Content-Type": MESSAGEPACK_TYPE, "Content-Length": str(len(body))}
-        return "POST", route.path, headers, body
+        return "POST", route.path, headers | {"Content-Type": MESSAGEPACK_TYPE}, encode(request)
     if not route.immutable:
-        return "GET", format_target(route.path, request, ()), headers, b""
+        return "GET", format_target(route.path, request, ()), headers, None
     if request.max_bytes:
         headers["Range"] = f"bytes={request.offset}-{request.offset + request.max_bytes - 1}"
     elif request.offset:
         headers["Range"] = f"bytes={request.offset}-"
-    return "GET", format_target(route.path, request, RANGE_FIELDS), headers, b""
+    return "GET", format_target(route.path, request, RANGE_FIELDS), headers, None

@@ -27,6 +27,7 @@ from roundledger.network.peer_connection import (
 )
 from roundledger.network.peer_handshake import Handshake
 from roundledger.network.settings import PeerSettings
+from roundledger.network.sockets import limit_unsent_bytes
 from roundledger.protocol.encoding import MEBIBYTE, Buffer
 
 # A smaller request costs the event loop less than the switch to a thread.
@@ -97,7 +98,7 @@ class BulkConnection:
         if self._is_aborted:
             raise ConnectionAbortedError("the call was aborted")
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _MAX_UNSENT_BYTES)
+        limit_unsent_bytes(connection, _MAX_UNSENT_BYTES)
         # With its own timeout, Python polls, and takes the interpreter lock whenever the kernel's
         # buffer is full. With none, it ignores the kernel's timeouts on a TLS socket.
         connection.setblocking(False)

@@ -7,7 +7,6 @@ announced first, so that the kernel can copy each fragment to its final position
 """
 
 import asyncio
-import socket
 import struct
 from abc import ABC, abstractmethod
 from collections import OrderedDict, deque
@@ -18,6 +17,7 @@ from typing import cast
 from roundledger.network.http_stream import allocate_buffer, receive_buffer
 from roundledger.network.peer_handshake import Handshake
 from roundledger.network.settings import PeerSettings
+from roundledger.network.sockets import limit_unsent_bytes
 from roundledger.protocol.encoding import MEBIBYTE, Buffer
 from roundledger.protocol.errors import VerificationError
 
@@ -131,9 +131,7 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
         self._schedule_tick()
         self._transport.set_write_buffer_limits(high=FRAGMENT_BYTES // 4)
         # Unsent bytes must wait in `_outgoing`, where small messages can pass them.
-        transport.get_extra_info("socket").setsockopt(
-            socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, FRAGMENT_BYTES
-        )
+        limit_unsent_bytes(transport.get_extra_info("socket"), FRAGMENT_BYTES)
         if self._handshake:
             self._write_frame(0, FrameKind.HANDSHAKE, self._handshake.build_hello())
 

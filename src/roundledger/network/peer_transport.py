@@ -3,13 +3,17 @@
 import asyncio
 import itertools
 import logging
+import socket
 import ssl
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
+import aiohappyeyeballs
+
 from roundledger.network.peer_bulk import MIN_BULK_REQUEST_BYTES, BulkConnection, BulkPool
 from roundledger.network.peer_connection import MAX_MESSAGE_BYTES, FrameKind, PeerConnection
 from roundledger.network.peer_handshake import Handshake, PeerIdentity
+from roundledger.network.resolver import resolve_host
 from roundledger.network.settings import PeerSettings
 from roundledger.network.tls import is_loopback, parse_address
 from roundledger.protocol.encoding import Buffer, BulkMessage, decode, encode_buffers
@@ -19,6 +23,8 @@ from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT
 
 # The least time between two attempts to connect to one peer.
 RECONNECT_INTERVAL_MS = 20
+# RFC 8305: the head start of one address of a host name before the next is tried as well.
+_CONNECTION_ATTEMPT_DELAY_SECONDS = 0.25
 
 logger = logging.getLogger(__name__)
 
@@ -187,16 +193,27 @@ class PeerTransport:
             peer.failure = None
 
     async def _open_connection(self, node_name: str, peer: _Peer) -> _CallerConnection:
+        connected_socket = await aiohappyeyeballs.start_connection(
+            await resolve_host(peer.host, peer.port),
+            happy_eyeballs_delay=_CONNECTION_ATTEMPT_DELAY_SECONDS,
+        )
+        try:
+            connected_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+            address = connected_socket.getpeername()[:2]
+        except OSError:
+            connected_socket.close()
+            raise
+
         def create_bulk_connection() -> BulkConnection:
-            address, handshake = (peer.host, peer.port), Handshake(self._identity, node_name)
+            handshake = Handshake(self._identity, node_name)
             return BulkConnection(address, handshake, self._settings, self._tls_context)
 
         bulk_pool = BulkPool(create_bulk_connection)
         _, connection = await asyncio.get_running_loop().create_connection(
             lambda: _CallerConnection(node_name, self._identity, self._settings, bulk_pool),
-            peer.host,
-            peer.port,
+            sock=connected_socket,
             ssl=self._tls_context,
+            server_hostname=peer.host if self._tls_context else None,
         )
         try:
             await connection.handshake_finished.wait()

@@ -1,9 +1,8 @@
-"""TLS between a socket's transport and a protocol.
+"""A server's TLS between a socket's transport and a protocol.
 
 The event loop's own TLS layer cannot serve anonymous clients: it reads 512 KiB ahead of a paused
 protocol, keeps each buffer at its peak size, and computes a handshake as soon as its bytes arrive.
-For a client, it logs an error if connecting is cancelled. A connection of this layer buffers at
-most one record. See journal/client-limits.md.
+A connection of this layer buffers at most one record. See journal/client-limits.md.
 """
 
 import asyncio
@@ -24,7 +23,7 @@ _FRAMING_BYTES = 1024
 # Reading pauses at this much input for a handshake. An ordinary ClientHello has less.
 _MAX_HELLO_BYTES = 4096
 
-StreamProtocol = PeerConnection | HttpStream[Any]
+StreamProtocol = PeerConnection | HttpStream
 
 
 class _SharedBuffers(threading.local):
@@ -44,16 +43,15 @@ _shared_buffers = _SharedBuffers()
 class TlsStream(asyncio.BufferedProtocol, asyncio.Transport):
     """The protocol of the socket's transport, and after the handshake `protocol`'s transport."""
 
-    def __init__(self, context: ssl.SSLContext, server_hostname: str | None = None) -> None:
+    def __init__(self, context: ssl.SSLContext) -> None:
         self._incoming, self._outgoing = _shared_buffers.incoming, _shared_buffers.outgoing
-        is_server = context.protocol == ssl.PROTOCOL_TLS_SERVER
-        self._session = context.wrap_bio(self._incoming, self._outgoing, is_server, server_hostname)
+        self._session = context.wrap_bio(self._incoming, self._outgoing, server_side=True)
         self._handshake_input = b""
         self._protocol: StreamProtocol | None = None
         self._has_handshake_input = asyncio.Event()
 
     async def complete_handshake(self, scheduler: FairScheduler, address: str) -> None:
-        """As a server. Every step takes a turn, because the client decides which is expensive."""
+        """Every step takes a turn, because the client decides which is expensive."""
         is_continuation = False
         while True:
             await self._has_handshake_input.wait()
@@ -62,12 +60,6 @@ class TlsStream(asyncio.BufferedProtocol, asyncio.Transport):
             with suppress(ssl.SSLWantReadError):
                 return self._advance_handshake()
             is_continuation = True
-
-    async def complete_client_handshake(self) -> None:
-        while True:
-            with suppress(ssl.SSLWantReadError):
-                return self._advance_handshake()
-            await self._has_handshake_input.wait()
 
     def attach_protocol(self, protocol: StreamProtocol) -> None:
         """Call directly after the handshake, whose last input may hold a request."""

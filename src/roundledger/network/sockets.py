@@ -1,0 +1,25 @@
+"""TCP options whose names or numbers depend on the platform and on the build of Python."""
+
+import socket
+import sys
+
+KEEPALIVE_INTERVAL_SECONDS = 3
+# Kernel constants. A Python built against old headers, as conda-forge's is, lacks the name.
+_TCP_NOTSENT_LOWAT = {"linux": 25, "darwin": 0x201}.get(sys.platform)
+if sys.platform == "darwin":
+    _TCP_KEEPIDLE = socket.TCP_KEEPALIVE
+else:
+    _TCP_KEEPIDLE = socket.TCP_KEEPIDLE
+
+
+def limit_unsent_bytes(tcp_socket: socket.socket, max_bytes: int) -> None:
+    """Otherwise the kernel takes megabytes at once, which hides a transfer's progress."""
+    if _TCP_NOTSENT_LOWAT is not None:
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, max_bytes)
+
+
+def enable_keepalive(tcp_socket: socket.socket) -> None:
+    """A server that lost power closes nothing. Once it is back, it answers a probe with a reset."""
+    tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for option in (_TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, option, KEEPALIVE_INTERVAL_SECONDS)

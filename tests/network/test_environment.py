@@ -1,0 +1,158 @@
+"""Proxies, slow name servers and Python builds that lack socket constants."""
+
+import asyncio
+import socket
+import threading
+from contextlib import asynccontextmanager, closing, suppress
+
+import pytest
+import uvloop
+
+from roundledger.network.certificates import RunAuthority
+from roundledger.network.http_transport import HttpTransport
+from roundledger.network.peer_transport import PeerTransport
+from roundledger.network.resolver import resolve_host
+from roundledger.network.settings import PeerSettings
+from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.replies import UnavailableError
+from tests.network.support import (
+    ECHO,
+    OWNER_SEED,
+    RUN_ID,
+    TIMEOUT_MS,
+    TRUST,
+    Echo,
+    build_identity,
+    build_peer_contexts,
+    start_http,
+    start_peer,
+)
+from tests.network.test_tls import build_context
+
+
+class MockResolver:
+    """Maps every name to 127.0.0.1 and sends no query. A name in `blocked_names` gets no answer."""
+
+    def __init__(self):
+        self.blocked_names, self.blocked_lookups = set(), []
+        self.release = threading.Event()
+        self._getaddrinfo = socket.getaddrinfo
+
+    def __call__(self, host, *arguments, **options):
+        if host in self.blocked_names:
+            self.blocked_lookups.append(host)
+            self.release.wait()
+            raise socket.gaierror(socket.EAI_AGAIN, "timed out")
+        return self._getaddrinfo("127.0.0.1", *arguments, **options)
+
+
+@pytest.fixture
+def resolver(monkeypatch):
+    monkeypatch.setattr(socket, "getaddrinfo", mock := MockResolver())
+    yield mock
+    mock.release.set()
+
+
+def test_blocked_lookup_takes_one_thread_and_delays_no_other_peer(resolver, tmp_path):
+    async def scenario():
+        async with start_peer(tmp_path) as fixture:
+            context = build_peer_contexts(tmp_path, "replica-1").client
+            hosts = {"replica-0": "live.localhost", "replica-2": "dead.localhost"}
+            addresses = {name: f"{host}:{fixture.port}" for name, host in hosts.items()}
+            settings = PeerSettings(connect_timeout_ms=5)
+            identity = build_identity("replica-1")
+            with closing(PeerTransport(addresses, identity, settings, context)) as transport:
+                for _ in range(40):
+                    with pytest.raises(UnavailableError):
+                        await transport.call("replica-2", ECHO, Echo(), timeout_ms=TIMEOUT_MS)
+            settings = PeerSettings(connect_timeout_ms=TIMEOUT_MS)
+            with closing(PeerTransport(addresses, identity, settings, context)) as transport:
+                return await transport.call("replica-0", ECHO, Echo(), timeout_ms=TIMEOUT_MS)
+
+    resolver.blocked_names.add("dead.localhost")
+    assert asyncio.run(scenario()) == Echo()
+    assert resolver.blocked_lookups == ["dead.localhost"]
+
+
+def test_name_keeps_its_address_during_an_outage_of_the_name_server(resolver):
+    expected = asyncio.run(resolve_host("known.localhost", 1))
+    resolver.blocked_names.add("known.localhost")
+    assert asyncio.run(resolve_host("known.localhost", 1)) == expected
+    resolver.release.set()
+    with pytest.raises(OSError, match=r"cannot resolve known\.localhost: timed out"):
+        asyncio.run(resolve_host("known.localhost", 2))
+
+
+@asynccontextmanager
+async def start_tunnel(target_port, status):
+    """Yield the port of a CONNECT proxy that reaches only `target_port`, and the heads it saw."""
+    heads = []
+
+    async def copy_bytes(reader, writer):
+        with closing(writer), suppress(ConnectionError):
+            while data := await reader.read(65536):
+                writer.write(data)
+
+    async def handle_connection(reader, writer):
+        heads.append(await reader.readuntil(b"\r\n\r\n"))
+        target_reader, target_writer = await asyncio.open_connection("127.0.0.1", target_port)
+        writer.write(b"HTTP/1.1 %d X\r\n\r\n" % status)
+        await asyncio.gather(copy_bytes(reader, target_writer), copy_bytes(target_reader, writer))
+
+    server = await asyncio.start_server(handle_connection, "127.0.0.1", 0)
+    with closing(server):
+        yield server.sockets[0].getsockname()[1], heads
+
+
+def call_through_proxy(tmp_path, monkeypatch, setting, no_proxy="", status=200):
+    async def scenario():
+        async with (
+            start_http(build_context(tmp_path, RunAuthority(RUN_ID, OWNER_SEED))) as fixture,
+            start_tunnel(fixture.port, status) as (port, heads),
+        ):
+            monkeypatch.setenv("https_proxy", setting.format(port=port))
+            monkeypatch.setenv("no_proxy", no_proxy)
+            request = Echo(bytes(1_000_000))
+            assert await fixture.call(ECHO, request) == request
+            return heads
+
+    return asyncio.run(scenario())
+
+
+@pytest.mark.parametrize("setting", ["http://a:b@127.0.0.1:{port}", " a:b@127.0.0.1:{port} "])
+def test_client_tunnels_through_https_proxy(tmp_path, monkeypatch, setting):
+    [head] = call_through_proxy(tmp_path, monkeypatch, setting)
+    assert head.startswith(b"CONNECT 127.0.0.1:") and b"Proxy-Authorization: Basic YTpi" in head
+    assert call_through_proxy(tmp_path, monkeypatch, setting, no_proxy="127.0.0.1") == []
+
+
+def test_proxy_errors_name_the_cause_but_not_the_password(tmp_path, monkeypatch):
+    with pytest.raises(UnavailableError, match="refused the tunnel with status 407") as raised:
+        call_through_proxy(tmp_path, monkeypatch, "http://a:secret@127.0.0.1:{port}", status=407)
+    assert "secret" not in str(raised.value)
+    with pytest.raises(ConfigurationError, match="HTTPS_PROXY must have the form"):
+        call_through_proxy(tmp_path, monkeypatch, "socks5://127.0.0.1:{port}")
+
+
+def test_client_switches_to_the_other_url_of_a_node_after_a_failure():
+    async def scenario(closed_port):
+        urls = {"node": f"http://127.0.0.1:{closed_port}"}
+        async with start_http() as fixture, HttpTransport(urls, TRUST) as transport:
+            transport.add_node_urls({"node": f"http://127.0.0.1:{fixture.port}"})
+            with pytest.raises(UnavailableError, match="cannot connect"):
+                await transport.call("node", ECHO, Echo(), timeout_ms=TIMEOUT_MS)
+            return await transport.call("node", ECHO, Echo(), timeout_ms=TIMEOUT_MS)
+
+    with socket.socket() as reservation:
+        reservation.bind(("127.0.0.1", 0))
+        assert asyncio.run(scenario(reservation.getsockname()[1])) == Echo()
+
+
+@pytest.mark.parametrize("start_server", [start_http, start_peer])
+def test_python_without_the_name_tcp_notsent_lowat(monkeypatch, start_server):
+    async def scenario():
+        async with start_server() as fixture:
+            return await fixture.call(ECHO, Echo())
+
+    monkeypatch.delattr(socket, "TCP_NOTSENT_LOWAT", raising=False)
+    assert uvloop.run(scenario()) == Echo()
