@@ -1,7 +1,8 @@
-"""Writes the current release's archive: `python -m tests.compatibility.generate`.
+"""Writes the current release's missing archives: `python -m tests.compatibility.generate`.
 
-It holds a paused run after two convictions and a key replacement, and every file that users keep
-of it. Its keys are created here and protect nothing. Never replace a published release's archive.
+Each holds a run after two convictions, and every file that users keep of it. One run is paused
+after a key replacement. The other was killed with non-final rounds, a rollback of them, an open
+round and an open dispute. The keys are created here and protect nothing.
 """
 
 import asyncio
@@ -12,28 +13,38 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 from unittest.mock import patch
 
+from msgspec.structs import replace
+
 from roundledger.client.invitation import format_invitation
 from roundledger.client.volunteer import join_run
 from roundledger.concurrency import TaskScope
-from roundledger.harness.behaviors import CorruptOperation, Equivocate
+from roundledger.harness.behaviors import CorruptOperation, Equivocate, SkipRounds, Straggle
 from roundledger.harness.local_run import start_local_run
 from roundledger.owner.creation import create_run
 from roundledger.owner.requests import submit_orders
-from roundledger.owner.settings import AuditSettings, ClusterSettings, RoundSettings, RunSettings
+from roundledger.owner.settings import (
+    AuditSettings,
+    ClusterSettings,
+    RoundSettings,
+    RunSettings,
+    TrainingSettings,
+)
 from roundledger.owner.signing import generate_seed, write_order_file
 from roundledger.protocol.beacon import build_beacon_chain
 from roundledger.protocol.orders import Pause, ReplaceBeacon, ReplaceReplicaKey, Resume, Revoke
 from roundledger.protocol.signatures import SigningKey
 from roundledger.server.config import NodeSettings
 from roundledger.server.replica.settings import ReplicaSettings
+from tests.client.scenarios import SMALL_DECODER
 from tests.cluster.support import SYNTHETIC_TRAINING, ProcessRun
 from tests.network.support import wait_until
 from tests.support.commands import TIMEOUT_SECONDS, run_json
 from tests.support.runs import TEST_TEXT
 
 RELEASES_DIRECTORY = Path(__file__).parent / "releases"
-MAX_CONTENT_BYTES = 400_000
-FORGER, EQUIVOCATOR, VOLUNTEER, AUDITOR = range(4)
+MAX_ARCHIVE_BYTES = 1_000_000
+FORGER, EQUIVOCATOR, VOLUNTEER, AUDITOR, ACCUSED = range(5)
+DISPUTED_ROUND = 7
 SETTINGS = RunSettings(
     name="compatibility fixture",
     training=SYNTHETIC_TRAINING,
@@ -47,6 +58,11 @@ SETTINGS = RunSettings(
     audits=AuditSettings(audit_rate=1, repeat_rate=0),
     cluster=ClusterSettings(beacon_length=1024),
     nodes=NodeSettings(replica=ReplicaSettings(snapshot_interval_entries=20)),
+)
+INTERRUPTED_SETTINGS = replace(
+    SETTINGS,
+    training=TrainingSettings(program_settings=SMALL_DECODER, stripe_count=2),
+    rounds=replace(SETTINGS.rounds, start_host_count=4, history_bound=8, move_timeout_seconds=3),
 )
 
 
@@ -74,7 +90,7 @@ def download_files(root, owner, url):
     (root / "checkpoint-digest.txt").write_text(fetched["checkpoint_digest"])
 
 
-async def write_fixture(root):
+async def write_paused_run(root):
     owner = create_run(root / "run", SETTINGS, text=TEST_TEXT[:2000])
     rotation_orders = create_rotation_orders(owner)
     async with start_local_run(owner, process_count=1, on_event=lambda event: None) as local_run:
@@ -99,10 +115,54 @@ async def write_fixture(root):
             await wait_until(lambda: any(root.glob("volunteer/weights-*/0.stripe")))
         url = local_run.cluster.node_urls["replica-0"]
         await asyncio.to_thread(download_files, root, owner, url)
+    write_resumption_files(root, owner, invitation, (AUDITOR,))
+
+
+async def write_interrupted_run(root):
+    owner = create_run(root / "run", INTERRUPTED_SETTINGS, text=TEST_TEXT)
+    last_round = DISPUTED_ROUND + 3
+    behaviors = {
+        FORGER: [CorruptOperation(first_round=2)],
+        EQUIVOCATOR: [Equivocate(phase="committed", first_round=DISPUTED_ROUND + 1)],
+        ACCUSED: [
+            # The referee is killed during this delay.
+            Straggle(5000, first_round=DISPUTED_ROUND - 1, last_round=DISPUTED_ROUND - 1),
+            CorruptOperation(first_round=DISPUTED_ROUND, last_round=DISPUTED_ROUND),
+            SkipRounds(first_round=last_round),
+        ],
+    }
+    async with start_local_run(owner, process_count=1, on_event=lambda event: None) as local_run:
+        test_run, cluster = ProcessRun(local_run, []), local_run.cluster
+        await test_run.start_hosts(2, behaviors)
+        (invitation,) = owner.create_invitations(1)
+        await test_run.start_auditors(1)
+        await test_run.wait_for_state(lambda state: state.active_auditors)
+        await test_run.start_hosts(1, behaviors)
+        async with join_run(invitation, root / "volunteer") as volunteer, TaskScope() as scope:
+            scope.create_task(volunteer.run())
+            await test_run.wait_for_state(lambda state: state.final_round >= 2)
+            cluster.kill_nodes("referee-0")
+            state = await test_run.wait_for_state(
+                lambda state: (
+                    state.disputes
+                    and len(state.convictions) == 2
+                    and state.head_round == last_round - 1
+                    and state.open_round
+                    and state.open_round.contributions
+                )
+            )
+            await wait_until(lambda: any(root.glob("volunteer/weights-*/1.stripe")))
+        await asyncio.to_thread(download_files, root, owner, cluster.node_urls["replica-0"])
+        cluster.kill_nodes(*cluster.nodes)
+        assert state.disputes and state.rollbacks[-1].first_round > state.final_round
+    write_resumption_files(root, owner, invitation, (AUDITOR, ACCUSED))
+
+
+def write_resumption_files(root, owner, invitation, absent_indexes):
     (unredeemed,) = owner.create_invitations(1, is_host=False, is_auditor=True)
     (root / "volunteer.invite").write_text(format_invitation(invitation))
     (root / "unredeemed.invite").write_text(format_invitation(unredeemed))
-    orders = [owner.sign_order(action) for action in (Revoke((AUDITOR,)), Resume())]
+    orders = [owner.sign_order(action) for action in (Revoke(absent_indexes), Resume())]
     write_order_file(root / "resume.orders", orders)
     shutil.rmtree(owner.directory.logs_path)
 
@@ -113,21 +173,26 @@ def remove_ownership(member):
     return member
 
 
-def write_archive(archive_path):
+def write_archive(archive_path, write_run):
     """An archive keeps the mode 0600 of key files, which git would lose."""
     with (
         TemporaryDirectory() as directory,
         patch("roundledger.client.weights_files.SAVE_INTERVAL_MS", 100),
+        patch("roundledger.verify.export_ledger.SEGMENT_BYTES", 4000),
     ):
         root = Path(directory)
-        asyncio.run(write_fixture(root))
+        asyncio.run(write_run(root))
         content_bytes = sum(path.stat().st_size for path in root.rglob("*") if path.is_file())
-        assert content_bytes <= MAX_CONTENT_BYTES, f"{content_bytes=}"
         archive_path.parent.mkdir(exist_ok=True)
-        with tarfile.open(archive_path, "w:gz") as archive:
+        with tarfile.open(archive_path, f"w:{archive_path.suffix[1:]}") as archive:
             archive.add(root, ".", filter=remove_ownership)
     print(f"{archive_path}: {archive_path.stat().st_size} bytes, {content_bytes} unpacked")
+    assert archive_path.stat().st_size <= MAX_ARCHIVE_BYTES
 
 
 if __name__ == "__main__":
-    write_archive(RELEASES_DIRECTORY / f"{version('roundledger')}.tar.gz")
+    # xz finds the repetitions between the copies of the three machines.
+    writers = {".tar.gz": write_paused_run, "-interrupted.tar.xz": write_interrupted_run}
+    for suffix, writer in writers.items():
+        if not (path := RELEASES_DIRECTORY / f"{version('roundledger')}{suffix}").exists():
+            write_archive(path, writer)

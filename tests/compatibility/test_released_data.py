@@ -21,7 +21,7 @@ from roundledger.protocol.orders import EndRun
 from roundledger.storage.disk import FileDisk
 from roundledger.storage.settings_files import read_settings
 from tests.cluster.support import ProcessRun
-from tests.compatibility.generate import EQUIVOCATOR, FORGER
+from tests.compatibility.generate import ACCUSED, DISPUTED_ROUND, EQUIVOCATOR, FORGER, VOLUNTEER
 from tests.support.commands import run_json
 
 
@@ -85,7 +85,14 @@ async def resume_run(root, key_option, last_round, invitations):
             await test_run.wait_for_state(lambda state: state.head_round > last_round)
             await submit_orders(owner.directory, [owner.sign_order(EndRun())])
             await test_run.wait_for_state(lambda state: state.is_run_complete)
-        assert set(local_run.observer.state.convictions) == {FORGER, EQUIVOCATOR}
+        state = local_run.observer.state
+        if owner.run.manifest.policy.start_host_count == 4:
+            assert set(state.convictions) == {FORGER, EQUIVOCATOR, ACCUSED}
+            assert state.final_round >= DISPUTED_ROUND + 3
+        else:
+            assert set(state.convictions) == {FORGER, EQUIVOCATOR}
+        assert not state.advisories
+        assert state.participants[VOLUNTEER].credited_round_count == state.final_round
         await asyncio.to_thread(run_json, "export", root / "resumed", "--url", urls[0], *key_option)
 
 
