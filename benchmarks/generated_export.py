@@ -35,11 +35,12 @@ from roundledger.training.program import create_initial_stripe
 from roundledger.training.registry import build_recipe, load_program
 from roundledger.training.warmup import compile_kernels
 from roundledger.training.weights import Weights
-from roundledger.verify.export import SEGMENT_BYTES
 from roundledger.verify.export_directory import ExportDirectory, open_export, sum_update_file
+from roundledger.verify.export_index import write_index
+from roundledger.verify.export_ledger import SEGMENT_BYTES
 from roundledger.verify.jobs import JobContext
 from roundledger.verify.proof_files import CertificateEvidence, write_proof_file
-from roundledger.verify.snapshots import SnapshotFile, scan_export, write_snapshot_index
+from roundledger.verify.snapshots import SnapshotFile, scan_export
 from tests.support.runs import KeyedRun, build_test_run
 
 AUDITOR_COUNT = 7
@@ -164,7 +165,6 @@ class _ExportGenerator:
             if isinstance(item, SnapshotFile):
                 write_file(item.snapshot.get_path(directory), item.data)
                 snapshots.append(item.snapshot)
-        write_snapshot_index(directory, snapshots)
         root = build_contribution_tree(run.run_id, headers).root
         finalization = build_finalization(self.state, final_round, root, unaudited_counts={})
         cosignatures = tuple(
@@ -173,6 +173,7 @@ class _ExportGenerator:
         )
         certificate = Certificate(run.signed_manifest, finalization, cosignatures)
         write_proof_file(directory.certificate_path, CertificateEvidence(certificate))
+        write_index(directory, snapshots)
 
 
 def generate_export(root: Path, host_count: int, round_count: int) -> None:

@@ -4,6 +4,7 @@ import asyncio
 import shutil
 from dataclasses import dataclass
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -11,7 +12,7 @@ from roundledger.harness.behaviors import CorruptOperation, Equivocate
 from roundledger.harness.faulty_program import corrupt_operation
 from roundledger.protocol.history import Offence
 from roundledger.protocol.manifest import AuditPolicy, Coverage
-from roundledger.verify import export as export_module
+from roundledger.verify import export_ledger
 from roundledger.verify.export import export_run
 from tests.client.scenarios import (
     build_decoder_recipe,
@@ -50,6 +51,21 @@ class FinishedRun:
         """Return the result of `query(session, run, *arguments)`."""
         session = self.cluster.create_session("user")
         return self.cluster.loop.run_until_complete(query(session, self.cluster.run, *arguments))
+
+    def query_mirror(self, edit_reply, query, *arguments):
+        """As `query_cluster`, but each reply becomes `edit_reply(endpoint, request, reply)`."""
+
+        async def run_query(session, run):
+            transport = session.transport
+
+            async def call_node(node_name, endpoint, request, *, timeout_ms):
+                reply = await transport.call(node_name, endpoint, request, timeout_ms=timeout_ms)
+                return edit_reply(endpoint, request, reply)
+
+            session.transport = SimpleNamespace(call=call_node)
+            return await query(session, run, *arguments)
+
+        return self.query_cluster(run_query)
 
 
 async def train_with_incidents(cluster):
@@ -118,6 +134,6 @@ def export_copy(finished_run, tmp_path):
 @pytest.fixture
 def split_export(finished_run, tmp_path, monkeypatch):
     """An export whose ledger segments are short enough to have snapshots between them."""
-    monkeypatch.setattr(export_module, "SEGMENT_BYTES", 2000)
+    monkeypatch.setattr(export_ledger, "SEGMENT_BYTES", 2000)
     finished_run.query_cluster(export_run, tmp_path / "split")
     return tmp_path / "split"

@@ -1,3 +1,4 @@
+import os
 import re
 import shutil
 from functools import reduce
@@ -7,19 +8,27 @@ import pytest
 from msgspec.structs import replace
 
 from roundledger.protocol import entries
+from roundledger.protocol.api.reads import GET_CERTIFICATE, READ_ENTRIES
 from roundledger.protocol.api.stripes import GET_UPDATES
 from roundledger.protocol.certificates import Cosignature
 from roundledger.protocol.digests import hash_bytes
 from roundledger.protocol.encoding import decode, encode
-from roundledger.protocol.errors import ConfigurationError, RoundledgerError, VerificationError
+from roundledger.protocol.errors import (
+    ConfigurationError,
+    ForkError,
+    RoundledgerError,
+    VerificationError,
+)
 from roundledger.protocol.history import ChainLink
 from roundledger.protocol.signatures import SigningKey
 from roundledger.verify import export as export_module
+from roundledger.verify import export_ledger
 from roundledger.verify.export import export_run
 from roundledger.verify.export_directory import ExportDirectory, open_export
+from roundledger.verify.export_index import write_index
 from roundledger.verify.proof_files import CertificateEvidence, write_proof_file
 from roundledger.verify.replay import ReexecutionMismatchError, replay_export
-from roundledger.verify.snapshots import write_snapshot_index
+from tests.support.commands import run_command
 from tests.support.runs import build_test_run, derive_key, derive_seed
 from tests.verify.conftest import FAKE_ROUND, LATE_CHEATER, OFFENCES, ROUND_COUNT
 
@@ -101,7 +110,7 @@ def forge_export(keyed_run, root, edit_command=lambda command: command, **finali
             entry = decode(encoded_entry, entries.Entry)
             ledger[index] = encode(replace(entry, command=edit_command(entry.command)))
     directory.write_segment(1, ledger)
-    write_snapshot_index(directory, [])
+    write_index(directory, [])
     link = ChainLink(len(ledger), reduce(entries.extend_chain, ledger, run_id))
     finalization = replace(certificate.finalization, **{"as_of": link, **finalization_fields})
     cosignatures = tuple(
@@ -225,7 +234,7 @@ def test_export_extends_and_repairs_and_downloads_nothing_twice(
 
     monkeypatch.setattr(finished_run.cluster.network, "observe_call", record_download)
     monkeypatch.setattr(export_module, "UPDATES_RANGE_BYTES", 1000)
-    monkeypatch.setattr(export_module, "SEGMENT_BYTES", 100)
+    monkeypatch.setattr(export_ledger, "SEGMENT_BYTES", 100)
     finished_run.query_cluster(export_run, root)
     assert downloads == {(2, 0), (3, 1)}
     assert not leftover_path.exists()
@@ -266,3 +275,72 @@ def test_export_keeps_no_wrong_bytes_from_an_aggregator(finished_run, tmp_path, 
         with pytest.raises(VerificationError, match="no aggregator sent the committed updates"):
             finished_run.query_cluster(export_through_faulty_links)
         assert not list_files(tmp_path / "updates")
+
+
+def read_files(root):
+    return {path: path.read_bytes() for path in list_files(root)}
+
+
+def test_repeated_export_only_hashes_the_files(finished_run, export_copy, monkeypatch):
+    endpoints = set()
+
+    def record_call(endpoint, request, reply):
+        endpoints.add(endpoint)
+        return reply
+
+    monkeypatch.delattr(export_module, "scan_export")
+    finished_run.query_mirror(record_call, export_run, export_copy)
+    assert endpoints == {GET_CERTIFICATE}
+
+
+def change_loss(command):
+    is_loss = isinstance(command, entries.RecordLoss)
+    return replace(command, loss_micronats=1) if is_loss else command
+
+
+@pytest.mark.parametrize("name", ["early_export", "export"])
+def test_export_from_a_fork_changes_nothing(finished_run, tmp_path, name):
+    root = shutil.copytree(getattr(finished_run, name), tmp_path / "export")
+    forge_export(finished_run.cluster.keyed_run, root, change_loss)
+    expected_files = read_files(root)
+    with pytest.raises(ForkError, match="fork"):
+        finished_run.query_cluster(export_run, root)
+    assert read_files(root) == expected_files
+
+
+def test_export_replaces_entries_that_no_certificate_covers(finished_run, tmp_path):
+    root = shutil.copytree(finished_run.early_export, tmp_path / "export")
+    directory = open_export(root, None)
+    directory.write_segment(directory.read_certificate().finalization.as_of.log_index + 1, [b""])
+    finished_run.query_cluster(export_run, root)
+    assert replay_export(root) == replay_export(finished_run.export)
+
+
+def test_export_stores_no_entry_that_contradicts_the_certificate(finished_run, tmp_path):
+    def erase_entries(endpoint, request, reply):
+        is_ledger = endpoint is READ_ENTRIES
+        return replace(reply, entries=(b"",) * len(reply.entries)) if is_ledger else reply
+
+    with pytest.raises(VerificationError, match="do not lead to its certificate"):
+        finished_run.query_mirror(erase_entries, export_run, tmp_path)
+    assert [path.name for path in list_files(tmp_path)] == ["manifest.bin"]
+
+
+def test_older_certificate_does_not_hide_an_advisory(finished_run, export_copy):
+    assert run_command("replay", export_copy).returncode == 3
+    result = run_command("replay", finished_run.early_export)
+    assert result.returncode == 0 and "Not checked: advisories" in result.stdout
+    shutil.copy(finished_run.early_export / "certificate.proof", export_copy)
+    with pytest.raises(VerificationError, match="stored ledger has a later advisory"):
+        replay_export(export_copy)
+
+
+def test_fifo_in_an_export_is_refused(split_export):
+    for path in {path.parent / path.name[:3]: path for path in list_files(split_export)}.values():
+        original = path.read_bytes()
+        path.unlink()
+        os.mkfifo(path)
+        with pytest.raises(VerificationError, match=f"{re.escape(str(path))} is not a regular"):
+            replay_export(split_export)
+        path.unlink()
+        path.write_bytes(original)

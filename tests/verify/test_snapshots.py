@@ -5,14 +5,14 @@ import pytest
 from roundledger.ledger.state import decode_state
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.errors import RoundledgerError, VerificationError
+from roundledger.verify import replay
 from roundledger.verify.export import export_run
 from roundledger.verify.export_directory import open_export
+from roundledger.verify.export_index import read_snapshot_index, write_index
 from roundledger.verify.replay import replay_export
 from roundledger.verify.snapshots import (
     Snapshot,
     encode_snapshot,
-    read_snapshot_index,
-    write_snapshot_index,
 )
 
 
@@ -26,7 +26,7 @@ def forge_snapshot(root, edit_state):
     data = encode_snapshot(state)
     snapshots[len(snapshots) // 2] = forged = Snapshot(snapshot.log_index, hash_object(data))
     forged.get_path(directory).write_bytes(data)
-    write_snapshot_index(directory, snapshots)
+    write_index(directory, snapshots)
     return forged.get_path(directory)
 
 
@@ -47,7 +47,7 @@ def test_report_does_not_depend_on_the_snapshots(finished_run, split_export):
     snapshots = read_snapshot_index(directory)
     assert len(snapshots) >= 3
     for subset in (snapshots, snapshots[::2], []):
-        write_snapshot_index(directory, subset)
+        write_index(directory, subset)
         assert replay_export(split_export, thread_count=3) == expected
 
 
@@ -62,7 +62,7 @@ def test_missing_snapshot_or_index_is_named(split_export):
 
 def test_index_in_the_wrong_order_is_refused(split_export):
     directory = open_export(split_export, None)
-    write_snapshot_index(directory, read_snapshot_index(directory)[::-1])
+    write_index(directory, read_snapshot_index(directory)[::-1])
     with pytest.raises(VerificationError, match="produce another state"):
         replay_export(split_export)
 
@@ -92,7 +92,7 @@ def test_snapshots_beyond_the_certificate_are_ignored(finished_run, split_export
     directory = open_export(split_export, None)
     log_index = directory.read_certificate().finalization.as_of.log_index
     snapshots = [*read_snapshot_index(directory), Snapshot(log_index, bytes(32))]
-    write_snapshot_index(directory, snapshots)
+    write_index(directory, snapshots)
     assert replay_export(split_export) == replay_export(finished_run.export)
 
 
@@ -102,3 +102,20 @@ def test_snapshot_does_not_depend_on_the_order_of_a_set(finished_run):
     first.active_hosts, second.active_hosts = {0, 8}, {8, 0}
     assert list(first.active_hosts) != list(second.active_hosts)
     assert encode_snapshot(first) == encode_snapshot(second)
+
+
+def test_large_false_snapshot_is_never_decoded(split_export, monkeypatch):
+    def add_keys(state):
+        state.enrolled_keys |= {index.to_bytes(32): None for index in range(30_000)}
+
+    path, read_paths, read_state = forge_snapshot(split_export, add_keys), [], Snapshot.read_state
+
+    def record_read(snapshot, directory):
+        read_paths.append(snapshot.get_path(directory))
+        return read_state(snapshot, directory)
+
+    monkeypatch.setattr(replay, "MAX_UNCONFIRMED_SNAPSHOT_BYTES", 1000)
+    monkeypatch.setattr(Snapshot, "read_state", record_read)
+    with pytest.raises(VerificationError, match="another state"):
+        replay_export(split_export, thread_count=8)
+    assert read_paths and path not in read_paths

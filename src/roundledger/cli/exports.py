@@ -15,7 +15,7 @@ from roundledger.cli.downstream import (
     show_progress,
 )
 from roundledger.cli.options import JsonOption, parse_owner_key
-from roundledger.cli.output import print_report
+from roundledger.cli.output import ExitStatus, print_report
 from roundledger.network.runtime import count_usable_cores
 
 if TYPE_CHECKING:
@@ -56,7 +56,10 @@ def replay_directory(
     ] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Check an export's ledger and derive every final checkpoint from it. Needs no server."""
+    """Check an export's ledger and derive every final checkpoint from it. Needs no server.
+
+    The exit status is 1 on any mismatch, and 3 if the ledger is valid but has an advisory.
+    """
     from roundledger.verify.replay import replay_export
 
     with show_progress("Replaying rounds") as report_progress:
@@ -72,7 +75,10 @@ def replay_directory(
         lines.append("Not checked: that each contribution is correct (pass --reexecute).")
     if owner_key is None:
         lines.append(f"Not checked: that {report.owner_key.hex()} is the owner (pass --owner-key).")
+    lines.append("Not checked: advisories logged after the export (repeat `roundledger export`).")
     print_report(vars(report), *lines, as_json=as_json)
+    if report.advisories:
+        raise typer.Exit(ExitStatus.ADVISORY)
 
 
 def _format_report(report: ReplayReport) -> list[str]:

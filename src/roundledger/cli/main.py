@@ -7,10 +7,11 @@ import importlib
 import io
 import sys
 
-from roundledger.protocol.errors import RoundledgerError
+from roundledger.cli.output import ExitStatus, print_error
+from roundledger.protocol.errors import ForkError, RoundledgerError
 
 _DESCRIPTION = "Auditable, replayable and undoable training rounds on untrusted volunteer machines."
-_USAGE_EXIT_STATUS = 2
+_DOWNSTREAM_SECTION = "Use and check its checkpoints"
 
 # Each command names a function or a Typer application as `MODULE:NAME` in this package.
 _SECTIONS = {
@@ -37,7 +38,7 @@ _SECTIONS = {
         "submit": ("orders:submit_order_file", "Submit orders that were signed offline."),
         "loadtest": ("loadtest:run_loadtest", "Rehearse a run under load and faults."),
     },
-    "Use and check its checkpoints": {
+    _DOWNSTREAM_SECTION: {
         "fetch": ("checkpoints:download_checkpoint", "Download the latest final checkpoint."),
         "generate": ("checkpoints:sample_text", "Sample text from a checkpoint."),
         "verify": ("proofs:check_file", "Check a checkpoint or a proof file offline."),
@@ -60,7 +61,6 @@ def _format_help() -> str:
 def _run_command(name: str, arguments: list[str]) -> None:
     import typer
 
-    from roundledger.cli.output import print_error
     from roundledger.network.runtime import limit_blas_threads, skip_exit_collection
 
     limit_blas_threads()
@@ -79,7 +79,15 @@ def _run_command(name: str, arguments: list[str]) -> None:
         app(arguments, prog_name=f"roundledger {name}", help_option_names=["-h", "--help"])
     except (RoundledgerError, OSError) as error:
         print_error(error, as_json="--json" in arguments)
-        sys.exit(1)
+        sys.exit(_choose_exit_status(name, error))
+
+
+def _choose_exit_status(command_name: str, error: Exception) -> ExitStatus:
+    from roundledger.protocol.replies import UnavailableError
+
+    if isinstance(error, UnavailableError) and command_name in _SECTIONS[_DOWNSTREAM_SECTION]:
+        return ExitStatus.UNAVAILABLE
+    return ExitStatus.FORK if isinstance(error, ForkError) else ExitStatus.FAILURE
 
 
 def main() -> None:
@@ -98,4 +106,4 @@ def main() -> None:
         matches = get_close_matches(name.lower(), COMMANDS, n=1)
         hint = f"did you mean {matches[0]}?" if matches else "see `roundledger --help`"
         print(f"error: there is no command {name!r}; {hint}", file=sys.stderr)
-        sys.exit(_USAGE_EXIT_STATUS)
+        sys.exit(ExitStatus.USAGE)

@@ -3,6 +3,16 @@
 import json
 import sys
 from collections.abc import Callable
+from enum import IntEnum
+
+
+class ExitStatus(IntEnum):
+    FAILURE = 1
+    USAGE = 2
+    # The remaining ones apply to the commands that download or check a run's results.
+    ADVISORY = 3
+    FORK = 4
+    UNAVAILABLE = 5
 
 
 def escape_text(text: str) -> str:

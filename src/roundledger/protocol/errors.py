@@ -15,3 +15,7 @@ class VerificationError(RoundledgerError):
 
 class DecodingError(VerificationError):
     """Bytes are not the canonical encoding of the expected type."""
+
+
+class ForkError(VerificationError):
+    """The replicas of one run signed two statements that no single ledger gives."""

@@ -5,10 +5,11 @@ from dataclasses import dataclass
 
 from roundledger.protocol.certificates import Certificate, Finalization, InclusionProof
 from roundledger.protocol.contributions import hash_header
-from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.errors import ForkError, VerificationError
 from roundledger.protocol.manifest import Run, compute_majority, verify_manifest
 from roundledger.protocol.merkle import verify_merkle_proof
 from roundledger.protocol.orders import Order, ReplaceReplicaKey
+from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.signatures import PublicKey, Signed, parse_public_key, verify_signature
 
 
@@ -63,6 +64,31 @@ def verify_certificate(certificate: Certificate, owner_key: PublicKey | str) -> 
             f"the certificate has {len(signer_keys)} cosignatures and needs {majority}"
         )
     return VerifiedCertificate(run, certificate)
+
+
+def check_succession(held: Finalization, current: Finalization) -> None:
+    """Raise unless one ledger can state `held` and then `current`, of the same or a later round."""
+    if held.round_number == current.round_number and (
+        (held.checkpoint, held.contribution_root) != (current.checkpoint, current.contribution_root)
+    ):
+        raise ForkError(f"the replicas certified two checkpoints of round {held.round_number}")
+    held_index, current_index = held.as_of.log_index, current.as_of.log_index
+    if current_index < held_index:
+        raise UnavailableError(
+            f"the server's certificate is as of log_index={current_index}, "
+            f"which is older than the local one at log_index={held_index}"
+        )
+    if missing := [item for item in held.advisories if item not in current.advisories]:
+        raise ForkError(
+            "the server's ledger is a fork: its later certificate lacks the advisory for round "
+            f"{missing[0].slot.round_number}"
+        )
+    if (
+        (current_index == held_index and current.as_of != held.as_of)
+        or current.round_number < held.round_number
+        or current.key_replacements[: len(held.key_replacements)] != held.key_replacements
+    ):
+        raise ForkError(f"the server's ledger is a fork: it differs up to log_index={held_index}")
 
 
 def verify_inclusion_proof(

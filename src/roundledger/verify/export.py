@@ -2,12 +2,11 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
 from roundledger.client.lineage import Lineage
-from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
 from roundledger.concurrency import run_concurrently
@@ -19,12 +18,11 @@ from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.replies import Position
-from roundledger.protocol.versions import FormatVersionError
 from roundledger.storage.local_files import replace_file, write_file
 from roundledger.training.dataset import PartialDataset
 from roundledger.training.layout import get_update_bytes
 from roundledger.training.registry import load_program
-from roundledger.verify.certificates import VerifiedCertificate
+from roundledger.verify.certificates import VerifiedCertificate, check_succession
 from roundledger.verify.downloads import fetch_verified_certificate
 from roundledger.verify.export_directory import (
     MANIFEST_NAME,
@@ -32,15 +30,15 @@ from roundledger.verify.export_directory import (
     open_export,
     sum_update_file,
 )
+from roundledger.verify.export_index import hash_content, read_index, write_index
+from roundledger.verify.export_ledger import download_ledger, suppress_damage
 from roundledger.verify.ledger_scan import BasePath, find_base_path
 from roundledger.verify.proof_files import CertificateEvidence, write_proof_file
 from roundledger.verify.reporting import ProgressCallback, ignore_progress
-from roundledger.verify.snapshots import Snapshot, SnapshotFile, scan_export, write_snapshot_index
+from roundledger.verify.snapshots import Snapshot, SnapshotFile, scan_export
 
 MAX_PARALLEL_FILES = 8
 UPDATES_RANGE_BYTES = 4 * 1024 * 1024
-# A ledger segment ends with the entry that reaches this size. A snapshot can follow each segment.
-SEGMENT_BYTES = 128 * 1024
 
 # What reading a missing or damaged file of the export raises.
 _FILE_ERRORS = (ConfigurationError, VerificationError)
@@ -56,14 +54,24 @@ async def export_run(
     """Export up to the latest final round, and return its certificate. Progress counts rounds."""
     root = Path(root)
     directory = await asyncio.to_thread(_prepare_directory, root, run)
-    with _suppress_damage():
+    held, index = None, None
+    with suppress_damage():
+        held = directory.read_certificate()
         # A replica that lags must not replace an earlier export's certificate with an older one.
-        as_of = directory.read_certificate().finalization.as_of
-        session.observe_position(Position(epoch=0, log_index=as_of.log_index))
+        session.observe_position(Position(epoch=0, log_index=held.finalization.as_of.log_index))
+        index = read_index(directory)
     certificate = await fetch_verified_certificate(session, run)
-    await _download_ledger(session, directory, certificate.finalization.as_of.log_index)
+    intact_round = 0
+    if held:
+        check_succession(held.finalization, certificate.finalization)
+        if index and index.content_digest == await asyncio.to_thread(hash_content, directory):
+            if held.finalization == certificate.finalization:
+                return held
+            intact_round = held.finalization.round_number
+    held_link = held.finalization.as_of if held else None
+    await download_ledger(session, directory, held_link, certificate.finalization.as_of)
 
-    exporter = _Exporter(session, directory)
+    exporter = _Exporter(session, directory, intact_round)
     jobs = exporter.iterate_jobs(certificate, report_progress)
 
     async def run_jobs() -> None:
@@ -71,21 +79,10 @@ async def export_run(
             await job()
 
     await run_concurrently(run_jobs() for _ in range(MAX_PARALLEL_FILES))
-    await asyncio.to_thread(write_snapshot_index, directory, exporter.snapshots)
     evidence = CertificateEvidence(certificate.certificate)
     await asyncio.to_thread(write_proof_file, directory.certificate_path, evidence)
+    await asyncio.to_thread(write_index, directory, exporter.snapshots)
     return certificate
-
-
-@contextmanager
-def _suppress_damage() -> Iterator[None]:
-    """Ignore a missing or damaged file, which is downloaded again, but not another release's."""
-    try:
-        yield
-    except FormatVersionError:
-        raise
-    except _FILE_ERRORS:
-        pass
 
 
 def _prepare_directory(root: Path, run: Run) -> ExportDirectory:
@@ -103,22 +100,6 @@ def _prepare_directory(root: Path, run: Run) -> ExportDirectory:
     return directory
 
 
-async def _download_ledger(session: Session, directory: ExportDirectory, last_index: int) -> None:
-    """Continue after the last segment of the stored, undamaged prefix."""
-    first_index = 1
-    with _suppress_damage():
-        while first_index <= last_index:
-            first_index += len(await asyncio.to_thread(directory.read_segment, first_index))
-    entries: list[bytes] = []
-    byte_count = 0
-    async for entry in Reader(session).follow_entries(first_index, last_index):
-        entries.append(entry)
-        byte_count += len(entry)
-        if byte_count >= SEGMENT_BYTES or first_index + len(entries) > last_index:
-            await asyncio.to_thread(directory.write_segment, first_index, entries)
-            first_index, entries, byte_count = first_index + len(entries), [], 0
-
-
 async def _ensure_file(
     path: Path, read_verified: Callable[[], object], fetch_data: Callable[[], Awaitable[Buffer]]
 ) -> None:
@@ -129,7 +110,9 @@ async def _ensure_file(
 
 
 class _Exporter:
-    def __init__(self, session: Session, directory: ExportDirectory) -> None:
+    def __init__(self, session: Session, directory: ExportDirectory, intact_round: int) -> None:
+        # The updates up to this round are unchanged since an earlier export verified them.
+        self._intact_round = intact_round
         self.snapshots: list[Snapshot] = []
         self._delta_digests: set[Digest] = set()
         self._session = session
@@ -160,8 +143,9 @@ class _Exporter:
                 case Commit() if state.head_commit:
                     lineage.add_commit(state.head_commit)
                 case Finalize() if state.final_commit:
-                    for index in stripe_indexes:
-                        yield partial(self._ensure_updates, state.final_commit, index)
+                    if state.final_round > self._intact_round:
+                        for index in stripe_indexes:
+                            yield partial(self._ensure_updates, state.final_commit, index)
                     report_progress(state.final_round, finalization.round_number)
                 case RecordVerdict(verdict) if verdict.reexecution and reads_weights:
                     slot = verdict.header.body.slot

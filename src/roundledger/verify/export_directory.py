@@ -27,13 +27,14 @@ from roundledger.training.dataset import WholeDataset, verify_text
 from roundledger.training.layout import get_delta_bytes, get_update_bytes, get_weights_bytes
 from roundledger.verify.certificates import VerifiedCertificate, verify_certificate
 from roundledger.verify.proof_files import CERTIFICATE_NAME, CertificateEvidence, read_proof_file
-from roundledger.verify.reporting import label_errors
+from roundledger.verify.reporting import label_errors, require_regular_file
 
 MANIFEST_NAME = "manifest.bin"
 # Updates are read, hashed, validated and summed in batches that stay in the cache.
 UPDATE_BATCH_BYTES = 512 * 1024
 # Each batch passes over all totals once, which dominates if those do not fit in the cache.
 LARGE_STRIPE_BATCH_COUNT = 16
+MAX_SEGMENT_ENTRIES = 2**17
 
 
 class _ManifestFile(Record, frozen=True):
@@ -41,7 +42,7 @@ class _ManifestFile(Record, frozen=True):
 
 
 class _LedgerSegment(Record, frozen=True):
-    entries: Annotated[Sequence[bytes], msgspec.Meta(min_length=1)]
+    entries: Annotated[Sequence[bytes], msgspec.Meta(min_length=1, max_length=MAX_SEGMENT_ENTRIES)]
 
 
 def sum_update_file(
@@ -56,7 +57,7 @@ def sum_update_file(
     is_large = stripe_sum.totals.nbytes > UPDATE_BATCH_BYTES
     batch_count = max(LARGE_STRIPE_BATCH_COUNT if is_large else 1, UPDATE_BATCH_BYTES // size)
     buffer = memoryview(bytearray(min(update_count, batch_count) * size))
-    with label_errors(path), path.open("rb") as file:
+    with label_errors(path), require_regular_file(path).open("rb") as file:
         if (file_bytes := path.stat().st_size) != update_count * size:
             raise VerificationError(f"it has {file_bytes} bytes, expected {update_count * size}")
         while byte_count := file.readinto(buffer):
@@ -70,7 +71,7 @@ def sum_update_file(
 
 def read_object(path: Path, digest: Digest, byte_count: int) -> bytes:
     with label_errors(path):
-        data = read_file(path, byte_count)
+        data = read_file(require_regular_file(path), byte_count)
         if hash_object(data) != digest:
             raise VerificationError(f"the content does not match digest {digest.hex()}")
     return data
@@ -93,8 +94,12 @@ class ExportDirectory:
     def snapshots_path(self) -> Path:
         return self.root / "snapshots"
 
-    def _get_segment_path(self, first_index: int) -> Path:
-        return self.root / "ledger" / f"{first_index:012}.bin"
+    @property
+    def ledger_path(self) -> Path:
+        return self.root / "ledger"
+
+    def get_segment_path(self, first_index: int) -> Path:
+        return self.ledger_path / f"{first_index:012}.bin"
 
     def get_updates_path(self, round_number: int, stripe_index: int) -> Path:
         return self.root / "updates" / f"{round_number:08}-{stripe_index:04}.bin"
@@ -110,10 +115,10 @@ class ExportDirectory:
         write_record_file(self.root / MANIFEST_NAME, "export", record)
 
     def write_segment(self, first_index: int, entries: Sequence[bytes]) -> None:
-        write_record_file(self._get_segment_path(first_index), "ledger", _LedgerSegment(entries))
+        write_record_file(self.get_segment_path(first_index), "ledger", _LedgerSegment(entries))
 
     def read_segment(self, first_index: int) -> Sequence[bytes]:
-        path = self._get_segment_path(first_index)
+        path = require_regular_file(self.get_segment_path(first_index))
         return read_record_file(path, "ledger", _LedgerSegment).entries
 
     def read_certificate(self) -> VerifiedCertificate:
@@ -122,7 +127,7 @@ class ExportDirectory:
                 raise VerificationError(
                     "it is missing, so the export is incomplete; repeat `roundledger export`"
                 )
-            evidence = read_proof_file(self.certificate_path)
+            evidence = read_proof_file(require_regular_file(self.certificate_path))
             if (
                 not isinstance(evidence, CertificateEvidence)
                 or evidence.certificate.manifest != self.run.signed_manifest
@@ -133,7 +138,9 @@ class ExportDirectory:
     def read_dataset(self) -> WholeDataset:
         spec = self.run.manifest.recipe.dataset
         with label_errors(self.dataset_path):
-            return verify_text(spec, read_file(self.dataset_path, spec.byte_count))
+            return verify_text(
+                spec, read_file(require_regular_file(self.dataset_path), spec.byte_count)
+            )
 
     def read_delta(self, stripe_index: int, digest: Digest) -> bytes:
         byte_count = get_delta_bytes(self.run.manifest.recipe, stripe_index)
@@ -163,7 +170,7 @@ class ExportDirectory:
     def verify_chain_end(self, chain_digest: Digest, as_of: ChainLink) -> None:
         if chain_digest != as_of.chain_digest:
             raise VerificationError(
-                f"{self.root / 'ledger'}: the hash chain does not end at the certified digest "
+                f"{self.ledger_path}: the hash chain does not end at the certified digest "
                 f"{as_of.chain_digest.hex()} at log_index={as_of.log_index}"
             )
 
@@ -172,6 +179,6 @@ def open_export(root: Path, owner_key: PublicKey | None) -> ExportDirectory:
     """With `owner_key` None, the manifest is verified against the key that it names itself."""
     path = root / MANIFEST_NAME
     with label_errors(path):
-        manifest = read_record_file(path, "export", _ManifestFile).manifest
+        manifest = read_record_file(require_regular_file(path), "export", _ManifestFile).manifest
         run = verify_manifest(manifest, owner_key or manifest.body.owner_key)
     return ExportDirectory(root, run)

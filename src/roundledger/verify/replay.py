@@ -33,13 +33,17 @@ from roundledger.protocol.history import (
 from roundledger.protocol.signatures import PublicKey, parse_public_key
 from roundledger.verify import spans
 from roundledger.verify.export_directory import ExportDirectory, open_export
+from roundledger.verify.export_index import read_snapshot_index
 from roundledger.verify.job_runner import JobRunner, choose_process_count
 from roundledger.verify.jobs import AuditedHeader, JobContext, Mismatch
-from roundledger.verify.ledger_scan import find_base_path
+from roundledger.verify.ledger_scan import find_base_path, scan_ledger
 from roundledger.verify.recomputation import Recomputation
 from roundledger.verify.reporting import ProgressCallback, ignore_progress, label_errors
-from roundledger.verify.snapshots import read_snapshot_index
 from roundledger.verify.task_window import TaskWindow
+
+# A false snapshot can take 15 times its size in memory. Above this size, and twice that of the
+# largest true one, a snapshot is decoded only after the span before it has produced the same bytes.
+MAX_UNCONFIRMED_SNAPSHOT_BYTES = 4 * 1024 * 1024
 
 
 class ReexecutionMismatchError(VerificationError):
@@ -108,7 +112,7 @@ def replay_export(
         replay.verify_finalization(state)
     if replay.recomputation.mismatches:
         raise ReexecutionMismatchError(replay.recomputation.mismatches)
-    return ReplayReport(
+    report = ReplayReport(
         run_id=state.run_id,
         owner_key=state.manifest.owner_key,
         final_rounds=state.final_round,
@@ -118,6 +122,26 @@ def replay_export(
         advisories=tuple(state.advisories),
         checked_counts={"entries": state.log_index, **replay.counts},
     )
+    _check_uncertified_entries(directory, state)
+    return report
+
+
+def _check_uncertified_entries(directory: ExportDirectory, state: LedgerState) -> None:
+    """Advance `state` beyond the certificate. An older certificate must not hide an advisory."""
+    certified_index, certificate_link = state.log_index, state.certificate_link
+    next_path = directory.get_segment_path(certified_index + 1)
+    paths = directory.ledger_path.glob(f"{'[0-9]' * len(next_path.stem)}.bin")
+    first_index = int(max(path for path in paths if path <= next_path).stem)
+    while directory.get_segment_path(first_index).exists():
+        segment = directory.read_segment(first_index)
+        deque(scan_ledger(state, segment[state.log_index + 1 - first_index :]), maxlen=0)
+        first_index += len(segment)
+        if state.certificate_link != certificate_link:
+            raise VerificationError(
+                f"{directory.certificate_path} is as of log_index={certified_index}, but the "
+                "stored ledger has a later advisory, conviction or order at "
+                f"log_index={state.certificate_link.log_index}; repeat `roundledger export`"
+            )
 
 
 @contextmanager
@@ -135,7 +159,13 @@ def _submit_spans(
 ) -> Iterator[tuple[spans.SpanJob, Future[spans.SpanResult]]]:
     """Yield `jobs` in order, each when the next `lookahead_count` are submitted too."""
     submitted: deque[tuple[spans.SpanJob, Future[spans.SpanResult]]] = deque()
+    max_bytes = MAX_UNCONFIRMED_SNAPSHOT_BYTES
     for job in jobs:
+        path = job.start.get_path(runner.context.directory) if job.start else None
+        if path and path.exists() and (byte_count := path.stat().st_size) > max_bytes:
+            while submitted:
+                yield submitted.popleft()
+            max_bytes = 2 * byte_count
         submitted.append((job, window.submit_task(runner.run_job, job, spans.SpanResult)))
         if len(submitted) > lookahead_count:
             yield submitted.popleft()

@@ -23,3 +23,10 @@ def label_errors(source: Path | str) -> Iterator[None]:
         raise VerificationError(f"{source}: {error.strerror or error}") from error
     except VerificationError as error:
         raise VerificationError(f"{source}: {error}") from error
+
+
+def require_regular_file(path: Path) -> Path:
+    """Return `path`. An unpacked archive can hold a FIFO or a device, whose reads may never end."""
+    if path.exists() and not path.is_file():
+        raise VerificationError(f"{path} is not a regular file")
+    return path

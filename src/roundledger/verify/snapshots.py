@@ -15,7 +15,6 @@ from roundledger.protocol.digests import Digest, hash_object
 from roundledger.protocol.encoding import Positive, Record, encode
 from roundledger.protocol.entries import Accept
 from roundledger.protocol.history import ChainLink
-from roundledger.storage.local_files import read_record_file, write_record_file
 from roundledger.training.layout import get_update_bytes
 from roundledger.verify.export_directory import ExportDirectory, read_object
 from roundledger.verify.ledger_scan import ScannedEntry, scan_ledger
@@ -25,7 +24,6 @@ StructT = TypeVar("StructT", bound=Struct)
 MAX_SNAPSHOT_BYTES = 1024**3
 # All snapshots together take about the size of the ledger, plus this fraction of the updates.
 UPDATE_BYTES_DIVISOR = 256
-INDEX_NAME = "index.bin"
 
 
 class Snapshot(Record, frozen=True):
@@ -39,10 +37,6 @@ class Snapshot(Record, frozen=True):
 
     def read_state(self, directory: ExportDirectory) -> LedgerState:
         return decode_state(read_object(self.get_path(directory), self.digest, MAX_SNAPSHOT_BYTES))
-
-
-class _SnapshotIndex(Record, frozen=True):
-    snapshots: list[Snapshot]
 
 
 @dataclass(frozen=True)
@@ -63,20 +57,6 @@ def _sort_sets(value: StructT) -> StructT:
     return structs.replace(
         value, **{name: sorted(item) for name, item in fields if isinstance(item, set)}
     )
-
-
-def read_snapshot_index(directory: ExportDirectory) -> list[Snapshot]:
-    path = directory.snapshots_path / INDEX_NAME
-    return read_record_file(path, "snapshots", _SnapshotIndex).snapshots
-
-
-def write_snapshot_index(directory: ExportDirectory, snapshots: list[Snapshot]) -> None:
-    """Also delete every other snapshot: a repaired ledger can have other segment boundaries."""
-    index_path = directory.snapshots_path / INDEX_NAME
-    write_record_file(index_path, "snapshots", _SnapshotIndex(snapshots))
-    retained_paths = {index_path, *(snapshot.get_path(directory) for snapshot in snapshots)}
-    for path in set(directory.snapshots_path.glob("*.bin")) - retained_paths:
-        path.unlink()
 
 
 def scan_export(
