@@ -269,8 +269,9 @@ class Cluster:
         await wait_until(lambda: len(round_.contributions) == len(hosts))
 
     def _count_votes(self, stripe_index, seal_index):
-        results = (report.seal_result for report in self.replica.list_stripe_reports(stripe_index))
-        return Counter(item.result for item in results if item and item.seal_index == seal_index)
+        reports = self.replica.list_stripe_reports(stripe_index)
+        results = (item for report in reports for item in report.seal_results)
+        return Counter(item.result for item in results if item.seal_index == seal_index)
 
     async def close_round(self, vote_count=None):
         """Seal the round if it is open, and commit it when enough members have reported."""
@@ -353,5 +354,6 @@ class Cluster:
             await self.check_updates(index, round_number)
 
     async def _reexecute_stripe(self, request):
-        payload = self.payloads[request.header.body.update_digest][request.stripe_index]
-        return nodes.ReexecuteReply(self.state.position, payload)
+        payloads, index = self.payloads[request.header.body.update_digest], request.stripe_index
+        proof = MerkleTree(list(map(hash_object, payloads))).build_proof(index)
+        return nodes.ReexecuteReply(self.state.position, payloads[index], proof.siblings)

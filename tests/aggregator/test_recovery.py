@@ -203,12 +203,12 @@ async def test_a_result_that_differs_from_the_commit_is_rebuilt(monkeypatch):
     await cluster.fill_round()
     cluster.replica.seal_round()
     await asyncio.sleep(1)
-    expected = cluster.replica.reports[1].stripes[0].seal_result
+    [expected] = cluster.replica.reports[1].stripes[0].seal_results
     with monkeypatch.context() as patch:
         patch.setattr(StripeSum, "add_payloads", lambda *_: None)
         cluster.start_node(0)
         await asyncio.sleep(1)
-    assert cluster.replica.reports[0].stripes[0].seal_result not in (None, expected)
+    assert cluster.replica.reports[0].stripes[0].seal_results not in ((), (expected,))
     cluster.replica.commit_round((expected.result,))
     await cluster.check_all_rounds(0)
     assert cluster.get_metric(0, "result_mismatches_total") == 1

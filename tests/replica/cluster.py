@@ -54,16 +54,16 @@ class ScriptedAggregator:
 
     async def send_report(self):
         state = self.follower.state
-        current, seal_result = state.current_round, None
+        current, seal_results = state.current_round, ()
         if current and current.is_sealed:
-            seal_result = nodes.SealResult(current.seal_index, compute_stripe_result(current))
+            seal_results = (nodes.SealResult(current.seal_index, compute_stripe_result(current)),)
         held = tuple(round_.seal_index for round_ in state.rounds.values() if round_.commit)
         headers = tuple(
             header
             for header in self._durable_headers
             if header.body.slot.round_number > state.head_round
         )
-        stripe = nodes.StripeReport(0, headers, seal_result, held if self.holds_bytes else ())
+        stripe = nodes.StripeReport(0, headers, seal_results, held if self.holds_bytes else ())
         report = nodes.AggregatorReport(
             self.index, (stripe,), self.has_disk_space, self.follower.leadership_id
         )

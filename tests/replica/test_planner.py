@@ -36,12 +36,14 @@ class ScriptedLeader:
         self.now_ms = 1_000_000
 
     def add_reports(self, indexes=(0, 1), headers=(), result=None, held=(), **fields):
-        seal_result = None
+        seal_results = ()
         if result is not None:
             digests = [bytes([result]) * 32] * 4
             seal_index = self.script.state.current_round.seal_index
-            seal_result = SealResult(fields.pop("seal_index", seal_index), StripeResult(*digests))
-        stripes = (StripeReport(0, tuple(headers), seal_result, tuple(held)),)
+            seal_results = (
+                SealResult(fields.pop("seal_index", seal_index), StripeResult(*digests)),
+            )
+        stripes = (StripeReport(0, tuple(headers), seal_results, tuple(held)),)
         for index in indexes:
             report = replace(AggregatorReport(index, stripes, True, TERM), **fields)
             self.planner.add_report(report, self.now_ms)

@@ -32,6 +32,12 @@ class LruCache(Generic[KeyT, ValueT]):
             del self._values[next(iter(self._values))]
         return value
 
+    def discard(self, key: KeyT) -> None:
+        self._values.pop(key, None)
+
+    def list_keys(self) -> list[KeyT]:
+        return list(self._values)
+
     def list_values(self) -> list[ValueT]:
         return list(self._values.values())
 

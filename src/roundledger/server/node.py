@@ -20,6 +20,8 @@ class NodeContext:
     disk: Disk
     random: Random
     problems: ProblemRegistry = field(default_factory=ProblemRegistry)
+    # Equal for the nodes whose disks share their free space. Empty if no other node does.
+    file_system_id: str = ""
 
 
 class Node(Protocol):

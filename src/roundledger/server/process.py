@@ -61,8 +61,11 @@ def run_node(
     configure_logging(config.node_name)
     with lock_directory(data_directory):
         _claim_data_directory(data_directory, run, config.node_name)
+        file_system_id = f"{socket.gethostname()}:{data_directory.stat().st_dev}"
         try:
-            uvloop.run(_serve_node(directory, config, run, FileDisk(data_directory)))
+            uvloop.run(
+                _serve_node(directory, config, run, FileDisk(data_directory), file_system_id)
+            )
         except ConfigurationError:
             raise
         except Exception as error:
@@ -134,7 +137,7 @@ def _build_http_server(node: Node, context: NodeContext, config: NodeConfig) -> 
 
 
 async def _serve_node(
-    directory: NodeDirectory, config: NodeConfig, run: Run, disk: FileDisk
+    directory: NodeDirectory, config: NodeConfig, run: Run, disk: FileDisk, file_system_id: str
 ) -> None:
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(THREAD_COUNT))
     addresses = config.addresses
@@ -149,7 +152,9 @@ async def _serve_node(
         caller_context, peer_context = contexts.client, contexts.server
     transport = PeerTransport(addresses.peers, identity, peer_settings, caller_context)
     urls = {name: tls.normalize_url(url) for name, url in addresses.urls.items()}
-    context = NodeContext(run, config.index, urls, transport, disk, SystemRandom())
+    context = NodeContext(
+        run, config.index, urls, transport, disk, SystemRandom(), file_system_id=file_system_id
+    )
     node = build_node(directory, config, context)
     bind_health_endpoints(node, context, config.node_name)
     http_server = _build_http_server(node, context, config)

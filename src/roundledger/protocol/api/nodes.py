@@ -18,10 +18,17 @@ class StripeReport(Message, frozen=True):
     stripe_index: Unsigned
     # Verified headers whose payload for this stripe is durable on a write quorum.
     durable_headers: tuple[SignedHeader, ...]
-    # Present while a sealed round awaits its commit and this aggregator can rebuild the result.
-    seal_result: SealResult | None
+    # Of the sealed rounds that await their commits, as far as this aggregator can rebuild them.
+    seal_results: tuple[SealResult, ...]
     # The committed, non-final seals whose bytes are all on this aggregator's disk.
     held_seal_indexes: tuple[Unsigned, ...]
+
+
+class DiskReservation(Message, frozen=True):
+    # What finalizing and archiving the non-final rounds still has to write.
+    fixed_bytes: Unsigned = 0
+    # What one more round adds.
+    round_bytes: Unsigned = 0
 
 
 class AggregatorReport(Message, frozen=True):
@@ -32,6 +39,9 @@ class AggregatorReport(Message, frozen=True):
     has_disk_space: bool
     # The leadership that, with this report, has been sent every durable header still unaccepted.
     leadership_id: Unsigned
+    # Equal for aggregators that share their free space. Empty if it is not shared.
+    file_system_id: str = ""
+    reservation: DiskReservation = DiskReservation()
 
 
 class ReportReply(Reply, frozen=True):
@@ -40,6 +50,10 @@ class ReportReply(Reply, frozen=True):
     leader_name: str
     # When this changes, the leader has lost earlier reports, and durable headers must be resent.
     leadership_id: Unsigned
+    # The total of the other aggregators on the sender's file system.
+    neighbor_reservation: DiskReservation = DiskReservation()
+    # The stripes whose members have all reported on a seal, without a majority for any result.
+    split_stripes: tuple[Unsigned, ...] = ()
 
 
 class ProposeRequest(Message, frozen=True):
@@ -82,6 +96,8 @@ class ReexecuteRequest(Message, frozen=True):
 
 class ReexecuteReply(Reply, frozen=True):
     payload: bytes
+    # Those of its Merkle proof under the update digest.
+    siblings: tuple[Digest, ...]
 
 
 REPORT_STRIPES = Endpoint(

@@ -104,7 +104,9 @@ class GroupMember:
             and stripe.holds_updates(round_)
         )
         seal_result = self.deriver.get_seal_result()
-        return StripeReport(stripe.index, durable_headers, seal_result, held_seal_indexes)
+        return StripeReport(
+            stripe.index, durable_headers, (seal_result,) if seal_result else (), held_seal_indexes
+        )
 
     def collect_metrics(self) -> dict[str, int]:
         return {

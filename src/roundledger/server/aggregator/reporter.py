@@ -72,7 +72,7 @@ class Reporter:
             ]
             unreported += entries
             stripes.append(member.build_report(tuple(entry.header for entry in entries)))
-        holdings = [(stripe.seal_result, stripe.held_seal_indexes) for stripe in stripes]
+        holdings = [(stripe.seal_results, stripe.held_seal_indexes) for stripe in stripes]
         status = report_key, self.has_disk_space(), holdings
         now_ms = get_monotonic_ms()
         if not unreported and status == self._reported_status and now_ms < self._next_report_ms:

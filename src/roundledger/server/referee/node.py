@@ -20,11 +20,12 @@ from roundledger.protocol.api.nodes import REEXECUTE_STRIPE, ReexecuteReply, Ree
 from roundledger.protocol.api.participation import AuditTask
 from roundledger.protocol.audits import SlotResult, get_claimed_result
 from roundledger.protocol.contributions import Slot, hash_header
-from roundledger.protocol.digests import Digest
+from roundledger.protocol.digests import Digest, hash_object
 from roundledger.protocol.entries import RecordLoss, RecordVerdict
 from roundledger.protocol.errors import RoundledgerError
 from roundledger.protocol.evidence import Verdict
 from roundledger.protocol.manifest import MILLION
+from roundledger.protocol.merkle import MerkleTree
 from roundledger.protocol.replies import InvalidRequestError
 from roundledger.protocol.rpc import NodeRole, Service
 from roundledger.server.follower import LedgerFollower
@@ -171,7 +172,9 @@ class Referee:
             await self._propose_verdict(Verdict(request.header, (), result))
             raise InvalidRequestError(f"executor {header.executor_index} signed a false header")
         payload = execution.stripe_payloads[request.stripe_index]
-        return ReexecuteReply(self._follower.state.position, payload)
+        tree = MerkleTree(list(map(hash_object, execution.stripe_payloads)))
+        siblings = tree.build_proof(request.stripe_index).siblings
+        return ReexecuteReply(self._follower.state.position, payload, siblings)
 
     async def _compute_result(self, slot: Slot, stripe_weights: tuple[Digest, ...]) -> SlotResult:
         execution = await self._evaluator.execute_slot(slot, stripe_weights)

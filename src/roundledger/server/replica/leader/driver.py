@@ -99,7 +99,13 @@ class Leader:
         planner.add_report(report, get_monotonic_ms())
         self._has_input.set()
         position = self._applier.state.position
-        return nodes.ReportReply(position, self._cluster.node_name, planner.leadership_id)
+        return nodes.ReportReply(
+            position,
+            self._cluster.node_name,
+            planner.leadership_id,
+            planner.reports.sum_neighbor_reservations(report),
+            planner.reports.list_split_stripes(report),
+        )
 
     async def report_liveness(self, report: LivenessReport) -> LeaderView:
         planner = await self._wait_for_planner()

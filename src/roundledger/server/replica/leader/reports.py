@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Callable
 from typing import NamedTuple
 
-from roundledger.protocol.api.nodes import AggregatorReport, SealResult
+from roundledger.protocol.api.nodes import AggregatorReport, DiskReservation
 from roundledger.protocol.api.reads import Blocker
 from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.manifest import Manifest, compute_majority
@@ -13,7 +13,8 @@ from roundledger.protocol.rpc import NodeRole
 
 class _Confirmation(NamedTuple):
     expiry_ms: int
-    seal_result: SealResult | None
+    # By seal index.
+    results: dict[int, StripeResult]
     held_seal_indexes: tuple[int, ...]
     has_disk_space: bool
 
@@ -24,17 +25,20 @@ class GroupReports:
         self._timeout_ms = timeout_ms
         # By stripe index, then by aggregator index.
         self._confirmations: list[dict[int, _Confirmation]] = [{} for _ in self._groups]
+        # By aggregator index. They do not expire: one that returns needs its space to catch up.
+        self._reservations: dict[int, tuple[str, DiskReservation]] = {}
 
     def add_report(self, report: AggregatorReport, now_ms: int) -> bool:
         """Replace the aggregator's earlier report. Return whether it holds other seals now."""
         has_changed = False
+        self._reservations[report.aggregator_index] = report.file_system_id, report.reservation
         for stripe in report.stripes:
             confirmations = self._confirmations[stripe.stripe_index]
             previous = confirmations.get(report.aggregator_index)
             has_changed |= not previous or previous.held_seal_indexes != stripe.held_seal_indexes
             confirmations[report.aggregator_index] = _Confirmation(
                 now_ms + self._timeout_ms,
-                stripe.seal_result,
+                {item.seal_index: item.result for item in stripe.seal_results},
                 stripe.held_seal_indexes,
                 report.has_disk_space,
             )
@@ -71,16 +75,41 @@ class GroupReports:
     def find_results(self, seal_index: int) -> tuple[StripeResult, ...] | None:
         """Return the results, if a majority of each group agrees on one."""
         results = []
-        for group, confirmations in zip(self._groups, self._confirmations, strict=True):
-            votes = Counter(
-                item.seal_result.result
-                for item in confirmations.values()
-                if item.seal_result and item.seal_result.seal_index == seal_index
-            )
+        for stripe_index, group in enumerate(self._groups):
+            votes = self._count_votes(stripe_index, seal_index)
             if max(votes.values(), default=0) < compute_majority(len(group)):
                 return None
             results.append(max(votes, key=votes.__getitem__))
         return tuple(results)
+
+    def sum_neighbor_reservations(self, report: AggregatorReport) -> DiskReservation:
+        neighbors = [
+            reservation
+            for index, (name, reservation) in self._reservations.items()
+            if name and name == report.file_system_id and index != report.aggregator_index
+        ]
+        return DiskReservation(
+            sum(item.fixed_bytes for item in neighbors), sum(item.round_bytes for item in neighbors)
+        )
+
+    def list_split_stripes(self, report: AggregatorReport) -> tuple[int, ...]:
+        """Return those of the sender's stripes that cannot commit unless a member recomputes."""
+
+        def is_split(stripe_index: int, seal_index: int) -> bool:
+            votes = self._count_votes(stripe_index, seal_index)
+            majority = compute_majority(len(self._groups[stripe_index]))
+            member_count = len(self._confirmations[stripe_index])
+            return max(votes.values(), default=0) < majority <= member_count == votes.total()
+
+        return tuple(
+            stripe.stripe_index
+            for stripe in report.stripes
+            if any(is_split(stripe.stripe_index, item.seal_index) for item in stripe.seal_results)
+        )
+
+    def _count_votes(self, stripe_index: int, seal_index: int) -> Counter[StripeResult]:
+        members = self._confirmations[stripe_index].values()
+        return Counter(item.results[seal_index] for item in members if seal_index in item.results)
 
     def _find_blocker(
         self, code: str, description: str, is_confirmed: Callable[[_Confirmation], bool]
