@@ -9,7 +9,6 @@ import pytest
 from roundledger.client.auditor import NondeterminismError
 from roundledger.client.context import ParticipantContext, ParticipantSettings
 from roundledger.client.events import AuditPassed, ChallengeOpened, HeaderSigned, SlotStarted
-from roundledger.client.executor import ComputePool, Priority
 from roundledger.harness.behaviors import CorruptOperation, PassFakes, Straggle
 from roundledger.harness.behaviors.base import Behavior, ExecutorWrapper
 from roundledger.protocol.audits import AuditReason
@@ -22,7 +21,6 @@ from tests.client.scenarios import (
     start_auditors,
     wait_for_completion,
 )
-from tests.simulation.loop import SimulatedLoop
 
 
 def list_event_times(cluster, event_type, participant_index):
@@ -193,19 +191,3 @@ def test_auditor_with_a_transient_fault_stops_instead_of_challenging():
 
     with pytest.raises(NondeterminismError, match="round 1, host 0"):
         cluster.loop.run(run_scenario())
-
-
-def test_compute_pool_serves_slots_first_at_its_duty_cycle():
-    loop = SimulatedLoop()
-    process = loop.create_process("volunteer")
-    process.thread_delay_ms = (100, 100)
-    pool = ComputePool(thread_count=1, duty_cycle=0.25)
-
-    async def run_computations():
-        priorities = [Priority.AUDIT, Priority.AUDIT, Priority.SLOT, Priority.SLOT]
-        tasks = [asyncio.create_task(pool.run_computation(item, loop.time)) for item in priorities]
-        await asyncio.sleep(0.01)
-        tasks.pop(2).cancel()
-        return await asyncio.gather(*tasks)
-
-    assert loop.run(process.create_task(run_computations())) == pytest.approx([0.1, 0.9, 0.5], 0.01)

@@ -115,9 +115,9 @@ def test_two_volunteers_audit_each_other(tmp_path):
             options = ("--state-directory", tmp_path / f"state-{index}", "--json")
             join = (log_path, "join", format_invitation(invitation), *options)
             if index == 0:  # No round opens before the second host enrolls.
-                with start_command(*join) as host:
-                    wait_for_line(host, "Add --audit")
-            volunteers.append(stack.enter_context(start_command(*join, "--audit")))
+                with start_command(*join, "--no-audit") as host:
+                    wait_for_line(host, "With --no-audit")
+            volunteers.append(stack.enter_context(start_command(*join)))
         for report in map(read_report, volunteers):
             assert (report["outcome"], report["credited_rounds"]) == ("run_complete", LAST_ROUND)
             assert report["passed_audits"] >= 1

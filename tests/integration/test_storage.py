@@ -15,8 +15,8 @@ from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
 from msgspec.structs import replace
 
+from roundledger.client.compute import ComputeEngine
 from roundledger.client.context import RunResources
-from roundledger.client.executor import ComputePool
 from roundledger.client.session import Session
 from roundledger.harness.cluster import LocalCluster, reserve_port
 from roundledger.harness.loadtest.node_faults import NodeFaults
@@ -145,7 +145,7 @@ async def run_volunteers(owner, transport):
         ScriptedParticipant(
             ParticipantSpec(invitation),
             RunResources(owner.run, transport.node_urls),
-            ComputePool(),
+            ComputeEngine(),
             transport,
             Random(index),
             on_event=lambda _: None,

@@ -3,8 +3,10 @@
 import asyncio
 from functools import partial
 
-from roundledger.client.context import RunResources
+from roundledger.client.compute import ComputeEngine
+from roundledger.client.context import ParticipantContext, ParticipantSettings, RunResources
 from roundledger.client.responder import DisputeResponder
+from roundledger.client.runner import ProgramRunner
 from roundledger.client.transfers import Downloader
 from roundledger.protocol.api import participation
 from roundledger.protocol.audits import Challenge
@@ -45,16 +47,19 @@ class ManualAuditor:
         return task
 
     def start_responding(self, task):
-        responder = DisputeResponder(
-            self.cluster.run,
-            self.session.transport,
-            self.resources.referee_names,
+        engine = ComputeEngine()
+        context = ParticipantContext(
+            self.resources,
+            ParticipantSettings(),
             self.index,
             self.cluster.keyed_run.get_participant_key(self.index),
-            self.program,
-            self.load_inputs,
+            self.session,
+            Downloader(self.session, self.cluster.run.manifest),
+            engine,
+            ProgramRunner(self.program, engine),
+            lambda event: None,
         )
-        self.response = asyncio.create_task(responder.respond(task))
+        self.response = asyncio.create_task(DisputeResponder(context, task).run())
 
 
 async def fetch_task(cluster, round_number, host_index):

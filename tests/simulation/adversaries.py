@@ -3,8 +3,8 @@
 import asyncio
 from contextlib import suppress
 
-from roundledger.client.executor import ProgramExecutor
 from roundledger.client.host import build_header
+from roundledger.client.runner import ProgramRunner
 from roundledger.harness.behaviors.base import ExecutorWrapper, RoundRangeBehavior
 from roundledger.harness.faulty_program import corrupt_operation
 from roundledger.protocol.api.stripes import UPLOAD_STRIPE, StripeUpload
@@ -29,7 +29,7 @@ class _EquivocatingExecutor(ExecutorWrapper):
         self.behavior = behavior
         self.run = context.resources.run
         program = corrupt_operation(context.resources.program, step_index=0, operation_index=0)
-        self.faulty = ProgramExecutor(program, context.pool)
+        self.faulty = ProgramRunner(program, context.pool)
 
     async def execute_slot(self, slot, weights, dataset):
         if self.behavior.includes_round(slot.round_number):

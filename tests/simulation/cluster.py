@@ -16,8 +16,8 @@ loop.run(run_scenario())
 from collections import namedtuple
 from random import Random
 
+from roundledger.client.compute import ComputeEngine
 from roundledger.client.context import ParticipantSettings, RunResources
-from roundledger.client.executor import ComputePool
 from roundledger.client.invitation import Invitation
 from roundledger.client.reader import Reader
 from roundledger.client.session import Session
@@ -142,7 +142,7 @@ class SimulatedCluster:
         participant = self.participants[index] = ScriptedParticipant(
             ParticipantSpec(invitation, tuple(behaviors), settings or ParticipantSettings()),
             RunResources(self.run, self.node_names),
-            ComputePool(),
+            ComputeEngine(),
             self.network.create_transport(name),
             self.create_random(),
             lambda event: self.events.append(RecordedEvent(self.loop.time(), index, event)),

@@ -4,7 +4,7 @@ from roundledger.protocol.encoding import encode
 from roundledger.protocol.recipe import CodecName, CodecSpec
 from roundledger.training.codecs import create_codec
 from roundledger.training.dataset import PartialDataset
-from roundledger.training.execution import StepTrace, execute_contribution
+from roundledger.training.execution import execute_contribution, trace_step
 from roundledger.training.registry import build_recipe, load_program
 from roundledger.training.trace import execute_operation
 from roundledger.training.weights import Weights
@@ -34,7 +34,7 @@ def test_full_size_contribution_needs_only_digests_and_small_witnesses():
     last_step = program.step_count - 1
 
     execution = execute_contribution(*inputs)
-    trace = StepTrace(*inputs, last_step)
+    trace = trace_step(*inputs, last_step)
     witness = trace.build_witness(63)
 
     assert not program.reads_weights

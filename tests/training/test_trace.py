@@ -10,7 +10,7 @@ from roundledger.protocol.encoding import decode_canonical, encode
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.merkle import compute_merkle_root
 from roundledger.training.dataset import PartialDataset, WholeDataset, count_chunks
-from roundledger.training.execution import StepTrace, execute_contribution
+from roundledger.training.execution import execute_contribution, trace_step
 from roundledger.training.graph import Operation, Step, ValueType
 from roundledger.training.trace import StateEntry, execute_operation, hash_state
 from tests.training.program_fixtures import create_task
@@ -29,7 +29,7 @@ def task(request):
 def find_operation(task, name):
     """Return the arguments of `execute_operation`, after the slot, for an operation of step 0."""
     names = [operation.name for operation in task.program.graph.steps[0].operations]
-    index, trace = names.index(name), StepTrace(*task, 0)
+    index, trace = names.index(name), trace_step(*task, 0)
     return 0, index, trace.state_digests[index], trace.build_witness(index)
 
 
@@ -37,7 +37,7 @@ def test_witnesses_chain_from_base_digest_to_update_digest(task):
     execution = execute_contribution(*task)
     points = [task.slot.base_digest]
     for step_index in range(task.program.step_count):
-        trace, digests = StepTrace(*task, step_index), points[-1:]
+        trace, digests = trace_step(*task, step_index), points[-1:]
         for index in range(task.program.count_operations(step_index)):
             witness = trace.build_witness(index)
             witness = decode_canonical(encode(witness), type(witness))
@@ -52,10 +52,10 @@ def test_witnesses_chain_from_base_digest_to_update_digest(task):
 
 def test_fault_at_any_operation_diverges_exactly_there(task):
     for step_index in range(task.program.step_count):
-        honest = StepTrace(*task, step_index).state_digests
+        honest = trace_step(*task, step_index).state_digests
         for index in range(task.program.count_operations(step_index)):
             faulty_task = task._replace(program=corrupt_operation(task.program, step_index, index))
-            faulty = StepTrace(*faulty_task, step_index).state_digests
+            faulty = trace_step(*faulty_task, step_index).state_digests
 
             assert faulty[: index + 1] == honest[: index + 1]
             assert faulty[index + 1] != honest[index + 1]

@@ -41,10 +41,12 @@ class ParticipantRunner:
         token: str,
         state_directory: Path | None,
         limits: volunteer.ResourceLimits,
+        device: str,
         *,
         is_host: bool,
-        is_auditor: bool,
+        is_auditor: bool | None,
     ) -> None:
+        """With `is_auditor` None, the participant audits if its invite has that role."""
         self._invitation = invitation = parse_invitation(token)
         if is_host and not invitation.invite.body.is_host:
             raise ConfigurationError("the invite has no host role; use `roundledger audit` with it")
@@ -57,7 +59,8 @@ class ParticipantRunner:
         )
         self._limits = limits
         self._is_host = is_host
-        self._is_auditor = is_auditor
+        self._device = device
+        self._is_auditor = invitation.invite.body.is_auditor if is_auditor is None else is_auditor
 
     def perform_duties(self, max_audits_per_round: float | None, *, as_json: bool) -> None:
         """Work until SIGINT, SIGTERM, a conviction or the end of the run."""
@@ -96,7 +99,12 @@ class ParticipantRunner:
         for signal_number in (signal.SIGINT, signal.SIGTERM):
             asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
         async with volunteer.join_run(
-            invitation, directory, settings=settings, limits=self._limits, on_event=view.show_event
+            invitation,
+            directory,
+            settings=settings,
+            limits=self._limits,
+            device=self._device,
+            on_event=view.show_event,
         ) as participant:
             view.show_start(participant.manifest, volunteer.get_key_path(directory, invitation))
             if invitation.invite.body.is_auditor and not settings.is_auditor:
@@ -105,7 +113,7 @@ class ParticipantRunner:
 
     async def _run_audit(self, round_number: int, host_index: int) -> bool:
         async with volunteer.join_run(
-            self._invitation, self._directory, limits=self._limits
+            self._invitation, self._directory, limits=self._limits, device=self._device
         ) as participant:
             await participant.enroll()
             is_correct = await participant.audit_contribution(round_number, host_index)

@@ -56,8 +56,7 @@ class ParticipantView:
 
     def show_unused_auditor_role(self) -> None:
         self._print_line(
-            "The invite has the auditor role too. Add --audit to use it: "
-            "no round becomes final while all auditors are absent.",
+            "With --no-audit, other volunteers audit in your stead, and rounds may slow down.",
             "yellow",
         )
 
@@ -86,6 +85,10 @@ class ParticipantView:
                 self._print_line(f"{self._format_slot(header.slot)}: challenged", "yellow")
             case events.DisputeJoined(header):
                 self._print_line(f"{self._format_slot(header.slot)}: answering the referee")
+            case events.DisputeLeft(header, reason):
+                self._print_line(
+                    f"{self._format_slot(header.slot)}: left the dispute: {reason}", "red"
+                )
             case events.RequestFailed(message):
                 self._show_failure(message)
         self._status.update(

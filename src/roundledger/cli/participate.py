@@ -27,16 +27,25 @@ DownloadLimit = Annotated[float | None, typer.Option(min=0.001, help="Download l
 CacheLimit = Annotated[
     int | None, typer.Option(min=1, help="Memory for versions of the weights. Default: 1024 MiB.")
 ]
+Device = Annotated[
+    str, typer.Option(help="Where to compute: cpu, cuda, cuda:1, or auto for the best present.")
+]
 AuditLimit = Annotated[float | None, typer.Option(help="Limit on audits per round length.")]
 
 
 def join_run(
     invite: Invite,
     audit: Annotated[
-        bool, typer.Option("--audit", help="Audit others whenever your own update is done.")
-    ] = False,
+        bool | None,
+        typer.Option(
+            "--audit/--no-audit",
+            help="Audit others whenever your own update is done. Default: if the invite allows it.",
+            show_default=False,
+        ),
+    ] = None,
     state_directory: StateDirectory = None,
     cpu_cores: CpuCores = DEFAULT_CPU_CORES,
+    device: Device = "auto",
     upload_mbit: UploadLimit = None,
     download_mbit: DownloadLimit = None,
     cache_mib: CacheLimit = None,
@@ -47,7 +56,9 @@ def join_run(
     from roundledger.cli.participant_runner import ParticipantRunner, build_limits
 
     limits = build_limits(cpu_cores, upload_mbit, download_mbit, cache_mib)
-    runner = ParticipantRunner(invite, state_directory, limits, is_host=True, is_auditor=audit)
+    runner = ParticipantRunner(
+        invite, state_directory, limits, device, is_host=True, is_auditor=audit
+    )
     runner.perform_duties(max_audits_per_round, as_json=as_json)
 
 
@@ -60,6 +71,7 @@ def audit_run(
     host_index: Annotated[int | None, typer.Option("--host", min=0, help="See --round.")] = None,
     state_directory: StateDirectory = None,
     cpu_cores: CpuCores = DEFAULT_CPU_CORES,
+    device: Device = "auto",
     upload_mbit: UploadLimit = None,
     download_mbit: DownloadLimit = None,
     cache_mib: CacheLimit = None,
@@ -72,7 +84,9 @@ def audit_run(
     if (round_number is None) != (host_index is None):
         raise ConfigurationError("--round and --host must be given together")
     limits = build_limits(cpu_cores, upload_mbit, download_mbit, cache_mib)
-    runner = ParticipantRunner(invite, state_directory, limits, is_host=False, is_auditor=True)
+    runner = ParticipantRunner(
+        invite, state_directory, limits, device, is_host=False, is_auditor=True
+    )
     if round_number is None or host_index is None:
         runner.perform_duties(max_audits_per_round, as_json=as_json)
     else:

@@ -46,17 +46,18 @@ async def audit_header(
 ) -> Execution | None:
     """Return the execution if it matches the header. Otherwise open a challenge."""
     header = signed_header.body
-    execution = await context.executor.reexecute_header(header, *inputs)
+    execution = await context.runner.reexecute_header(header, *inputs)
     result = execution.compute_result(context.run.run_id, header.slot)
     if result == get_claimed_result(header):
         return execution
     # A false challenge convicts its signer, so rule out a transient fault of this machine.
-    if await context.executor.reexecute_header(header, *inputs) != execution:
+    if await context.runner.reexecute_header(header, *inputs) != execution:
         raise NondeterminismError(
             f"two executions of round {header.slot.round_number}, host {header.slot.host_index} "
             "gave different results; check this machine's hardware before it takes part again"
         )
     challenge = context.sign_statement(Challenge(context.participant_index, signed_header, result))
+    context.challenge_results[header] = result
     await context.session.call_replica(SUBMIT_CHALLENGE, ChallengeRequest(challenge))
     context.emit_event(ChallengeOpened(header))
     return None

@@ -1,30 +1,41 @@
 """The settings and resources that a participant's duties have in common."""
 
 import asyncio
-from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from collections.abc import Awaitable, Callable, Iterable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from typing import TypeVar
 
 from msgspec import Struct
 
-from roundledger.client.events import ParticipantEvent
-from roundledger.client.executor import Executor
+from roundledger.client.compute import ComputeEngine
+from roundledger.client.events import ParticipantEvent, RequestFailed
 from roundledger.client.lineage import Version
-from roundledger.client.session import Session
+from roundledger.client.runner import SlotRunner
+from roundledger.client.session import MAX_BACKOFF_MS, MIN_BACKOFF_MS, Session
 from roundledger.client.transfers import Downloader
 from roundledger.client.weights_cache import WeightsCache
 from roundledger.protocol.api.participation import MAX_AUDIT_CAPACITY
-from roundledger.protocol.contributions import Slot
+from roundledger.protocol.audits import SlotResult
+from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.manifest import Run
+from roundledger.protocol.replies import RequestError
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import Signed, SigningKey, StatementT
 from roundledger.training.aggregation import hash_weights
 from roundledger.training.dataset import Dataset, PartialDataset
+from roundledger.training.execution import CorruptInputError, ExecutionFailedError
 from roundledger.training.jit import view_read_only
 from roundledger.training.program import create_initial_stripe
 from roundledger.training.registry import load_program
 from roundledger.training.weights import Weights
+
+T = TypeVar("T")
+
+# An execution that raised will probably raise again, and each attempt occupies the device.
+FAILURE_BACKOFF_ROUND_FRACTION = 1 / 4
 
 
 class ParticipantSettings(Struct, frozen=True, forbid_unknown_fields=True):
@@ -53,12 +64,16 @@ class RunResources:
     """Verified data of one run. The participants of one event loop may share it."""
 
     def __init__(
-        self, run: Run, node_names: Iterable[str], weights_cache: WeightsCache | None = None
+        self,
+        run: Run,
+        node_names: Iterable[str],
+        weights_cache: WeightsCache | None = None,
+        device: str = "cpu",
     ) -> None:
         recipe = run.manifest.recipe
         self.run = run
         self.referee_names = NodeRole.REFEREE.select_names(node_names)
-        self.program = load_program(recipe)
+        self.program = load_program(recipe, device)
         self.dataset = PartialDataset(recipe.dataset)
         self.weights_cache = weights_cache or WeightsCache(recipe)
 
@@ -70,10 +85,23 @@ class RunResources:
             version = Version(0, initial.compute_weights_digest())
             self.weights_cache.add_stripe(stripe_index, version, view_read_only(values))
 
+    @contextmanager
+    def discard_corrupt_inputs(self) -> Iterator[None]:
+        """If an execution in the block finds its inputs damaged, make the next one reload them."""
+        try:
+            yield
+        except CorruptInputError as error:
+            if error.stripe_index is None:
+                self.dataset = PartialDataset(self.dataset.spec)
+            else:
+                self.weights_cache.discard_stripe(error.stripe_index)
+            raise
+
     async def load_dataset(self, downloader: Downloader, slot: Slot) -> Dataset:
+        dataset = self.dataset
         byte_ranges = self.program.get_data_ranges(slot.round_number, slot.host_index)
-        await downloader.fill_dataset(self.dataset, byte_ranges)
-        return self.dataset
+        await downloader.fill_dataset(dataset, byte_ranges)
+        return dataset
 
     async def load_inputs(
         self, downloader: Downloader, slot: Slot, stripe_weights: tuple[Digest, ...]
@@ -95,8 +123,11 @@ class ParticipantContext:
     signing_key: SigningKey
     session: Session
     downloader: Downloader
-    executor: Executor
+    engine: ComputeEngine
+    runner: SlotRunner
     emit_event: Callable[[ParticipantEvent], None]
+    # The results in this participant's challenges, until their disputes start.
+    challenge_results: dict[Header, SlotResult] = field(default_factory=dict)
 
     @property
     def run(self) -> Run:
@@ -104,6 +135,23 @@ class ParticipantContext:
 
     def sign_statement(self, statement: StatementT) -> Signed[StatementT]:
         return self.signing_key.sign(self.run.run_id, statement)
+
+    async def retry_computation(self, attempt: Callable[[], Awaitable[T]]) -> T:
+        """Repeat `attempt`, which loads inputs and computes, until it succeeds or is cancelled.
+
+        An aggregator may be repairing a missing object, and memory may become available.
+        """
+        backoff_ms: float = MIN_BACKOFF_MS
+        while True:
+            try:
+                with self.resources.discard_corrupt_inputs():
+                    return await attempt()
+            except (RequestError, VerificationError, ExecutionFailedError) as error:
+                self.emit_event(RequestFailed(str(error)))
+                if isinstance(error, ExecutionFailedError):
+                    backoff_ms = self.run.manifest.policy.round_ms * FAILURE_BACKOFF_ROUND_FRACTION
+            await asyncio.sleep(backoff_ms * self.session.random.uniform(0.5, 1.5) / 1000)
+            backoff_ms = min(2 * backoff_ms, MAX_BACKOFF_MS)
 
     async def load_dataset(self, slot: Slot) -> Dataset:
         return await self.resources.load_dataset(self.downloader, slot)

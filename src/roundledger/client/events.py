@@ -73,6 +73,13 @@ class DisputeJoined(Event, frozen=True):
     header: Header
 
 
+class DisputeLeft(Event, frozen=True):
+    """The participant has no trace to defend. That counts as silence, and the referee decides."""
+
+    header: Header
+    reason: str
+
+
 class RequestFailed(Event, frozen=True):
     """A request failed, and the participant carries on."""
 
@@ -89,5 +96,6 @@ ParticipantEvent = (
     | AuditPassed
     | ChallengeOpened
     | DisputeJoined
+    | DisputeLeft
     | RequestFailed
 )

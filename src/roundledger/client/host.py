@@ -2,6 +2,7 @@
 
 import asyncio
 from dataclasses import dataclass
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -14,16 +15,13 @@ from roundledger.client.events import (
     SlotStarted,
     WeightsLoaded,
 )
-from roundledger.client.session import MAX_BACKOFF_MS, MIN_BACKOFF_MS
 from roundledger.client.uploads import Upload
 from roundledger.concurrency import TaskScope, get_monotonic_ms
 from roundledger.protocol.api.participation import Duties
 from roundledger.protocol.api.stripes import ContributionStatus
 from roundledger.protocol.contributions import Header, Slot, compute_trace_commitment
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import Assignment, RequestError, RoundClosedError, StaleBaseError
-from roundledger.training.dataset import Dataset
 from roundledger.training.execution import Execution
 from roundledger.training.weights import Weights
 
@@ -129,25 +127,21 @@ class Host:
         self._computing_count += 1
         self.idle_event.clear()
         try:
-            weights, dataset = await self._load_inputs(job)
-            return await self._context.executor.execute_slot(job.slot, weights, dataset)
+            return await self._context.retry_computation(partial(self._attempt_slot, job))
         finally:
             self._computing_count -= 1
             if not self._computing_count:
                 self.idle_event.set()
 
-    async def _load_inputs(self, job: _Job) -> tuple[Weights, Dataset]:
-        """Retry until the job is cancelled: an aggregator may be repairing the missing object."""
-        context, backoff_ms = self._context, MIN_BACKOFF_MS
-        while True:
-            try:
-                weights = await self._load_weights(job)
-                context.emit_event(WeightsLoaded(job.slot))
-                return weights, await context.load_dataset(job.slot)
-            except (RequestError, VerificationError) as error:
-                context.emit_event(RequestFailed(str(error)))
-            await asyncio.sleep(backoff_ms * context.session.random.uniform(0.5, 1.5) / 1000)
-            backoff_ms = min(2 * backoff_ms, MAX_BACKOFF_MS)
+    async def _attempt_slot(self, job: _Job) -> Execution:
+        context = self._context
+        weights = await self._load_weights(job)
+        context.emit_event(WeightsLoaded(job.slot))
+        dataset = await context.load_dataset(job.slot)
+        execution = await context.runner.execute_slot(job.slot, weights, dataset)
+        if error := execution.declared_error:
+            context.emit_event(RequestFailed(f"the update is zero: the program declared {error}"))
+        return execution
 
     async def _load_weights(self, job: _Job) -> Weights:
         context = self._context

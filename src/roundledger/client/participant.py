@@ -10,6 +10,7 @@ from enum import StrEnum
 from random import Random
 
 from roundledger.client.auditor import Auditor, audit_contribution
+from roundledger.client.compute import ComputeEngine
 from roundledger.client.context import ParticipantContext, ParticipantSettings, RunResources
 from roundledger.client.events import (
     DisputeJoined,
@@ -18,10 +19,10 @@ from roundledger.client.events import (
     ProgressChanged,
     RequestFailed,
 )
-from roundledger.client.executor import Executor
 from roundledger.client.host import Host
 from roundledger.client.polling import DutyPoller
 from roundledger.client.responder import DisputeResponder
+from roundledger.client.runner import SlotRunner
 from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
 from roundledger.concurrency import TaskScope
@@ -50,7 +51,7 @@ class Departure(StrEnum):
 
 
 class Participant:
-    """It reaches the network only through `transport` and computes only through `executor`."""
+    """It reaches the network only through `transport` and computes only on `engine`."""
 
     def __init__(
         self,
@@ -60,7 +61,8 @@ class Participant:
         settings: ParticipantSettings,
         *,
         transport: Transport,
-        executor: Executor,
+        engine: ComputeEngine,
+        runner: SlotRunner,
         random: Random,
         on_event: Callable[[ParticipantEvent], None],
     ) -> None:
@@ -77,7 +79,7 @@ class Participant:
         session.on_retry = self._report_failure
         downloader = Downloader(session, manifest)
         self._context = ParticipantContext(
-            resources, settings, index, signing_key, session, downloader, executor, on_event
+            resources, settings, index, signing_key, session, downloader, engine, runner, on_event
         )
         self.manifest = manifest
         self._enrollment = enrollment
@@ -148,16 +150,7 @@ class Participant:
             header = dispute.header.body
             task = obsolete_tasks.pop(header, None)
             if task is None:
-                responder = DisputeResponder(
-                    context.run,
-                    context.session.transport,
-                    context.resources.referee_names,
-                    context.participant_index,
-                    context.signing_key,
-                    context.executor.get_dispute_program(header),
-                    context.load_inputs,
-                )
-                task = scope.create_task(responder.respond(dispute))
+                task = scope.create_task(DisputeResponder(context, dispute).run())
                 context.emit_event(DisputeJoined(header))
             self._dispute_tasks[header] = task
         for task in obsolete_tasks.values():

@@ -2,10 +2,15 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable
+from functools import partial
+from typing import TypeVar
 
-from roundledger.dispute.party import Party
+from roundledger.client.compute import ComputeJob, Purpose
+from roundledger.client.context import ParticipantContext
+from roundledger.client.events import DisputeLeft
+from roundledger.concurrency import run_concurrently
+from roundledger.dispute.party import Party, WithdrawalError
 from roundledger.protocol.api.disputes import (
     GET_QUESTION,
     SUBMIT_MOVE,
@@ -15,80 +20,91 @@ from roundledger.protocol.api.disputes import (
     QuestionRead,
 )
 from roundledger.protocol.api.participation import DisputeTask
-from roundledger.protocol.contributions import Slot, hash_header
-from roundledger.protocol.digests import Digest
+from roundledger.protocol.contributions import hash_header
 from roundledger.protocol.errors import RoundledgerError
-from roundledger.protocol.manifest import Run
-from roundledger.protocol.rpc import Transport
-from roundledger.protocol.signatures import SigningKey
-from roundledger.training.dataset import Dataset
-from roundledger.training.program import Program
-from roundledger.training.weights import Weights
+from roundledger.training.execution import Computation, CorruptInputError
 
 MIN_POLL_TIMEOUT_MS = 1_000
 MAX_POLL_TIMEOUT_MS = 10_000
 SUBMIT_TIMEOUT_MS = 5_000
 RETRY_INTERVAL_MS = 250
 
-# Maps a slot and the per-stripe digests of its base to all that its execution reads.
-InputLoader = Callable[[Slot, tuple[Digest, ...]], Awaitable[tuple[Weights, Dataset]]]
-_MoveBuilder = Callable[[Question], Awaitable[MoveRequest]]
+T = TypeVar("T")
 
 logger = logging.getLogger(__name__)
 
 
-@dataclass(frozen=True)
 class DisputeResponder:
-    run: Run
-    transport: Transport
-    referee_names: Sequence[str]
-    participant_index: int
-    signing_key: SigningKey
-    program: Program
-    load_inputs: InputLoader
+    """One participant's side of the dispute about one header."""
 
-    async def respond(self, task: DisputeTask) -> None:
+    def __init__(self, context: ParticipantContext, task: DisputeTask) -> None:
+        self._context = context
+        self._task = task
+        self._header = header = task.header.body
+        self._header_digest = hash_header(context.run.run_id, header)
+        self._signed_result = context.challenge_results.pop(header, None)
+        self._party: Party | None = None
+        self._party_lock = asyncio.Lock()
+        # Set once the participant knows whether it can reproduce what it signed.
+        self.recomputed_event = asyncio.Event()
+
+    async def run(self) -> None:
         """Poll every referee until cancelled. The caller cancels when the dispute has closed."""
-        run_id, slot = self.run.run_id, task.header.body.slot
-        header_digest = hash_header(run_id, task.header.body)
-        credential = PartyCredential(self.participant_index, header_digest)
-        party: Party | None = None
-        lock = asyncio.Lock()
+        context = self._context
+        try:
+            await context.retry_computation(partial(self._compute, Party.recompute_slot))
+            self.recomputed_event.set()
+            await run_concurrently(map(self._poll_referee, context.resources.referee_names))
+        except WithdrawalError as error:
+            context.emit_event(DisputeLeft(self._header, str(error)))
+            self.recomputed_event.set()
 
-        async def build_move(question: Question) -> MoveRequest:
-            nonlocal party
-            async with lock:
-                party = party or await self._create_party(slot, task.stripe_weights)
-                answer = await asyncio.to_thread(party.answer_question, question)
-            return MoveRequest(self.signing_key.sign(run_id, credential), question, answer)
+    async def _compute(self, start_computation: Callable[[Party], Computation[T]]) -> T:
+        context, job = self._context, ComputeJob(Purpose.DISPUTE, self._header.slot)
+        async with self._party_lock:
+            self._party = self._party or await self._create_party()
+            try:
+                with context.resources.discard_corrupt_inputs():
+                    return await context.engine.run_computation(job, start_computation(self._party))
+            except CorruptInputError:
+                self._party = None
+                raise
 
-        async with asyncio.TaskGroup() as group:
-            for referee_name in self.referee_names:
-                group.create_task(self._poll_referee(referee_name, header_digest, build_move))
-
-    async def _create_party(self, slot: Slot, stripe_weights: tuple[Digest, ...]) -> Party:
-        inputs = await self.load_inputs(slot, stripe_weights)
+    async def _create_party(self) -> Party:
+        context, slot = self._context, self._header.slot
         return Party(
-            self.run.run_id, self.participant_index, self.signing_key, self.program, slot, *inputs
+            context.run.run_id,
+            context.participant_index,
+            context.signing_key,
+            context.runner.get_dispute_program(self._header),
+            slot,
+            *await context.load_inputs(slot, self._task.stripe_weights),
+            self._signed_result,
         )
 
-    async def _poll_referee(
-        self, referee_name: str, header_digest: Digest, build_move: _MoveBuilder
-    ) -> None:
+    async def _build_move(self, question: Question) -> MoveRequest:
+        answer = await self._compute(lambda party: party.compute_answer(question))
+        credential = PartyCredential(self._context.participant_index, self._header_digest)
+        return MoveRequest(self._context.sign_statement(credential), question, answer)
+
+    async def _poll_referee(self, referee_name: str) -> None:
+        context, transport = self._context, self._context.session.transport
         # A poll that is lost must leave time for the move.
-        timeout_ms = self.run.manifest.policy.move_timeout_ms // 2
+        timeout_ms = context.run.manifest.policy.move_timeout_ms // 2
         timeout_ms = min(max(timeout_ms, MIN_POLL_TIMEOUT_MS), MAX_POLL_TIMEOUT_MS)
-        read = QuestionRead(header_digest, self.participant_index, wait_ms=timeout_ms // 2)
+        read = QuestionRead(self._header_digest, context.participant_index, wait_ms=timeout_ms // 2)
         while True:
             try:
-                reply = await self.transport.call(
+                reply = await transport.call(
                     referee_name, GET_QUESTION, read, timeout_ms=timeout_ms
                 )
                 if reply.question is not None:
-                    request = await build_move(reply.question)
-                    await self.transport.call(
+                    request = await self._build_move(reply.question)
+                    await transport.call(
                         referee_name, SUBMIT_MOVE, request, timeout_ms=SUBMIT_TIMEOUT_MS
                     )
+            except WithdrawalError:
+                raise
             except RoundledgerError as error:
                 # A missed move costs the referee a re-execution and cannot convict the party.
                 logger.debug("cannot answer %s: %s", referee_name, error)

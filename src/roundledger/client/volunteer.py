@@ -9,12 +9,13 @@ from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 
+from roundledger.client.compute import ComputeEngine
 from roundledger.client.connection import DEFAULT_RETRY_TIMEOUT_MS, connect_run
 from roundledger.client.context import ParticipantSettings, RunResources
 from roundledger.client.events import ParticipantEvent, RequestFailed
-from roundledger.client.executor import ComputePool, ProgramExecutor
 from roundledger.client.invitation import Invitation, parse_invitation
 from roundledger.client.participant import Participant
+from roundledger.client.runner import ProgramRunner
 from roundledger.client.weights_cache import DEFAULT_CACHE_BYTES, WeightsCache
 from roundledger.client.weights_files import WeightsFiles
 from roundledger.concurrency import TaskScope
@@ -75,6 +76,7 @@ async def join_run(
     *,
     settings: ParticipantSettings | None = None,
     limits: ResourceLimits | None = None,
+    device: str = "auto",
     on_event: Callable[[ParticipantEvent], None] = lambda event: None,
 ) -> AsyncIterator[Participant]:
     """Lock `state_directory`, verify the run and this machine, and yield a participant to `run`."""
@@ -88,12 +90,14 @@ async def join_run(
         retry_timeout_ms = None if signing_key else DEFAULT_RETRY_TIMEOUT_MS
         run, node_urls = await _fetch_run(invitation, retry_timeout_ms, on_event)
         recipe = run.manifest.recipe
-        resources = RunResources(run, node_urls, WeightsCache(recipe, limits.cache_bytes))
+        resources = RunResources(run, node_urls, WeightsCache(recipe, limits.cache_bytes), device)
         await asyncio.to_thread(prepare_program, recipe)
         # The key is durable before the invite, which works only once, is redeemed for it.
         signing_key = signing_key or await asyncio.to_thread(_create_key, key_path)
         invite_key = SigningKey(invitation.invite_key_seed)
-        pool = ComputePool(limits.thread_count, duty_cycle=limits.cpu_cores / limits.thread_count)
+        engine = ComputeEngine(
+            limits.thread_count, duty_cycle=limits.cpu_cores / limits.thread_count
+        )
         transport = HttpTransport(
             node_urls | invitation.node_urls,
             invitation.trust,
@@ -110,7 +114,8 @@ async def join_run(
                 signing_key,
                 settings or ParticipantSettings(),
                 transport=transport,
-                executor=ProgramExecutor(resources.program, pool),
+                engine=engine,
+                runner=ProgramRunner(resources.program, engine),
                 random=Random(),
                 on_event=on_event,
             )

@@ -82,6 +82,10 @@ class WeightsCache:
         """Cache values that the caller has verified."""
         self._stripes[stripe_index].store_values(version, values)
 
+    def discard_stripe(self, stripe_index: int) -> None:
+        """Drop every version of a stripe, because one of them was damaged in memory."""
+        self._stripes[stripe_index].versions.clear()
+
     def get_newest_stripe(self, stripe_index: int) -> tuple[Version, Int32Array] | None:
         return max(self._stripes[stripe_index].versions.items(), key=itemgetter(0), default=None)
 

@@ -1,7 +1,6 @@
 """A party's side of the bisection game. An executor and a challenger play it alike."""
 
 from dataclasses import dataclass, field
-from functools import cached_property
 
 from roundledger.protocol.api.disputes import (
     Answer,
@@ -13,23 +12,34 @@ from roundledger.protocol.api.disputes import (
     WitnessAnswer,
     WitnessQuestion,
 )
+from roundledger.protocol.audits import SlotResult
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import encode
-from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.errors import RoundledgerError, VerificationError
 from roundledger.protocol.evidence import MAX_WITNESS_BYTES, TraceClaim
 from roundledger.protocol.signatures import Signed, SigningKey
 from roundledger.training.dataset import Dataset
-from roundledger.training.execution import StepTrace, execute_contribution
+from roundledger.training.execution import (
+    Computation,
+    Execution,
+    StepTrace,
+    iterate_contribution,
+    run_to_completion,
+)
 from roundledger.training.program import Program
 from roundledger.training.weights import Weights
+
+
+class WithdrawalError(RoundledgerError):
+    """The party has no trace that it can defend. The referee's re-execution decides."""
 
 
 @dataclass
 class Party:
     """Recomputes `slot` to answer questions, so it needs nothing from the first execution.
 
-    One thread at a time may use it.
+    One of its computations may be in progress at a time.
     """
 
     run_id: Digest
@@ -39,35 +49,63 @@ class Party:
     slot: Slot
     weights: Weights
     dataset: Dataset
+    # What the party signed in its header or challenge. None: a restart lost the challenge.
+    signed_result: SlotResult | None = None
+    _execution: Execution | None = field(default=None, init=False)
     _step_trace: StepTrace | None = field(default=None, init=False)
 
     def answer_question(self, question: Question) -> Answer:
+        return run_to_completion(self.compute_answer(question))
+
+    def compute_answer(self, question: Question) -> Computation[Answer]:
         """Raise `VerificationError` if `question` names a state that the program does not have."""
         match question:
             case CommitmentQuestion():
-                return CommitmentAnswer(self._step_digests)
+                return CommitmentAnswer((yield from self.recompute_slot()).step_digests)
             case ClaimsQuestion(step_index, operation_counts):
-                return ClaimsAnswer(self._sign_claim(step_index, operation_counts))
+                trace = yield from self._trace_step(step_index)
+                return ClaimsAnswer(self._sign_claim(trace, operation_counts))
             case WitnessQuestion(step_index, operation_index):
-                witness = encode(self._trace_step(step_index).build_witness(operation_index))
+                trace = yield from self._trace_step(step_index)
+                witness = encode(trace.build_witness(operation_index))
                 return WitnessAnswer(witness if len(witness) <= MAX_WITNESS_BYTES else None)
 
-    @cached_property
-    def _step_digests(self) -> tuple[Digest, ...]:
-        execution = execute_contribution(self.program, self.slot, self.weights, self.dataset)
-        return execution.step_digests
+    def recompute_slot(self) -> Computation[Execution]:
+        """Execute the slot once. Raise `WithdrawalError` unless that gives `signed_result`."""
+        inputs = (self.program, self.slot, self.weights, self.dataset)
+        self._execution = self._execution or (yield from iterate_contribution(*inputs))
+        result = self._execution.compute_result(self.run_id, self.slot)
+        if self.signed_result not in (None, result):
+            raise WithdrawalError(_describe_variation("the result that it signed"))
+        if self._execution.declared_error:
+            raise WithdrawalError(f"the program declared {self._execution.declared_error}")
+        return self._execution
 
-    def _trace_step(self, step_index: int) -> StepTrace:
+    def _trace_step(self, step_index: int) -> Computation[StepTrace]:
         if self._step_trace is None or self._step_trace.step_index != step_index:
-            self._step_trace = StepTrace(
-                self.program, self.slot, self.weights, self.dataset, step_index
-            )
+            self._step_trace = None  # Frees its values before the next trace allocates its own.
+            trace = StepTrace(self.program, self.slot, self.weights, self.dataset, step_index)
+            yield from trace.run_steps()
+            if execution := self._execution:
+                expected = (*execution.step_digests, execution.update_digest)[step_index]
+                if trace.state_digests[-1] != expected:
+                    raise WithdrawalError(_describe_variation(f"its state after step {step_index}"))
+            self._step_trace = trace
         return self._step_trace
 
-    def _sign_claim(self, step_index: int, operation_counts: tuple[int, ...]) -> Signed[TraceClaim]:
-        state_digests = self._trace_step(step_index).state_digests
+    def _sign_claim(
+        self, trace: StepTrace, operation_counts: tuple[int, ...]
+    ) -> Signed[TraceClaim]:
+        step_index, state_digests = trace.step_index, trace.state_digests
         if (count := max(operation_counts, default=0)) >= len(state_digests):
             raise VerificationError(f"step {step_index} has no state at operation_count={count}")
         digests = tuple(state_digests[count] for count in operation_counts)
         claim = TraceClaim(self.party_index, self.slot, step_index, operation_counts, digests)
         return self.signing_key.sign(self.run_id, claim)
+
+
+def _describe_variation(subject: str) -> str:
+    return (
+        f"this machine did not reproduce {subject} from the same inputs; its hardware is faulty, "
+        "or the program is not deterministic"
+    )

@@ -11,8 +11,8 @@ from random import Random
 
 import uvloop
 
+from roundledger.client.compute import ComputeEngine
 from roundledger.client.context import RunResources
-from roundledger.client.executor import ComputePool
 from roundledger.client.volunteer import prepare_program
 from roundledger.client.weights_cache import WeightsCache
 from roundledger.concurrency import TaskScope
@@ -47,7 +47,7 @@ class FleetWorker:
             transfers_every_delta=settings.transfers_every_delta,
         )
         self._resources = RunResources(run, setup.node_urls, cache)
-        self._pool = ComputePool(settings.thread_count)
+        self._pool = ComputeEngine(settings.thread_count)
         self._setup = setup
         self._writer = writer
         self._scope = scope

@@ -6,11 +6,12 @@ from random import Random
 
 from msgspec import Struct
 
+from roundledger.client.compute import ComputeEngine
 from roundledger.client.context import ParticipantSettings, RunResources
 from roundledger.client.events import Event, ParticipantEvent
-from roundledger.client.executor import ComputePool, ProgramExecutor
 from roundledger.client.invitation import Invitation
 from roundledger.client.participant import Departure, Participant
+from roundledger.client.runner import ProgramRunner
 from roundledger.concurrency import TaskScope
 from roundledger.harness.behaviors import AnyBehavior
 from roundledger.harness.behaviors.base import (
@@ -70,7 +71,7 @@ class ScriptedParticipant:
         self,
         spec: ParticipantSpec,
         resources: RunResources,
-        pool: ComputePool,
+        pool: ComputeEngine,
         transport: Transport,
         random: Random,
         on_event: Callable[[HarnessEvent], None],
@@ -79,14 +80,16 @@ class ScriptedParticipant:
         self._on_event = on_event
         self._task: asyncio.Task[None] | None = None
         signing_key = spec.derive_signing_key()
+        engine = ComputeEngine(spec.settings.max_parallel_audits, parent=pool)
         context = BehaviorContext(
             resources=resources,
             pool=pool,
+            engine=engine,
             participant_index=spec.participant_index,
             signing_key=signing_key,
             random=random,
             transport=transport,
-            executor=ProgramExecutor(resources.program, pool),
+            executor=ProgramRunner(resources.program, engine),
             emit_event=on_event,
             stop_participant=self.stop,
             audit_contribution=lambda *slot: self.participant.audit_contribution(*slot),
@@ -101,7 +104,8 @@ class ScriptedParticipant:
             signing_key,
             spec.settings,
             transport=context.transport,
-            executor=context.executor,
+            engine=engine,
+            runner=context.executor,
             random=random,
             on_event=on_event,
         )

@@ -1,22 +1,26 @@
-"""Execution of a whole contribution, and of one step in detail for a dispute."""
+"""Resumable execution of a whole contribution, and of one step in detail for a dispute."""
 
-from collections.abc import Iterator
+import sys
+from collections.abc import Callable, Generator, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from itertools import groupby
+from typing import NamedTuple, TypeVar
 
 from roundledger.protocol.audits import SlotResult
 from roundledger.protocol.contributions import Slot, compute_trace_commitment
-from roundledger.protocol.digests import Digest
-from roundledger.protocol.errors import VerificationError
-from roundledger.training.dataset import Dataset
+from roundledger.protocol.digests import Digest, hash_object, hash_values
+from roundledger.protocol.errors import RoundledgerError, VerificationError
+from roundledger.protocol.merkle import compute_merkle_root
+from roundledger.training.dataset import Dataset, list_chunk_indexes, verify_chunk
 from roundledger.training.graph import (
-    Graph,
     OperationContext,
     Value,
     hash_value,
     serialize_value,
 )
-from roundledger.training.program import Program
+from roundledger.training.layout import get_update_bytes
+from roundledger.training.program import Program, ProgramError
 from roundledger.training.trace import (
     OperationWitness,
     StateEntry,
@@ -26,8 +30,32 @@ from roundledger.training.trace import (
 )
 from roundledger.training.weights import Weights
 
-# A fused call holds the outputs of all its steps in memory at once.
-MAX_FUSED_STEPS = 8
+T = TypeVar("T")
+
+
+class Progress(NamedTuple):
+    """What a computation yields at each point where it can be suspended."""
+
+    # The work since the previous point, as a share of one contribution.
+    share: float
+    # Call it before another computation takes over the device.
+    release_device: Callable[[], None]
+
+
+Computation = Generator[Progress, None, T]
+
+
+class ExecutionFailedError(RoundledgerError):
+    """The program raised an error that it does not declare, so there is nothing to sign."""
+
+
+class CorruptInputError(VerificationError):
+    """Inputs that were verified when they were loaded have changed in memory since."""
+
+    def __init__(self, message: str, stripe_index: int | None) -> None:
+        super().__init__(f"{message}; check this machine's memory")
+        # None: a chunk of the dataset.
+        self.stripe_index = stripe_index
 
 
 @dataclass(frozen=True)
@@ -38,6 +66,8 @@ class Execution:
     stripe_digests: tuple[Digest, ...]
     update_digest: Digest
     step_digests: tuple[Digest, ...]
+    # The message of the `ProgramError` that this result stands for.
+    declared_error: str | None = None
 
     def compute_result(self, run_id: Digest, slot: Slot) -> SlotResult:
         commitment = compute_trace_commitment(run_id, slot, self.step_digests)
@@ -57,33 +87,70 @@ class _Interpreter:
         if dataset.spec != program.recipe.dataset:
             raise VerificationError(f"dataset {dataset.spec.root.hex()} is not the recipe's")
         self._graph = graph = program.graph
+        self._program = program
         self._slot = slot
+        self._weights = weights
         self._dataset = dataset
         self.digests = dict(zip(graph.base_names, weights.stripe_digests, strict=True))
         self.values: dict[str, Value] = {}
         if graph.reads_weights:
             self.values.update(zip(graph.base_names, weights.get_stripes(), strict=True))
 
-    def run_operations(self, step_index: int) -> None:
+    @contextmanager
+    def guard_result(self) -> Iterator[None]:
+        """Rehash the inputs after the block: a result on damaged ones would convict its signer."""
+        try:
+            yield
+        except ProgramError:
+            raise
+        except Exception as error:
+            raise ExecutionFailedError(
+                f"program {self._program.recipe.program.name!r} raised {error!r} in round "
+                f"{self._slot.round_number} for host {self._slot.host_index}"
+            ) from error
+        finally:
+            if not isinstance(sys.exception(), GeneratorExit):
+                self._verify_inputs()
+
+    def _verify_inputs(self) -> None:
+        weights, dataset, slot = self._weights, self._dataset, self._slot
+        for index, stripe in enumerate(weights.get_stripes() if self._graph.reads_weights else ()):
+            if hash_value(stripe) != weights.stripe_digests[index]:
+                raise CorruptInputError(f"stripe {index} of the cached weights changed", index)
+        byte_ranges = self._program.get_data_ranges(slot.round_number, slot.host_index)
+        for index in list_chunk_indexes(dataset.spec, byte_ranges):
+            chunk = dataset.get_chunk(index)
+            try:
+                verify_chunk(dataset.spec, chunk)
+            except VerificationError as error:
+                raise CorruptInputError(f"cached dataset chunk {index} changed", None) from error
+
+    def release_device(self) -> None:
+        self._program.release_device(self.values)
+
+    def run_operations(self, step_index: int) -> Computation[None]:
         for operation in self._graph.steps[step_index].operations:
             inputs = [self.values[name] for name in operation.inputs]
             output = compute_output(operation, self._slot, inputs, self._dataset)
             self.values[operation.name] = output
+            yield Progress(0, self.release_device)
 
-    def run_steps(self, step_count: int) -> list[Digest]:
+    def run_steps(self, step_count: int) -> Computation[list[Digest]]:
         """Run the first `step_count` steps, and return the state digest after each."""
         graph, slot = self._graph, self._slot
         state_digests = []
-        for indexes in _group_steps(graph, step_count):
+        for indexes in _group_steps(self._program, step_count):
             if compute_fused := graph.steps[indexes[0]].compute_fused:
                 byte_ranges = graph.select_data(indexes, slot.round_number, slot.host_index)
                 context = OperationContext(slot, self._dataset.read_ranges(byte_ranges))
                 self.values.update(compute_fused(indexes, context, self.values))
             else:
-                self.run_operations(indexes[0])
+                yield from self.run_operations(indexes[0])
             positions = [(index, len(graph.steps[index].operations)) for index in indexes]
             state_digests += [self.compute_state_digest(*position) for position in positions]
             self.values = {name: self.values[name] for name in graph.get_live_names(*positions[-1])}
+            for _ in indexes:
+                yield Progress(1 / len(graph.steps), self.release_device)
         return state_digests
 
     def compute_state_digest(self, step_index: int, completed_count: int) -> Digest:
@@ -94,20 +161,40 @@ class _Interpreter:
         return hash_state(self._graph, step_index, completed_count, self.digests)
 
 
-def _group_steps(graph: Graph, step_count: int) -> Iterator[list[int]]:
+def _group_steps(program: Program, step_count: int) -> Iterator[list[int]]:
     """Yield the indexes of steps that one fused call computes, or of one unfused step."""
-    groups = groupby(range(step_count), lambda index: graph.steps[index].compute_fused)
+    groups = groupby(range(step_count), lambda index: program.graph.steps[index].compute_fused)
     for compute_fused, group in groups:
-        indexes, size = list(group), MAX_FUSED_STEPS if compute_fused else 1
+        indexes, size = list(group), program.MAX_FUSED_STEPS if compute_fused else 1
         yield from (indexes[start : start + size] for start in range(0, len(indexes), size))
+
+
+def run_to_completion(computation: Computation[T]) -> T:
+    while True:
+        try:
+            next(computation)
+        except StopIteration as stop:
+            result: T = stop.value
+            return result
 
 
 def execute_contribution(
     program: Program, slot: Slot, weights: Weights, dataset: Dataset
 ) -> Execution:
     """Compute the update of `slot`. `dataset` must hold `program.get_data_ranges` of the slot."""
+    return run_to_completion(iterate_contribution(program, slot, weights, dataset))
+
+
+def iterate_contribution(
+    program: Program, slot: Slot, weights: Weights, dataset: Dataset
+) -> Computation[Execution]:
+    """Compute the update of `slot` step by step, and then rehash `weights` and `dataset`."""
     interpreter = _Interpreter(program, slot, weights, dataset)
-    *step_digests, update_digest = interpreter.run_steps(program.step_count)
+    try:
+        with interpreter.guard_result():
+            *step_digests, update_digest = yield from interpreter.run_steps(program.step_count)
+    except ProgramError as error:
+        return _build_error_execution(program, slot, error)
     names = program.graph.update_names
     return Execution(
         stripe_payloads=tuple(interpreter.values[name].tobytes() for name in names),
@@ -117,8 +204,23 @@ def execute_contribution(
     )
 
 
+def _build_error_execution(program: Program, slot: Slot, error: ProgramError) -> Execution:
+    """The trace omits the message and the failed step, which a fused call does not identify."""
+    recipe = program.recipe
+    payloads = tuple(bytes(get_update_bytes(recipe, index)) for index in range(recipe.stripe_count))
+    digests = tuple(map(hash_object, payloads))
+    step_digests = (hash_values("declared-error", slot),) * (program.step_count - 1)
+    return Execution(payloads, digests, compute_merkle_root(digests), step_digests, repr(error))
+
+
+def trace_step(
+    program: Program, slot: Slot, weights: Weights, dataset: Dataset, step_index: int
+) -> "StepTrace":
+    return run_to_completion(StepTrace(program, slot, weights, dataset, step_index).run_steps())
+
+
 class StepTrace:
-    """Every state and value of one step. Constructing it executes the steps up to that one.
+    """Every state and value of one step, once `run_steps` has completed.
 
     `state_digests[i]` is the state before operation i, and the last entry is the state after the
     step. The first and last entries are therefore trace points `step_index` and `step_index + 1`.
@@ -127,19 +229,26 @@ class StepTrace:
     def __init__(
         self, program: Program, slot: Slot, weights: Weights, dataset: Dataset, step_index: int
     ) -> None:
-        graph = program.graph
-        graph.get_operation(step_index, 0)  # Validates step_index, which a referee supplies.
+        program.graph.get_operation(step_index, 0)  # Validates step_index, a referee's input.
         self.step_index = step_index
+        self.state_digests: tuple[Digest, ...] = ()
         self._program = program
         self._slot = slot
         self._dataset = dataset
-        self._interpreter = interpreter = _Interpreter(program, slot, weights, dataset)
-        interpreter.run_steps(step_index)
-        interpreter.run_operations(step_index)
-        self.state_digests = tuple(
-            interpreter.compute_state_digest(step_index, completed_count)
-            for completed_count in range(program.count_operations(step_index) + 1)
-        )
+        self._interpreter = _Interpreter(program, slot, weights, dataset)
+
+    def run_steps(self) -> Computation["StepTrace"]:
+        """Execute the steps up to `step_index`, and that one operation by operation."""
+        interpreter, step_index = self._interpreter, self.step_index
+        with interpreter.guard_result():
+            yield from interpreter.run_steps(step_index)
+            yield from interpreter.run_operations(step_index)
+            self.state_digests = tuple(
+                interpreter.compute_state_digest(step_index, completed_count)
+                for completed_count in range(self._program.count_operations(step_index) + 1)
+            )
+            yield Progress(1 / self._program.step_count, interpreter.release_device)
+        return self
 
     def build_witness(self, operation_index: int) -> OperationWitness:
         """Return the witness that opens `state_digests[operation_index]`."""

@@ -6,13 +6,14 @@ from abc import ABC, abstractmethod
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property, partial
-from typing import ClassVar, Self
+from typing import Any, ClassVar, Self
 
 import numpy as np
 from numpy.typing import NDArray
 
 from roundledger.protocol.digests import create_hasher
 from roundledger.protocol.encoding import encode
+from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.recipe import Recipe
 from roundledger.training.codecs import create_codec
 from roundledger.training.dataset import Dataset
@@ -31,6 +32,13 @@ from roundledger.training.memory import allocate_array
 from roundledger.training.weights import Weights
 
 Settings = Mapping[str, int]
+
+
+class ProgramError(RoundledgerError):
+    """An operation declares that its inputs have no result, on every machine alike.
+
+    The slot's result is then a zero update, which is audited and challenged like any other.
+    """
 
 
 @dataclass(frozen=True)
@@ -54,6 +62,11 @@ class Program(ABC):
     SETTINGS: ClassVar[Mapping[str, Setting]] = {}
     # The value of `registry.compute_known_answer` on a machine that computes correctly.
     KNOWN_ANSWER: ClassVar[str] = ""
+    # A fused call holds the outputs of all its steps in memory at once, and cannot be suspended.
+    MAX_FUSED_STEPS: ClassVar[int] = 8
+
+    # The result of `select_device`. It must not change any digest.
+    device = "cpu"
 
     def __init__(self, recipe: Recipe) -> None:
         self.recipe = recipe
@@ -74,6 +87,26 @@ class Program(ABC):
     def get_default_norm_cap(cls, settings: Settings) -> int:
         """Return a `Recipe.norm_cap` that rarely clips an honest update."""
         return 256
+
+    @classmethod
+    def select_device(cls, name: str) -> str:
+        """Return the device that the user's `name` stands for. "auto" means the best present."""
+        if name not in ("auto", "cpu"):
+            raise ConfigurationError(f'device={name!r} is not supported: this program needs "cpu"')
+        return "cpu"
+
+    def run_self_test(self) -> None:  # noqa: B027
+        """Raise `VerificationError` unless `device` computes exactly at this run's shapes."""
+
+    def get_probe_recipe(self) -> Recipe:
+        """Return the recipe of the contributions that test this program at each start.
+
+        A program whose contributions take minutes returns a small model of the same kind.
+        """
+        return self.recipe
+
+    def release_device(self, values: Mapping[str, Any]) -> None:  # noqa: B027
+        """Move the live `values` of a suspended execution out of the memory of `device`."""
 
     def create_initial_weights(self, parameter_range: range) -> NDArray[np.int32]:
         """Return the weights before round 1. The default is uniform in [-1/8, 1/8)."""

@@ -38,7 +38,7 @@ def find_program_class(name: str) -> type[Program]:
     return program_class
 
 
-def load_program(recipe: Recipe) -> Program:
+def load_program(recipe: Recipe, device: str = "cpu") -> Program:
     """Return the program of `recipe`. Raise `ConfigurationError` if it cannot run here."""
     spec = recipe.program
     program_class = find_program_class(spec.name)
@@ -54,7 +54,9 @@ def load_program(recipe: Recipe) -> Program:
             f"program {spec.name!r} has {parameter_count} parameters, "
             f"but stripe_bounds end at {recipe.parameter_count}"
         )
-    return program_class(recipe)
+    program = program_class(recipe)
+    program.device = program_class.select_device(device.strip().lower())
+    return program
 
 
 def build_recipe(

@@ -4,7 +4,7 @@ import asyncio
 
 from msgspec import structs
 
-from roundledger.client.executor import Executor, ProgramExecutor
+from roundledger.client.runner import ProgramRunner, SlotRunner
 from roundledger.harness.behaviors.base import (
     BehaviorContext,
     ExecutorWrapper,
@@ -146,11 +146,11 @@ class _FaultyAuditor(ExecutorWrapper):
         super().__init__(context)
         self._behavior = behavior
         position = behavior.step_index, behavior.operation_index
-        self._faulty_executor = ProgramExecutor(
+        self._faulty_executor = ProgramRunner(
             corrupt_operation(context.resources.program, *position), context.pool
         )
 
-    def choose_executor(self, header: Header) -> Executor:
+    def choose_executor(self, header: Header) -> SlotRunner:
         is_faulty = self._behavior.includes_round(header.slot.round_number)
         return self._faulty_executor if is_faulty else self.inner
 

@@ -8,10 +8,11 @@ from typing import Any
 
 from msgspec import Struct
 
+from roundledger.client.compute import ComputeEngine
 from roundledger.client.context import RunResources
 from roundledger.client.events import Event
-from roundledger.client.executor import ComputePool, Executor
 from roundledger.client.reader import Reader
+from roundledger.client.runner import SlotRunner
 from roundledger.client.session import Session
 from roundledger.harness.observer import LedgerObserver
 from roundledger.protocol.contributions import Header, Slot
@@ -44,12 +45,14 @@ class BehaviorContext:
     """One participant's parts. Each behaviour may replace `transport` and `executor`."""
 
     resources: RunResources
-    pool: ComputePool
+    # The threads that the participants of a process share, and this participant's own device.
+    pool: ComputeEngine
+    engine: ComputeEngine
     participant_index: int
     signing_key: SigningKey
     random: Random
     transport: Transport
-    executor: Executor
+    executor: SlotRunner
     emit_event: Callable[[FakeCreated | ForgeryAnswered], None]
     # Cancels the participant, as if its process had ended.
     stop_participant: Callable[[], object]

@@ -4,9 +4,9 @@ import math
 from dataclasses import dataclass
 from typing import Literal
 
-from roundledger.client.executor import ProgramExecutor
 from roundledger.client.host import build_header
 from roundledger.client.reader import Reader
+from roundledger.client.runner import ProgramRunner
 from roundledger.harness.behaviors.base import (
     BehaviorContext,
     ExecutorWrapper,
@@ -43,7 +43,7 @@ class ForgeryTarget:
         return build_header(context.run.run_id, self.slot, context.participant_index, execution)
 
     async def execute_program(self, program: Program) -> Execution:
-        executor = ProgramExecutor(program, self.context.pool)
+        executor = ProgramRunner(program, self.context.pool)
         return await executor.execute_slot(self.slot, self.weights, self.dataset)
 
 

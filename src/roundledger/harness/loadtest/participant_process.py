@@ -11,8 +11,8 @@ from random import Random
 
 import uvloop
 
+from roundledger.client.compute import ComputeEngine
 from roundledger.client.context import RunResources
-from roundledger.client.executor import ComputePool
 from roundledger.client.weights_cache import WeightsCache
 from roundledger.concurrency import TaskScope
 from roundledger.harness.behaviors import Leave
@@ -33,7 +33,7 @@ class _LoadParticipant(ScriptedParticipant):
         self,
         spec: ParticipantSpec,
         resources: RunResources,
-        pool: ComputePool,
+        pool: ComputeEngine,
         transport: Transport,
         random: Random,
         on_event: Callable[[HarnessEvent], None],

@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
 
+from roundledger.client.compute import ComputeEngine
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.dispute.credentials import GameCredentials
 from roundledger.dispute.game import Game
@@ -21,10 +22,9 @@ from roundledger.protocol.api.participation import AuditTask
 from roundledger.protocol.audits import SlotResult, get_claimed_result
 from roundledger.protocol.contributions import Slot, hash_header
 from roundledger.protocol.digests import Digest, hash_object
-from roundledger.protocol.entries import RecordLoss, RecordVerdict
+from roundledger.protocol.entries import RecordVerdict
 from roundledger.protocol.errors import RoundledgerError
 from roundledger.protocol.evidence import Verdict
-from roundledger.protocol.manifest import MILLION
 from roundledger.protocol.merkle import MerkleTree
 from roundledger.protocol.replies import InvalidRequestError
 from roundledger.protocol.rpc import NodeRole, Service
@@ -32,6 +32,7 @@ from roundledger.server.follower import LedgerFollower
 from roundledger.server.node import NodeContext
 from roundledger.server.referee.evaluator import Evaluator
 from roundledger.server.referee.exchanges import ExchangeRouter
+from roundledger.server.referee.losses import LossRecorder
 from roundledger.server.referee.settings import RefereeSettings
 
 # Listing jobs reads every pending audit, so a burst of entries shares one pass.
@@ -51,10 +52,14 @@ class Referee:
         self._standby_delay_ms = context.node_index * settings.standby_delay_ms
         self._follower = LedgerFollower(context, NodeRole.REFEREE)
         self._router = ExchangeRouter(self._follower)
-        self._evaluator = Evaluator(context, settings.max_reexecutions)
+        self.engine = ComputeEngine(settings.max_reexecutions)
+        self._evaluator = Evaluator(context, settings, self.engine)
+        self._losses = LossRecorder(
+            context, self._follower, self._evaluator, self._standby_delay_ms
+        )
         # Other jobs may wait for weights that only a repair can restore, and so may the repair of
         # another stripe. Repairs therefore have their own permits, and do not wait for weights.
-        self._repair_evaluator = Evaluator(context, settings.max_reexecutions, retry_timeout_ms=0)
+        self._repair_evaluator = Evaluator(context, settings, self.engine, retry_timeout_ms=0)
         self._program = self._evaluator.program
         self._counts = Counter(games=0, aborted_games=0, verdicts=0)
         self.service = Service(lambda: self._follower.state.position)
@@ -66,7 +71,7 @@ class Referee:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._follower.run())
             if self._settings.records_loss and self._program.get_held_out_ranges():
-                group.create_task(self._repeat_job(self._record_losses))
+                group.create_task(self._repeat_job(self._losses.run))
             await self._schedule_jobs(group)
 
     def is_ready(self) -> bool:
@@ -186,21 +191,3 @@ class Referee:
             self._counts["verdicts"] += 1
         else:
             logger.info("the ledger rejected a verdict: %s", reply.rejection)
-
-    async def _record_losses(self) -> None:
-        """Take the newest round first: an older one may be final before its loss is logged."""
-        while True:
-            state = self._follower.state
-            commits = [
-                round_.commit
-                for round_ in state.rounds.values()
-                if round_.commit
-                and round_.loss_micronats is None
-                and round_.commit.committed_ms + self._standby_delay_ms <= state.time_ms
-            ]
-            if commits and (loss := await self._evaluator.compute_loss(commits[-1])) is not None:
-                await self._follower.propose(
-                    RecordLoss(commits[-1].seal_index, round(loss * MILLION))
-                )
-            else:
-                await self._follower.wait_for_change()

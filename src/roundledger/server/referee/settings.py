@@ -8,6 +8,8 @@ from roundledger.protocol.encoding import Positive, Unsigned
 class RefereeSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # The number of whole contributions that are executed at once. Each holds its base weights.
     max_reexecutions: Positive = 2
+    # "cpu", a device that the run's program supports, or "auto" for the best present.
+    device: str = "auto"
     # Referee i starts a job after i times this delay, so that healthy referees repeat little work.
     standby_delay_ms: Unsigned = 2_000
     # The delay before a failed job is attempted again.

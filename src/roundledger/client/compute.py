@@ -1,0 +1,209 @@
+"""The scheduler of one compute device, for participants and the referee alike.
+
+Every execution of a program is a generator that yields between steps. The engine gives the device
+to the most urgent one, and suspends another for it. See journal/compute-engine.md.
+"""
+
+import asyncio
+import itertools
+import math
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+from enum import IntEnum
+from functools import partial
+from typing import Any, NamedTuple, TypeVar
+
+from roundledger.protocol.contributions import Slot
+from roundledger.training.execution import Computation
+
+T = TypeVar("T")
+
+# The number of recent executions from which the device's speed is estimated.
+SPEED_SAMPLE_COUNT = 5
+
+
+class Purpose(IntEnum):
+    """Why a slot is executed, in the default order of urgency."""
+
+    SLOT = 0
+    DISPUTE = 1
+    AUDIT = 2
+
+
+class ComputeJob(NamedTuple):
+    purpose: Purpose
+    slot: Slot
+
+
+# The lower one is the more urgent. Jobs of equal rank run in order of arrival.
+Rank = tuple[int, ...]
+
+
+class Speed(NamedTuple):
+    """The device time of one contribution and of its longest step, idle periods included."""
+
+    contribution_seconds: float = 0
+    step_seconds: float = 0
+
+
+@dataclass(eq=False)
+class _Task:
+    job: ComputeJob
+    computation: Computation[Any]
+    result: asyncio.Future[Any]
+    sequence_number: int
+    paced_seconds: float
+    release_device: Callable[[], None] | None = None
+    completed_share: float = 0
+    max_step_share: float = 0
+    busy_seconds: float = 0
+    # The computing thread reads it after each step.
+    is_interrupted: bool = False
+
+    def run_steps(self, stops_after_step: bool) -> tuple[Any] | None:
+        """Run on a thread until interrupted. Return the result in a tuple once there is one."""
+        while True:
+            try:
+                share, self.release_device = next(self.computation)
+            except StopIteration as stop:
+                return (stop.value,)
+            self.completed_share += share
+            self.max_step_share = max(self.max_step_share, share)
+            is_last_step = math.isclose(self.completed_share, 1)
+            if not is_last_step and (self.is_interrupted or (stops_after_step and share)):
+                return None
+
+
+class ComputeEngine:
+    """Runs at most `thread_count` computations at once, in the order of `rank_job`.
+
+    After each step a thread idles, so that it is busy for `duty_cycle` of the time. With
+    `thread_count` 0, steps run on the event loop. Simulated machines of one process have an engine
+    each, and take their threads from a common `parent`.
+    """
+
+    def __init__(
+        self,
+        thread_count: int = 1,
+        duty_cycle: float = 1.0,
+        *,
+        parent: "ComputeEngine | None" = None,
+    ) -> None:
+        # Call `reschedule_jobs` whenever its results may have changed.
+        self.rank_job: Callable[[ComputeJob], Rank] = lambda job: (job.purpose,)
+        # Emulates a slower device: the seconds that one whole contribution takes for a job.
+        self.pace: Callable[[ComputeJob], float] | None = None
+        self._max_running_count = max(1, thread_count)
+        self._duty_cycle = duty_cycle
+        self._is_inline: bool = parent._is_inline if parent else thread_count == 0
+        self._thread_permits: asyncio.Semaphore = (
+            parent._thread_permits if parent else asyncio.Semaphore(self._max_running_count)
+        )
+        self._waiting_tasks: list[_Task] = []
+        self._running_tasks: dict[_Task, asyncio.Task[None]] = {}
+        self._sequence_numbers = itertools.count()
+        self._speeds: deque[Speed] = deque(maxlen=SPEED_SAMPLE_COUNT)
+        # The start of the reservation, and the timer that ends it.
+        self._reservation: tuple[float, asyncio.TimerHandle] | None = None
+
+    async def run_computation(self, job: ComputeJob, computation: Computation[T]) -> T:
+        """Return the result of `computation`. Cancellation frees the device after one step."""
+        result: asyncio.Future[T] = asyncio.get_running_loop().create_future()
+        paced_seconds = self.pace(job) if self.pace else 0
+        task = _Task(job, computation, result, next(self._sequence_numbers), paced_seconds)
+        self._waiting_tasks.append(task)
+        self.reschedule_jobs()
+        try:
+            return await result
+        except asyncio.CancelledError:
+            self.reschedule_jobs()
+            raise
+
+    def estimate_speed(self) -> Speed:
+        """Return the median of the recent executions, or zeros before the first."""
+        return sorted(self._speeds)[len(self._speeds) // 2] if self._speeds else Speed()
+
+    def reserve_device(self, start_time: float, end_time: float) -> None:
+        """Until `end_time`, begin no step that would end after `start_time`, except a slot's.
+
+        Both are times of the event loop. The call replaces the previous reservation.
+        """
+        if self._reservation:
+            self._reservation[1].cancel()
+        timer = asyncio.get_running_loop().call_at(end_time, self.cancel_reservation)
+        self._reservation = (start_time, timer)
+        self.reschedule_jobs()
+
+    def cancel_reservation(self) -> None:
+        if self._reservation:
+            self._reservation[1].cancel()
+            self._reservation = None
+            self.reschedule_jobs()
+
+    def reschedule_jobs(self) -> None:
+        """Start the most urgent jobs, and interrupt those that they displace."""
+        self._waiting_tasks = [task for task in self._waiting_tasks if not task.result.done()]
+        selected_tasks = self._select_tasks()
+        for task in self._running_tasks:
+            task.is_interrupted = task not in selected_tasks
+        for task in selected_tasks:
+            if task in self._waiting_tasks and len(self._running_tasks) < self._max_running_count:
+                self._waiting_tasks.remove(task)
+                self._running_tasks[task] = asyncio.create_task(self._run_task(task))
+
+    def _select_tasks(self) -> list[_Task]:
+        tasks = filter(self._may_begin_step, (*self._running_tasks, *self._waiting_tasks))
+        ordered = sorted(tasks, key=lambda task: (self.rank_job(task.job), task.sequence_number))
+        return ordered[: self._max_running_count]
+
+    def _may_begin_step(self, task: _Task) -> bool:
+        if task.result.done():
+            return False
+        if not self._reservation or task.job.purpose is Purpose.SLOT:
+            return True
+        end_time = asyncio.get_running_loop().time() + self.estimate_speed().step_seconds
+        return end_time <= self._reservation[0]
+
+    async def _run_task(self, task: _Task) -> None:
+        """Hold the device until `task` is finished, cancelled or displaced."""
+        try:
+            while task in self._select_tasks():
+                task.is_interrupted = False
+                await self._advance_task(task)
+            if not task.result.done():
+                if task.release_device:
+                    await self._run_on_thread(task.release_device)
+                self._waiting_tasks.append(task)
+        except Exception as error:
+            if not task.result.done():
+                task.result.set_exception(error)
+        del self._running_tasks[task]
+        self.reschedule_jobs()
+
+    async def _advance_task(self, task: _Task) -> None:
+        loop = asyncio.get_running_loop()
+        start_time = loop.time()
+        stops_after_step = bool(task.paced_seconds or self._duty_cycle < 1 or self._reservation)
+        outcome = await self._run_on_thread(partial(task.run_steps, stops_after_step))
+        if task.paced_seconds:
+            # Relative to the whole job, so that late timers do not add up.
+            due_seconds = task.completed_share * task.paced_seconds - task.busy_seconds
+            await asyncio.sleep(start_time + due_seconds - loop.time())
+        busy_seconds = loop.time() - start_time
+        task.busy_seconds += busy_seconds
+        if outcome and not task.result.done():
+            task.result.set_result(*outcome)
+            if task.job.purpose is not Purpose.DISPUTE and task.completed_share:
+                seconds = task.busy_seconds / self._duty_cycle / task.completed_share
+                self._speeds.append(Speed(seconds, seconds * task.max_step_share))
+        if self._duty_cycle < 1:
+            await asyncio.sleep(busy_seconds / self._duty_cycle - busy_seconds)
+
+    async def _run_on_thread(self, compute: Callable[[], T]) -> T:
+        async with self._thread_permits:
+            if self._is_inline:
+                # One computation per iteration of the event loop, so that I/O continues.
+                await asyncio.sleep(0)
+                return compute()
+            return await asyncio.get_running_loop().run_in_executor(None, compute)

@@ -1,0 +1,69 @@
+"""Measures the held-out loss of committed rounds and logs it."""
+
+import asyncio
+import math
+
+from roundledger.protocol.checkpoints import build_checkpoint
+from roundledger.protocol.encoding import MAX_INTEGER
+from roundledger.protocol.entries import RecordLoss
+from roundledger.protocol.history import CommittedRound
+from roundledger.protocol.manifest import MILLION
+from roundledger.server.follower import LedgerFollower
+from roundledger.server.node import NodeContext
+from roundledger.server.referee.evaluator import Evaluator
+
+
+class LossRecorder:
+    def __init__(
+        self,
+        context: NodeContext,
+        follower: LedgerFollower,
+        evaluator: Evaluator,
+        standby_delay_ms: int,
+    ) -> None:
+        self._problems = context.problems
+        self._follower = follower
+        self._resources = evaluator.resources
+        self._downloader = evaluator.downloader
+        self._standby_delay_ms = standby_delay_ms
+
+    async def run(self) -> None:
+        """Take the newest round first: an older one may be final before its loss is logged."""
+        failed_seal_index = 0
+        while True:
+            state = self._follower.state
+            commits = [
+                round_.commit
+                for round_ in state.rounds.values()
+                if round_.commit
+                and round_.commit.seal_index > failed_seal_index
+                and round_.loss_micronats is None
+                and round_.commit.committed_ms + self._standby_delay_ms <= state.time_ms
+            ]
+            if not commits:
+                await self._follower.wait_for_change()
+            elif (micronats := await self._compute_micronats(commits[-1])) is None:
+                failed_seal_index = commits[-1].seal_index
+            else:
+                await self._follower.propose(RecordLoss(commits[-1].seal_index, micronats))
+
+    async def _compute_micronats(self, commit: CommittedRound) -> int | None:
+        """Return None, and report why, if the program gives no loss that the ledger can hold."""
+        resources, dataset = self._resources, self._resources.dataset
+        weights = await resources.weights_cache.load_weights(
+            self._downloader, commit.round_number, build_checkpoint(commit.results).stripe_weights
+        )
+        await self._downloader.fill_dataset(dataset, resources.program.get_held_out_ranges())
+        try:
+            loss = await asyncio.to_thread(resources.program.compute_loss, weights, dataset)
+            if loss is not None and math.isfinite(loss) and 0 <= loss * MILLION <= MAX_INTEGER:
+                self._problems.clear_problem("loss_unavailable")
+                return round(float(loss) * MILLION)
+            outcome = f"returned {loss}"
+        except Exception as error:
+            outcome = f"raised {error!r}"
+        self._problems.report_problem(
+            "loss_unavailable",
+            f"round {commit.round_number} has no loss: the program's compute_loss {outcome}",
+        )
+        return None

@@ -1,0 +1,98 @@
+"""The compute engine in virtual time."""
+
+import asyncio
+
+import pytest
+
+from roundledger.client.compute import ComputeEngine, ComputeJob, Purpose
+from roundledger.protocol.contributions import Slot
+from roundledger.training.execution import Progress
+from tests.simulation.loop import SimulatedLoop
+
+STEP_COUNT = 4
+
+
+class Device:
+    """Each contribution takes four steps of one second."""
+
+    def __init__(self, **options):
+        self.loop = SimulatedLoop()
+        self.engine = ComputeEngine(**options)
+        self.engine.pace = lambda job: STEP_COUNT
+        self.released_purposes = []
+
+    def iterate_steps(self, purpose):
+        for _ in range(STEP_COUNT):
+            yield Progress(1 / STEP_COUNT, lambda: self.released_purposes.append(purpose))
+
+    async def run_job(self, purpose, start_time=0):
+        """Return the time at which the job ends."""
+        await asyncio.sleep(start_time)
+        job = ComputeJob(purpose, Slot(1, bytes(32), 0))
+        await self.engine.run_computation(job, self.iterate_steps(purpose))
+        return round(self.loop.time(), 1)
+
+    def run(self, *coroutines):
+        async def gather_results():
+            return await asyncio.gather(*coroutines)
+
+        return self.loop.run(gather_results())
+
+
+def test_slot_suspends_an_audit_between_steps_and_the_audit_resumes():
+    device = Device()
+    jobs = [(Purpose.AUDIT, 0), (Purpose.AUDIT, 0.1), (Purpose.SLOT, 1.5), (Purpose.DISPUTE, 3)]
+    assert device.run(*(device.run_job(*job) for job in jobs)) == [12, 16, 6, 10]
+    assert device.released_purposes == [Purpose.AUDIT]
+    assert device.engine.estimate_speed() == pytest.approx((4, 1))
+
+
+def test_slot_displaces_only_the_least_urgent_of_two_jobs():
+    device = Device(thread_count=2)
+    jobs = [(Purpose.AUDIT, 0), (Purpose.DISPUTE, 0), (Purpose.SLOT, 0.5)]
+    assert device.run(*(device.run_job(*job) for job in jobs)) == [7, 4, 5]
+
+
+def test_device_idles_after_each_step_at_its_duty_cycle():
+    device = Device(duty_cycle=0.25)
+    assert device.run(device.run_job(Purpose.SLOT), device.run_job(Purpose.AUDIT)) == [13, 29]
+
+
+def test_cancelled_job_frees_the_device_after_its_step():
+    device = Device()
+
+    async def cancel_job():
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(device.run_job(Purpose.SLOT), 1.5)
+
+    assert device.run(cancel_job(), device.run_job(Purpose.AUDIT, 0.1)) == [None, 6]
+
+
+@pytest.mark.parametrize(("slot_start_time", "expected"), [(2.6, [8.6, 6.6]), (20, [5, 24])])
+def test_reservation_keeps_the_device_free_for_a_slot_until_it_ends(slot_start_time, expected):
+    device = Device()
+
+    async def run_jobs():
+        origin = await device.run_job(Purpose.SLOT)
+        device.engine.reserve_device(origin + 2.5, origin + 3)
+        end_times = await asyncio.gather(
+            device.run_job(Purpose.AUDIT), device.run_job(Purpose.SLOT, slot_start_time)
+        )
+        return [end_time - origin for end_time in end_times]
+
+    assert device.run(run_jobs()) == [pytest.approx(expected)]
+
+
+def test_error_of_one_job_reaches_only_its_caller():
+    device = Device()
+
+    def fail_after_one_step():
+        yield Progress(1 / STEP_COUNT, lambda: None)
+        raise MemoryError
+
+    async def run_failing_job():
+        job = ComputeJob(Purpose.SLOT, Slot(1, bytes(32), 1))
+        with pytest.raises(MemoryError):
+            await device.engine.run_computation(job, fail_after_one_step())
+
+    assert device.run(run_failing_job(), device.run_job(Purpose.AUDIT)) == [None, 5]
