@@ -12,7 +12,7 @@ round the run must not reach the history bound of 16, or goodput falls below 0.9
 
 ## Options
 
-`python -m experiments.substitute_coverage` takes the model of `plan` through one rollback, with 600
+`experiments/substitute_coverage.py` of commit 4a58692 takes the model of `plan` through one rollback, with 600
 hosts, 3 s rounds, the production planner of substitutes and the load test's compute times. Means of three
 seeds. "Mixed" has 120 hosts that left and 40 that compute in no time.
 

@@ -115,7 +115,7 @@ def _list_wrong_rounds(
     for final_round in final_rounds:
         commit, stripe_sum = final_round.commit, StripeSum(recipe, stripe_index)
         slots = [
-            Slot(commit.round_number, commit.base_digest, item.host_index)
+            Slot(commit.round_number, final_round.compute_base_digest(), item.host_index)
             for item in final_round.contributions
         ]
         for start in range(0, len(slots), SUM_BATCH_COUNT):

@@ -38,7 +38,7 @@ class Report:
             if times.slot.host_index < len(self._workload.hosts):
                 slots_by_base[times.slot.base_digest].append(times)
         rounds = [
-            self._measure_round(commit, slots_by_base[commit.base_digest], slots_by_base[digest])
+            self._measure_round(commit, slots_by_base[commit.parent_digest], slots_by_base[digest])
             for digest, commit in commits.items()
         ]
         violations = list(self._find_violations())

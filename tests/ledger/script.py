@@ -8,7 +8,7 @@ from roundledger.ledger.conditions import find_finality_blocker
 from roundledger.ledger.state import create_state, decode_state, encode_state
 from roundledger.ledger.transition import apply_entry
 from roundledger.planning.audits import needs_beacon, plan_audits
-from roundledger.planning.substitutes import plan_substitutes
+from roundledger.planning.substitutes import SubstitutePlanner
 from roundledger.protocol import entries
 from roundledger.protocol.audits import AuditPass, Challenge, SlotResult
 from roundledger.protocol.checkpoints import StripeResult
@@ -52,6 +52,7 @@ class LedgerScript:
         policy = replace(POLICY, audit=replace(SAMPLE_ONLY, **(audit or {})), **policy)
         self.keyed_run = build_cached_run(policy, seed=seed)
         self.state = create_state(self.keyed_run.run)
+        self.substitutes = SubstitutePlanner(self.state)
         self.encoded_entries = []
         self.final_rounds = []
         self.time_ms = 0
@@ -61,6 +62,8 @@ class LedgerScript:
     def append(self, command):
         self.encoded_entries.append(encode(entries.Entry(self.time_ms, command)))
         outcome = apply_entry(self.state, self.encoded_entries[-1])
+        if isinstance(command, entries.Accept):
+            self.substitutes.record_headers(command.headers)
         if outcome.final_round:
             self.final_rounds.append(outcome.final_round)
         return outcome
@@ -102,10 +105,12 @@ class LedgerScript:
         headers = (self.build_header(host, "fake" if host in fakes else "honest") for host in hosts)
         self.apply(entries.Accept(tuple(headers)))
 
-    def appoint_substitutes(self, candidates):
-        if command := plan_substitutes(self.state, self.time_ms, candidates):
+    def appoint_substitutes(self, candidates, offline=()):
+        live_indexes = self.state.participants.keys() - offline
+        commands = list(self.substitutes.plan_commands(self.time_ms, candidates, live_indexes))
+        for command in commands:
             self.apply(command)
-        return command.appointments if command else ()
+        return tuple(item for command in commands for item in command.appointments)
 
     def seal_round(self):
         round_ = self.state.open_round

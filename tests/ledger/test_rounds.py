@@ -4,7 +4,7 @@ import pytest
 
 from roundledger.ledger.admission import Admission, judge_header
 from roundledger.ledger.conditions import find_open_blocker
-from roundledger.ledger.duties import list_open_slots
+from roundledger.ledger.duties import find_open_slots
 from roundledger.protocol import entries, orders
 from roundledger.protocol.contributions import Slot
 from tests.ledger.script import AUDITORS, ROUND_MS, LedgerScript, build_header
@@ -161,13 +161,13 @@ def test_revocation_bars_only_future_rounds():
     script = LedgerScript()
     script.open_round()
     script.apply_order(orders.Revoke((0,)))
-    assert list_open_slots(script.state, 0) == (0,)
+    assert find_open_slots(script.state, 0)[1] == (0,)
     script.accept_hosts([0, 1])
     script.close_round()
     script.open_round()
-    assert list_open_slots(script.state, 0) == ()
+    assert find_open_slots(script.state, 0)[1] == ()
     script.apply_order(orders.Reinstate((0,)))
-    assert list_open_slots(script.state, 0) == (0,)
+    assert find_open_slots(script.state, 0)[1] == (0,)
 
 
 def test_reinstatement_does_not_undo_a_conviction():

@@ -5,7 +5,6 @@ from collections import Counter
 import pytest
 
 from roundledger.planning.audits import plan_audits
-from roundledger.planning.substitutes import plan_substitutes
 from roundledger.protocol import entries
 from roundledger.protocol.audits import get_claimed_result
 from roundledger.protocol.manifest import Coverage
@@ -95,19 +94,6 @@ def test_one_audit_covers_a_substitute_with_one_slot_per_round(coverage):
         *[(SUBSTITUTE, False)] * 3,
         (SUBSTITUTE, True),
     ]
-
-
-def test_fast_substitute_gets_a_second_slot_of_a_round_only_if_it_is_overdue_and_nobody_is_idle():
-    script = build_rolled_back_script(Coverage.LATEST)
-    round_, late_hosts = script.open_round(), [3, 4, 5]
-    script.accept_hosts([SUBSTITUTE])
-    script.apply(plan_substitutes(script.state, script.time_ms, [SUBSTITUTE], late_hosts))
-    script.apply(entries.Accept((script.build_header(3, executor_index=SUBSTITUTE),)))
-    assert plan_substitutes(script.state, script.time_ms, [SUBSTITUTE], late_hosts) is None
-    script.accept_hosts([host for host in round_.list_unfilled_hosts() if host not in late_hosts])
-    script.time_ms += script.state.policy.substitute_timeout_ms
-    appointments = script.appoint_substitutes([SUBSTITUTE, 2, *AUDITORS])
-    assert [item.substitute_index for item in appointments] == [2, SUBSTITUTE]
 
 
 def test_free_capacity_attracts_no_audits_of_substituted_slots():

@@ -299,39 +299,7 @@ def fill_slots(leader, hosts):
     while leader.apply_plan():
         pass
     substitutions = leader.script.state.open_round.substitutions
-    return {host: item.executor_indexes for host, item in substitutions.items()}
-
-
-def test_slowest_slots_of_the_first_attempt_go_to_the_first_idle_hosts():
-    script = LedgerScript(15)
-    script.run_rounds()
-    script.open_round()
-    leader = ScriptedLeader(script)
-    fill_slots(leader, [*range(8), *range(11, 15)])
-    leader.advance_time(2 * script.state.policy.substitute_timeout_ms)
-    for late_host in (10, 8, 9):
-        fill_slots(leader, [late_host])
-    leader.advance_time(ROUND_MS)
-    script.apply(script.build_commit())
-    reopen_second_round(leader, range(1, 15))
-
-    assert fill_slots(leader, []) == {}
-    assert fill_slots(leader, [5]) == {9: [5]}
-    # MAX_LATE_SLOT_PERCENT allows two slots, so host 10 keeps its timeout.
-    assert fill_slots(leader, [2, 3, 4]) == {9: [5], 8: [2]}
-
-
-def test_host_that_needed_a_substitute_gets_an_early_one_in_the_next_round():
-    script = LedgerScript(8)
-    script.run_rounds(3)
-    leader = ScriptedLeader(script)
-    reopen_second_round(leader, range(1, 8))
-    fill_slots(leader, range(1, 7))
-    leader.advance_time(script.state.policy.substitute_timeout_ms)
-    script.apply(entries.Accept((script.build_header(7, executor_index=1),)))
-    script.close_round()
-    leader.advance_time(0)
-    assert fill_slots(leader, [3, 4]) == {7: [3]}
+    return {host: list(item) for host, item in substitutions.items()}
 
 
 @pytest.mark.parametrize(("term_ms", "expected"), [(0, {}), (RECONNECT_TIMEOUT_MS, {3: [2]})])

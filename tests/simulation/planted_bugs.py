@@ -101,7 +101,7 @@ def sum_updates_that_missed_the_seal(*_):
 @register_bug("P4", "ledger.rounds:open_round")
 def reuse_updates_of_the_abandoned_base(open_round, state, round_number):
     if round_ := state.rounds.get(round_number):
-        round_.base_digest = state.build_checkpoint(state.head_commit).compute_weights_digest()
+        round_.base.digest = state.build_checkpoint(state.head_commit).compute_weights_digest()
     open_round(state, round_number)
 
 

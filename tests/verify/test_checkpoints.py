@@ -42,7 +42,7 @@ def test_fetched_tensors_are_the_certified_weights(finished_run, checkpoint_path
     assert "weights" in verify_file(checkpoint_path.parent, finished_run.owner_key).checks_run
     loaded = load_checkpoint(checkpoint_path, finished_run.owner_key)
     next_round = finished_run.cluster.observer.final_rounds[FAKE_ROUND - 1]
-    assert loaded.weights.digest == next_round.commit.base_digest
+    assert loaded.weights.digest == next_round.commit.parent_digest
     shapes = load_program(loaded.run.manifest.recipe).tensor_shapes
     expected = split_tensors(shapes, loaded.weights.concatenate_stripes() / 2**16)
     np.testing.assert_equal(load_file(checkpoint_path), expected)

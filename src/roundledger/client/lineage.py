@@ -49,7 +49,7 @@ class Lineage:
         stripe_weights = tuple(result.weights for result in commit.results)
         stripe_deltas = tuple(result.delta for result in commit.results)
         version = Version(commit.round_number, compute_merkle_root(stripe_weights))
-        parent = Version(commit.round_number - 1, commit.base_digest)
+        parent = Version(commit.round_number - 1, commit.parent_digest)
         self._add_link(version, Link(parent, stripe_deltas, stripe_weights))
 
     def find_path(

@@ -3,9 +3,11 @@
 Start at `transition`, which applies an entry to the `state` through these rules:
 
     participants                     enrollment and the owner's orders
+    lifecycle                        the table of a round's phases
     rounds, admission, conditions    a round's steps, and the preconditions of each
     audits                           what is audited, by whom, and what a pass changes
-    disputes, rollback               convictions, and what they undo
+    disputes, variations             verdicts, and whom they convict
+    rollback, bases                  what a verdict undoes, and which bases it taints
 
 The other modules only read the state:
 

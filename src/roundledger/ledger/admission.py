@@ -32,10 +32,11 @@ def is_eligible(state: LedgerState, round_: Round, host_index: int, executor_ind
     if host_index in state.convictions or executor_index in state.convictions:
         return False
     if executor_index != host_index:
-        substitution = round_.substitutions.get(host_index)
-        return substitution is not None and executor_index in substitution.executor_indexes
+        return executor_index in round_.substitutions.get(host_index, ())
     if host_index in round_.host_indexes:
         return True
+    if host_index in round_.removed_hosts:
+        return False
     is_barred = round_.round_number > state.revocations.get(host_index, round_.round_number)
     return state.participants[host_index].is_host and not (round_.has_roster or is_barred)
 
@@ -57,7 +58,8 @@ def judge_header(state: LedgerState, header: Header) -> Admission:
         if filled.header.executor_index != header.executor_index:
             return Admission.SLOT_FILLED
         return Admission.ACCEPTED if filled.header == header else Admission.EQUIVOCATION
-    if round_.has_roster and slot.host_index not in round_.host_indexes:
+    is_closed = round_.has_roster or slot.host_index in round_.removed_hosts
+    if is_closed and slot.host_index not in round_.host_indexes:
         return Admission.ROUND_CLOSED
     if not is_eligible(state, round_, slot.host_index, header.executor_index):
         return Admission.NOT_ELIGIBLE

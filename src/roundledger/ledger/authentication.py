@@ -30,6 +30,8 @@ def iterate_signed_statements(command: entries.Command) -> Iterator[tuple[Signed
         case entries.RecordVerdict(verdict):
             yield verdict.header, verdict.header.body.executor_index
             yield from ((proof.claim, proof.party_index) for proof in verdict.fraud_proofs)
+        case entries.RecordVariation(header):
+            yield header, header.body.executor_index
         case entries.RecordEquivocation(proof):
             yield proof.first, proof.first.body.executor_index
             yield proof.second, proof.second.body.executor_index

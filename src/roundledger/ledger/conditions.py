@@ -72,6 +72,11 @@ def find_finality_blocker(state: LedgerState, round_: Round, time_ms: int) -> Bl
         if dispute.holds_round(round_):
             accused = dispute.header.executor_index
             return Blocker("dispute", f"a challenge of participant {accused} holds round {number}")
+    if unchecked_count := sum(item.finding is None for item in round_.struck.values()):
+        return Blocker(
+            "struck",
+            f"a referee must re-execute {unchecked_count} struck updates of round {number}",
+        )
     remaining_ms = round_.window_start_ms + state.policy.window_ms - time_ms
     if blocker := audit_hooks.find_audit_blocker(state, round_, is_window_open=remaining_ms > 0):
         return blocker

@@ -15,16 +15,15 @@ from roundledger.protocol.audits import Challenge, get_claimed_result
 from roundledger.protocol.contributions import Header
 from roundledger.protocol.entries import OpenDispute, RecordVerdict
 from roundledger.protocol.evidence import EquivocationProof, FraudProof, Verdict
-from roundledger.protocol.history import Advisory, Conviction, Offence
+from roundledger.protocol.history import Advisory, Conviction, Finding, Offence
 
 
 def _list_contributions(state: LedgerState, header: Header) -> list[Contribution]:
-    """Return the records of `header` in its non-final round, in the lineage or abandoned."""
+    """Return the records of `header` in its non-final round, current, abandoned or struck."""
     round_ = state.rounds.get(header.slot.round_number)
     if round_ is None:
         return []
-    candidates = (round_.contributions.get(header.slot.host_index), *round_.abandoned.values())
-    return [candidate for candidate in candidates if candidate and candidate.header == header]
+    return [item for item in round_.list_records(header.slot.host_index) if item.header == header]
 
 
 def _list_records(state: LedgerState, header: Header) -> list[Contribution | Dispute]:
@@ -66,6 +65,21 @@ def _is_assigned(state: LedgerState, challenge: Challenge) -> bool:
     )
 
 
+def check_assigned_limit(state: LedgerState, challenge: Challenge) -> None:
+    """Each challenge costs a referee one execution, so an auditor has one assigned challenge open.
+
+    The transition of version 1 lacks this rule, so there the leader applies it.
+    """
+    index = challenge.challenger_index
+    if _is_assigned(state, challenge) and any(
+        dispute.is_assigned
+        and dispute.challenge.body.challenger_index == index
+        and dispute.header != challenge.header.body
+        for dispute in state.disputes
+    ):
+        raise ChallengeLimitError(f"auditor {index} already has an assigned challenge open")
+
+
 def check_challenge(state: LedgerState, command: OpenDispute) -> None:
     challenge = command.challenge.body
     challenger, header = challenge.challenger_index, challenge.header.body
@@ -87,6 +101,8 @@ def check_challenge(state: LedgerState, command: OpenDispute) -> None:
         raise RejectedCommandError(f"final_slot does not match the phase of round {round_number}")
     if any(advisory.slot == header.slot for advisory in state.advisories):
         raise RejectedCommandError("an advisory already covers this slot")
+    if state.manifest.format_version > 1:
+        check_assigned_limit(state, challenge)
     if _is_assigned(state, challenge):
         return
     if command.final_slot is None and state.find_contribution(header) is None:
@@ -200,6 +216,7 @@ def check_verdict(state: LedgerState, command: RecordVerdict) -> None:
         raise RejectedCommandError("fraud_proofs do not settle the header without a re-execution")
     completes_audit = verdict.reexecution is not None and any(
         audit_hooks.has_pending_audit(state, contribution)
+        or (contribution.strike_index and contribution.finding is None)
         for contribution in _list_contributions(state, header)
     )
     has_finding = _list_convictions(state, command) or _needs_advisory(state, command)
@@ -216,12 +233,16 @@ def record_verdict(state: LedgerState, command: RecordVerdict) -> None:
         state.certificate_link = state.link
     unconfirmed_challenges = () if verdict.reexecution else _list_challenges(state, header)
     state.disputes = [dispute for dispute in state.disputes if dispute.header != header]
-    if verdict.reexecution == get_claimed_result(header):
-        for contribution in _list_contributions(state, header):
+    contributions, is_false = _list_contributions(state, header), _is_header_false(verdict)
+    for contribution in contributions if verdict.reexecution else ():
+        contribution.finding = Finding.FALSE if is_false else Finding.CORRECT
+        if not is_false:
             audit_hooks.record_referee_pass(state, contribution)
     _set_unconfirmed_challenges(state, header, unconfirmed_challenges)
-    if convictions:
-        apply_convictions(state, convictions)
+    round_ = state.rounds.get(header.slot.round_number)
+    disproved = round_.select_influential(contributions) if round_ and is_false else []
+    if convictions or disproved:
+        apply_convictions(state, convictions, disproved)
 
 
 def check_equivocation(state: LedgerState, proof: EquivocationProof) -> None:

@@ -1,45 +1,75 @@
 """What the state asks of hosts and of the parties to a dispute."""
 
+from typing import NamedTuple
+
 from roundledger.ledger.admission import is_eligible
 from roundledger.ledger.state import Dispute, LedgerState, Round
 from roundledger.protocol.api.participation import DisputeTask
+from roundledger.protocol.contributions import SignedHeader
+from roundledger.protocol.digests import Digest
 from roundledger.protocol.replies import Assignment
 
 # In substitute timeouts, the time to re-derive a round: one for hosts and one for substitutes.
 REDERIVATION_TIMEOUT_COUNT = 2
 
 
-def build_assignment(state: LedgerState, time_ms: int) -> Assignment | None:
-    round_, parent = state.open_round, state.head_commit
+class StruckCheck(NamedTuple):
+    header: SignedHeader
+    stripe_weights: tuple[Digest, ...]
+    # Without a pass it is more likely false, and hosts may be training on it.
+    has_pass: bool
+
+
+def build_assignment(
+    state: LedgerState, time_ms: int, round_: Round | None = None
+) -> Assignment | None:
+    """Describe the open `round_`, by default the newest."""
+    round_ = round_ or state.open_round
     if round_ is None:
         return None
+    commit = round_.base.commit
     return Assignment(
         round_number=round_.round_number,
         open_index=round_.open_index,
         base_digest=round_.base_digest,
-        stripe_weights=round_.stripe_weights[round_.base_digest],
-        parent_digest=parent.base_digest if parent else None,
-        stripe_deltas=tuple(result.delta for result in parent.results) if parent else (),
+        stripe_weights=round_.base.stripe_weights,
+        parent_digest=commit.parent_digest if commit else None,
+        stripe_deltas=tuple(result.delta for result in commit.results) if commit else (),
         remaining_ms=None if round_.has_roster else max(0, round_.deadline_ms - time_ms),
     )
 
 
-def list_open_slots(state: LedgerState, participant_index: int) -> tuple[int, ...]:
-    """Return the hosts whose unfilled slots the participant may fill, its own first."""
-    round_ = state.open_round
-    if round_ is None:
-        return ()
-    substituted_hosts = [
-        host_index
-        for host_index, substitution in round_.substitutions.items()
-        if participant_index in substitution.executor_indexes
+def find_open_slots(
+    state: LedgerState, participant_index: int
+) -> tuple[Round | None, tuple[int, ...]]:
+    """Return the participant's most urgent open round, and the hosts whose slots it may fill there.
+
+    A round with a deadline comes first, and then the oldest. The participant's own slot is first.
+    """
+    for round_ in sorted(state.open_rounds, key=lambda round_: round_.has_roster):
+        substituted_hosts = [
+            host_index
+            for host_index, appointments in round_.substitutions.items()
+            if participant_index in appointments
+        ]
+        if host_indexes := tuple(
+            host_index
+            for host_index in (participant_index, *substituted_hosts)
+            if host_index not in round_.contributions
+            and is_eligible(state, round_, host_index, participant_index)
+        ):
+            return round_, host_indexes
+    return state.open_round, ()
+
+
+def list_struck_checks(state: LedgerState) -> list[StruckCheck]:
+    """Return the struck contributions that the referee has yet to re-execute, oldest first."""
+    return [
+        StruckCheck(item.signed_header, state.get_stripe_weights(item.header), item.is_reexecuted)
+        for round_ in state.rounds.values()
+        for item in round_.struck.values()
+        if item.finding is None
     ]
-    return tuple(
-        host_index
-        for host_index in (participant_index, *substituted_hosts)
-        if host_index not in round_.contributions
-        and is_eligible(state, round_, host_index, participant_index)
-    )
 
 
 def list_dispute_tasks(state: LedgerState, participant_index: int) -> tuple[DisputeTask, ...]:

@@ -7,20 +7,20 @@ from collections.abc import Sequence
 
 from roundledger.ledger.admission import Admission, judge_header
 from roundledger.ledger.audits import hooks as audit_hooks
+from roundledger.ledger.bases import build_head_base, find_abandoned_base, list_retained_commits
 from roundledger.ledger.conditions import (
     find_finality_blocker,
     find_open_blocker,
     find_seal_blocker,
     reject_if_blocked,
 )
+from roundledger.ledger.lifecycle import RoundEvent, advance_phase
 from roundledger.ledger.state import (
     Contribution,
     LedgerState,
     RejectedCommandError,
     Round,
-    Substitution,
 )
-from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.entries import Appointment
@@ -28,15 +28,13 @@ from roundledger.protocol.history import CommittedRound, FinalContribution, Fina
 
 # A round that opens within this share of its length after the last deadline keeps the cadence.
 CADENCE_TOLERANCE_PERCENT = 10
-MAX_TIMEOUT_DOUBLINGS = 6
 
 
 def open_round(state: LedgerState, round_number: int) -> None:
     if round_number != state.head_round + 1:
         raise RejectedCommandError(f"round {round_number} does not follow {state.head_round}")
     reject_if_blocked(find_open_blocker(state))
-    base = state.build_checkpoint(state.head_commit)
-    base_digest = base.compute_weights_digest()
+    base = build_head_base(state)
     round_ms, delay_ms = state.policy.round_ms, state.time_ms - state.last_deadline_ms
     keeps_cadence = (
         round_number > max(1, state.last_opened_round)
@@ -46,17 +44,17 @@ def open_round(state: LedgerState, round_number: int) -> None:
 
     if round_number not in state.rounds:
         audits = audit_hooks.create_round_audits(state, round_number)
-        state.rounds[round_number] = Round(round_number, audits, base_digest)
+        state.rounds[round_number] = Round(round_number, audits, base)
     round_ = state.rounds[round_number]
-    if round_.base_digest != base_digest:
+    advance_phase(round_, RoundEvent.OPEN)
+    if round_.base_digest != base.digest:
         for host_index in list(round_.contributions):
             audit_hooks.record_removal(state, round_, round_.contributions.pop(host_index))
-    round_.phase, round_.open_index = Phase.OPEN, state.log_index
+        if state.manifest.format_version > 1:
+            round_.substitutions.clear()
+    round_.base, round_.open_index = base, state.log_index
     round_.opened_ms, round_.deadline_ms = state.time_ms, state.last_deadline_ms
-    round_.base_digest = base_digest
-    round_.stripe_weights[base_digest] = base.stripe_weights
-    for substitution in round_.substitutions.values():
-        substitution.next_due_ms = state.time_ms + state.policy.substitute_timeout_ms
+    round_.stripe_weights[base.digest] = base.stripe_weights
 
 
 def accept_headers(state: LedgerState, headers: Sequence[SignedHeader]) -> None:
@@ -78,11 +76,10 @@ def accept_headers(state: LedgerState, headers: Sequence[SignedHeader]) -> None:
 
 
 def can_substitute(state: LedgerState, round_: Round, host_index: int, candidate: int) -> bool:
-    substitution = round_.substitutions.get(host_index)
     return (
         candidate != host_index
         and (candidate in state.active_hosts or candidate in state.active_auditors)
-        and not (substitution and candidate in substitution.executor_indexes)
+        and candidate not in round_.substitutions.get(host_index, ())
     )
 
 
@@ -96,30 +93,29 @@ def appoint_substitutes(
         if host_index in unfilled_hosts and can_substitute(
             state, round_, host_index, substitute_index
         ):
-            substitution = round_.substitutions.setdefault(host_index, Substitution([], 0))
-            substitution.executor_indexes.append(substitute_index)
-            doublings = min(len(substitution.executor_indexes), MAX_TIMEOUT_DOUBLINGS)
-            timeout_ms = state.policy.substitute_timeout_ms << doublings
-            substitution.next_due_ms = state.time_ms + timeout_ms
+            round_.substitutions.setdefault(host_index, {})[substitute_index] = state.time_ms
 
 
 def seal_round(state: LedgerState, open_index: int) -> None:
     round_ = state.get_open_round(open_index)
     reject_if_blocked(find_seal_blocker(state, round_, state.time_ms))
-    round_.phase, round_.seal_index, round_.has_roster = Phase.SEALED, state.log_index, True
+    advance_phase(round_, RoundEvent.SEAL)
+    round_.seal_index, round_.has_roster = state.log_index, True
     audit_hooks.record_seal(state, round_)
 
 
 def commit_round(state: LedgerState, seal_index: int, results: tuple[StripeResult, ...]) -> None:
     round_ = state.get_sealed_round(seal_index)
-    if round_.commit:
-        raise RejectedCommandError(f"round {round_.round_number} is already committed")
+    if round_.round_number > state.head_round + 1:
+        raise RejectedCommandError(f"round {state.head_round + 1} is not committed")
     if len(results) != (stripe_count := state.manifest.recipe.stripe_count):
         raise RejectedCommandError(f"commit has {len(results)} results for {stripe_count} stripes")
-    round_.phase, state.head_round = Phase.COMMITTED, round_.round_number
+    advance_phase(round_, RoundEvent.COMMIT)
+    parent = state.build_checkpoint(state.head_commit)
+    state.head_round = round_.round_number
     round_.commit = CommittedRound(
         round_number=round_.round_number,
-        base_digest=round_.base_digest,
+        parent_digest=parent.compute_weights_digest(),
         seal_index=seal_index,
         commit_index=state.log_index,
         committed_ms=state.time_ms,
@@ -136,6 +132,7 @@ def finalize_round(state: LedgerState, seal_index: int) -> FinalRound:
         raise RejectedCommandError(f"round {round_.round_number} is not committed")
     reject_if_blocked(find_finality_blocker(state, round_, state.time_ms))
 
+    advance_phase(round_, RoundEvent.FINALIZE)
     audit_hooks.record_finalization(state, round_)
     contributions = tuple(
         FinalContribution(
@@ -151,6 +148,7 @@ def finalize_round(state: LedgerState, seal_index: int) -> FinalRound:
         state.participants[final_contribution.host_index].credited_round_count += 1
         state.lineage_reexecuted_count += final_contribution.is_reexecuted
     state.lineage_contribution_count += len(contributions)
+    base_commit = find_abandoned_base(state, round_)
     state.final_commit = round_.commit
     del state.rounds[round_.round_number]
     return FinalRound(
@@ -161,4 +159,7 @@ def finalize_round(state: LedgerState, seal_index: int) -> FinalRound:
         lineage_contribution_count=state.lineage_contribution_count,
         lineage_reexecuted_count=state.lineage_reexecuted_count,
         contributions=contributions,
+        base_commit=base_commit,
+        retained_commits=tuple(list_retained_commits(state, round_.round_number)),
+        struck=round_.list_struck_contributions(),
     )

@@ -4,7 +4,8 @@ It holds the non-final rounds only, so its size does not depend on the length of
 `transition.apply_entry` changes it; every other package reads it.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from itertools import takewhile
 
 import msgspec
 from msgspec import Struct, field
@@ -24,7 +25,17 @@ from roundledger.protocol.contributions import Header, SignedHeader
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Buffer, decode
 from roundledger.protocol.errors import RoundledgerError
-from roundledger.protocol.history import Advisory, ChainLink, CommittedRound, Conviction, Rollback
+from roundledger.protocol.history import (
+    Advisory,
+    ChainLink,
+    CommittedRound,
+    Conviction,
+    Finding,
+    Rollback,
+    StruckContribution,
+    Taint,
+    Variation,
+)
 from roundledger.protocol.manifest import AnyManifest, AuditPolicy, Manifest, Policy, Run
 from roundledger.protocol.orders import Order
 from roundledger.protocol.replies import Position
@@ -55,6 +66,9 @@ class Contribution(Struct, array_like=True, gc=False):
     audits: ContributionAudits = field(default_factory=ContributionAudits)
     # Those that won by a fraud proof, which judges a challenger only up to one operation.
     unconfirmed_challenges: tuple[Challenge, ...] = ()
+    # The log index at which a conviction or a variation took it out of its slot. Version 2 only.
+    strike_index: int | None = None
+    finding: Finding | None = None
 
     @property
     def header(self) -> Header:
@@ -69,6 +83,10 @@ class Contribution(Struct, array_like=True, gc=False):
         """An executor can fake one kind of work only, so a pass never covers the other kind."""
         header = self.signed_header.body
         return header.executor_index != header.slot.host_index
+
+    def fills_slot_at(self, log_index: int) -> bool:
+        """Not for a contribution that was abandoned with its base."""
+        return self.accept_index < log_index < (self.strike_index or log_index + 1)
 
 
 class Dispute(Struct):
@@ -95,9 +113,17 @@ class Dispute(Struct):
         return takes_part and round_.round_number <= self.last_held_round
 
 
-class Substitution(Struct):
-    executor_indexes: list[int]
-    next_due_ms: int
+class Base(Struct):
+    """The weights on which the hosts of a round compute."""
+
+    # Of the round before, in the lineage or abandoned since. None: the initial checkpoint.
+    commit: CommittedRound | None
+    stripe_weights: tuple[Digest, ...]
+    digest: Digest
+    # The entry that set it.
+    log_index: int
+    # A disproved update influenced it, so the round's next opening replaces it.
+    is_tainted: bool = False
 
 
 class Round(Struct):
@@ -105,7 +131,8 @@ class Round(Struct):
 
     round_number: int
     audits: RoundAudits
-    base_digest: Digest
+    base: Base
+    # Only `lifecycle.advance_phase` changes it.
     phase: Phase = Phase.ABANDONED
     open_index: int = 0
     opened_ms: int = 0
@@ -116,18 +143,27 @@ class Round(Struct):
     # Unconvicted hosts with a slot accepted in any epoch. From the first seal on: the roster.
     host_indexes: set[int] = field(default_factory=set)
     has_roster: bool = False
+    # Those that left the roster for good: convicted, or with a varying slot.
+    removed_hosts: set[int] = field(default_factory=set)
     # Unconvicted substitutes with a header accepted in any epoch.
     substitute_indexes: set[int] = field(default_factory=set)
+    # By host index, then by substitute index: the time of the appointment.
+    substitutions: dict[int, dict[int, int]] = field(default_factory=dict)
     # By host index.
-    substitutions: dict[int, Substitution] = field(default_factory=dict)
     contributions: dict[int, Contribution] = field(default_factory=dict)
     # By contribution id: those that left the lineage after a selection or a won challenge.
     abandoned: dict[int, Contribution] = field(default_factory=dict)
+    # By contribution id. The referee re-executes each before the round is final.
+    struck: dict[int, Contribution] = field(default_factory=dict)
 
     seal_index: int | None = None
     commit: CommittedRound | None = None
     window_start_ms: int | None = None
     loss_micronats: int | None = None
+
+    @property
+    def base_digest(self) -> Digest:
+        return self.base.digest
 
     @property
     def is_sealed(self) -> bool:
@@ -151,6 +187,28 @@ class Round(Struct):
     def list_substituted_contributions(self) -> list[Contribution]:
         filled = filter(None, map(self.contributions.get, self.substitutions))
         return [contribution for contribution in filled if contribution.is_substituted]
+
+    def list_records(self, host_index: int) -> list[Contribution]:
+        """Return the host's contributions that the state holds: current, abandoned or struck."""
+        records = (self.contributions.get(host_index), *(self.abandoned | self.struck).values())
+        return [item for item in records if item and item.header.slot.host_index == host_index]
+
+    def select_influential(self, records: Iterable[Contribution]) -> list[Contribution]:
+        """Return those of `records` on which a later base can rest: not the abandoned ones."""
+        return [
+            item
+            for item in records
+            if item.strike_index or item is self.contributions.get(item.header.slot.host_index)
+        ]
+
+    def list_struck_contributions(self) -> tuple[StruckContribution, ...]:
+        return tuple(
+            StruckContribution(
+                item.signed_header, item.accept_index, item.strike_index, item.finding
+            )
+            for item in self.struck.values()
+            if item.strike_index
+        )
 
     def iterate_all_contributions(self) -> Iterator[Contribution]:
         yield from self.contributions.values()
@@ -185,6 +243,8 @@ class LedgerState(Struct):
     # By participant index.
     convictions: dict[int, Conviction] = field(default_factory=dict)
     rollbacks: list[Rollback] = field(default_factory=list)
+    taints: list[Taint] = field(default_factory=list)
+    variations: list[Variation] = field(default_factory=list)
     advisories: list[Advisory] = field(default_factory=list)
 
     final_commit: CommittedRound | None = None
@@ -236,9 +296,22 @@ class LedgerState(Struct):
         return round_ if round_ and round_.phase is not Phase.ABANDONED else None
 
     @property
+    def open_rounds(self) -> list[Round]:
+        return [round_ for round_ in self.rounds.values() if round_.phase is Phase.OPEN]
+
+    @property
     def open_round(self) -> Round | None:
-        round_ = self.current_round
-        return round_ if round_ and round_.phase is Phase.OPEN else None
+        """The newest open round. Others are open only while they are derived again."""
+        for number in range(self.last_opened_round, self.head_round, -1):
+            if (round_ := self.rounds[number]).phase is Phase.OPEN:
+                return round_
+        return None
+
+    @property
+    def sealed_rounds(self) -> list[Round]:
+        """The consecutive sealed rounds after the head, which can commit in this order."""
+        later = (item for item in self.rounds.values() if item.round_number > self.head_round)
+        return list(takewhile(lambda round_: round_.phase is Phase.SEALED, later))
 
     @property
     def is_run_complete(self) -> bool:
@@ -248,10 +321,10 @@ class LedgerState(Struct):
         return build_commit_checkpoint(self.manifest, commit)
 
     def get_open_round(self, open_index: int) -> Round:
-        round_ = self.open_round
-        if round_ is None or round_.open_index != open_index:
-            raise RejectedCommandError(f"open_index={open_index} is not the open round")
-        return round_
+        for round_ in self.open_rounds:
+            if round_.open_index == open_index:
+                return round_
+        raise RejectedCommandError(f"open_index={open_index} is not the open round")
 
     def get_sealed_round(self, seal_index: int) -> Round:
         for round_ in self.rounds.values():

@@ -7,7 +7,7 @@ are checked when a request arrives, and again offline with `authentication`.
 
 from dataclasses import dataclass
 
-from roundledger.ledger import disputes, participants, rounds
+from roundledger.ledger import disputes, participants, rounds, variations
 from roundledger.ledger.audits.commands import apply_audit_command
 from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.protocol import entries
@@ -71,6 +71,8 @@ def _apply_command(state: LedgerState, command: Command) -> FinalRound | None:
             disputes.confirm_challenge(state, challenge.body)
         case entries.RecordEquivocation(proof):
             disputes.record_equivocation(state, proof)
+        case entries.RecordVariation(header):
+            variations.record_variation(state, header.body.slot)
         case _:
             apply_audit_command(state, command)
     return None

@@ -13,6 +13,7 @@ from roundledger.protocol.manifest import (
     AuditPolicy,
     Coverage,
     PolicyV2,
+    Rederivation,
 )
 from roundledger.protocol.recipe import (
     LARGE_MODEL_CODEC,
@@ -124,6 +125,9 @@ class RoundSettings(Struct, frozen=True, forbid_unknown_fields=True):
     history_bound: Positive = _POLICY.history_bound
     # New rounds wait while this many rounds have unfinished sample or screen audits.
     backlog_bound: Positive = _POLICY.backlog_bound
+    # What a conviction recomputes: "selective", the updates that a proved fake influenced; or
+    # "full", all later ones, so that the result is byte-identical to a run without the offender.
+    rederivation: Rederivation = _POLICY.rederivation
     # After a rollback, others may recompute a host's slot after this long. Default: 1 round.
     # While over a quarter of a large round is late, the leader waits up to three times as long.
     # It does not wait for hosts that are offline or were late before.
@@ -230,4 +234,5 @@ class RunSettings(Struct, frozen=True, forbid_unknown_fields=True):
             move_timeout_ms=convert_to_ms(rounds.move_timeout_seconds, 2),
             dispute_arity=rounds.dispute_arity,
             audit=self.audits.build_policy(),
+            rederivation=rounds.rederivation,
         )

@@ -1,146 +1,181 @@
-"""The leader's choice of substitutes for the unfilled slots of a reopened round.
+"""The leader's choice of substitutes for the unfilled slots of a roster.
 
-These are heuristics: the entries name their results, so replay does not depend on this module.
+A round waits for its last slot. Idle participants therefore take the slots that are expected last,
+whenever they would finish sooner. These are heuristics: the entries name their results, so replay
+does not depend on this module. See journal/substitute-scheduling.md.
 """
 
-from collections import Counter, deque
-from collections.abc import Iterable, Iterator, Sequence
-from itertools import islice
+import math
+from collections import defaultdict, deque
+from collections.abc import Iterable, Iterator, Set
+from statistics import median_low
+from typing import NamedTuple
 
 from roundledger.ledger.rounds import can_substitute
 from roundledger.ledger.state import LedgerState, Round
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.entries import Appointment, AppointSubstitutes
+from roundledger.protocol.manifest import MILLION
 
-# While more slots than both of these are unfilled, appointments wait, for at most that many
-# substitute timeouts from the round's opening. See journal/goodput.md.
+MEASURED_SLOT_COUNT = 5
+# An executor times out after this multiple of its usual duration, plus a round trip.
+TIMEOUT_FACTOR = 1.25
+TIMEOUT_SLACK_MS = 50
+# Once at most this share of a roster is unfilled, each slot gets two executors.
+HEDGED_SLOT_PERCENT = 5
+# While more slots than both of these are overdue, timeouts are suspended, for at most that many
+# substitute timeouts from the round's opening.
 CONGESTED_SLOT_PERCENT = 25
 MIN_CONGESTED_SLOT_COUNT = 32
 MAX_CONGESTED_TIMEOUTS = 3
-# Each prediction of `LateSlots` names at most this share of a roster, which bounds duplicate work.
-MAX_LATE_SLOT_PERCENT = 15
 
 
-class LateSlots:
-    """Remembers which slots took longer than the substitute timeout before a round's first seal."""
+class _Candidate(NamedTuple):
+    """An idle participant. The lowest is appointed first."""
 
+    has_timed_out: bool
+    # Under a sample, a substitute's second slot of a round makes both need an audit.
+    costs_audits: bool
+    # Its duration times a draw from 1 to 2, so that the fastest keys do not get every slot.
+    rank: float
+    participant_index: int
+
+
+class SubstitutePlanner:
     def __init__(self, state: LedgerState) -> None:
         self._state = state
-        # By round number: the hosts, as a set in order of acceptance.
-        self._late_hosts: dict[int, dict[int, None]] = {}
+        # Both by participant index.
+        self._samples_ms: dict[int, deque[int]] = defaultdict(
+            lambda: deque(maxlen=MEASURED_SLOT_COUNT)
+        )
+        self._durations_ms: dict[int, int] = {}
+        # Those whose latest appointment timed out.
+        self._timed_out: set[int] = set()
+        # The ledger time at which the latest plan's first executor times out.
+        self.next_timeout_ms: int | None = None
 
     def record_headers(self, signed_headers: Iterable[SignedHeader]) -> None:
         """Call after the `Accept` entry with `signed_headers` is applied."""
-        state, round_ = self._state, self._state.open_round
-        if round_ is None or round_.has_roster:
-            return
-        if state.time_ms > round_.opened_ms + state.policy.substitute_timeout_ms:
-            late_hosts = self._late_hosts.setdefault(round_.round_number, {})
-            late_hosts |= {signed.body.slot.host_index: None for signed in signed_headers}
-            for round_number in self._late_hosts.keys() - state.rounds.keys():
-                del self._late_hosts[round_number]
+        state = self._state
+        for signed_header in signed_headers:
+            contribution = state.find_contribution(header := signed_header.body)
+            if contribution and contribution.accept_index == state.log_index:
+                round_, index = state.rounds[header.slot.round_number], header.executor_index
+                start_ms = _get_start_ms(round_, header.slot.host_index, index)
+                self._samples_ms[index].append(state.time_ms - start_ms)
+                self._durations_ms[index] = median_low(self._samples_ms[index])
+                if contribution.is_substituted:
+                    self._timed_out.discard(index)
 
-    def predict_late_hosts(self, round_: Round) -> list[int]:
-        """Return who unexpectedly needed a substitute in the parent round, then who was slowest."""
-        substituted_hosts = []
-        if parent := self._state.rounds.get(round_.round_number - 1):
-            expected_hosts = set(self._list_slowest_hosts(parent))
-            substituted_hosts = [
-                host_index
-                for host_index, item in reversed(parent.contributions.items())
-                if item.header.executor_index != host_index and host_index not in expected_hosts
-            ]
-        return _limit_hosts(round_, substituted_hosts) + self._list_slowest_hosts(round_)
+    def list_incomplete_rounds(self) -> list[Round]:
+        rounds = self._state.open_rounds
+        return [item for item in rounds if len(item.contributions) < len(item.host_indexes)]
 
-    def _list_slowest_hosts(self, round_: Round) -> list[int]:
-        return _limit_hosts(round_, reversed(self._late_hosts.get(round_.round_number, {})))
+    def plan_commands(
+        self, time_ms: int, candidates: Iterable[int], live_indexes: Set[int]
+    ) -> Iterator[AppointSubstitutes]:
+        """`candidates` accept substitution. An executor outside `live_indexes` is not awaited."""
+        self.next_timeout_ms = None
+        rounds = self.list_incomplete_rounds()
+        idle_indexes = set(candidates) if rounds else set()
+        for round_ in rounds:
+            for host_index in round_.list_unfilled_hosts():
+                idle_indexes -= {host_index, *round_.substitutions.get(host_index, ())}
+        for round_ in rounds:
+            if appointments := tuple(self._appoint(round_, time_ms, idle_indexes, live_indexes)):
+                idle_indexes -= {appointment.substitute_index for appointment in appointments}
+                yield AppointSubstitutes(round_.open_index, appointments)
 
-
-def _limit_hosts(round_: Round, host_indexes: Iterable[int]) -> list[int]:
-    return list(islice(host_indexes, len(round_.host_indexes) * MAX_LATE_SLOT_PERCENT // 100))
-
-
-def _is_overdue(state: LedgerState, round_: Round, host_index: int, time_ms: int) -> bool:
-    """Return whether the unfilled slot of `host_index` should get one more eligible executor."""
-    if substitution := round_.substitutions.get(host_index):
-        return time_ms >= substitution.next_due_ms
-    timeout_ms = 0 if host_index in state.revocations else state.policy.substitute_timeout_ms
-    return time_ms >= round_.opened_ms + timeout_ms
-
-
-def _is_recomputation_congested(state: LedgerState, round_: Round, time_ms: int) -> bool:
-    """When many hosts are late, the cause is a shared one, and duplicate work would add to it."""
-    slot_count = len(round_.host_indexes)
-    max_late_count = max(MIN_CONGESTED_SLOT_COUNT, slot_count * CONGESTED_SLOT_PERCENT // 100)
-    return (
-        slot_count - len(round_.contributions) > max_late_count
-        and time_ms < round_.opened_ms + MAX_CONGESTED_TIMEOUTS * state.policy.substitute_timeout_ms
-    )
-
-
-def _list_used_substitutes(round_: Round) -> set[int]:
-    """Return who has filled another's slot of `round_`. A second one makes both need an audit."""
-    return {item.header.executor_index for item in round_.list_substituted_contributions()}
-
-
-def _rank_substitutes(state: LedgerState, round_: Round, candidates: Iterable[int]) -> list[int]:
-    """Prefer whoever filled a slot first, since the round waits for its slowest substitute.
-
-    Used substitutes follow, then dedicated auditors. Last are hosts that missed the round, because
-    they were slow or gone.
-    """
-    first_ids: dict[int, int] = {}
-    for contribution in round_.contributions.values():
-        first_ids.setdefault(contribution.header.executor_index, contribution.contribution_id)
-    first_ids |= dict.fromkeys(_list_used_substitutes(round_), state.next_contribution_id)
-    unused_id = state.next_contribution_id + 1
-    return sorted(
-        candidates,
-        key=lambda index: (first_ids.get(index, unused_id), index in state.active_hosts, index),
-    )
-
-
-def _spread_slots(
-    state: LedgerState, round_: Round, host_indexes: Iterable[int], candidates: Iterable[int]
-) -> Iterator[Appointment]:
-    """Give each slot to the next of `candidates` in turn that may take it."""
-    queue = deque(candidates)
-    for host_index in host_indexes:
-        for _ in range(len(queue)):
-            queue.rotate(-1)
-            if can_substitute(state, round_, host_index, queue[-1]):
-                yield Appointment(host_index, queue[-1])
+    def _appoint(
+        self, round_: Round, time_ms: int, idle_indexes: Set[int], live_indexes: Set[int]
+    ) -> Iterator[Appointment]:
+        finish_times_ms = self._predict_slots(round_, time_ms, live_indexes)
+        unfilled_count = len(round_.host_indexes) - len(round_.contributions)
+        is_hedged = 100 * unfilled_count <= HEDGED_SLOT_PERCENT * len(round_.host_indexes)
+        candidates = self._rank_candidates(round_, idle_indexes)
+        # The candidates of each request must finish before this ledger time.
+        requests: list[tuple[int, float, int]] = []
+        for host_index, times_ms in finish_times_ms.items():
+            if not times_ms:
+                # A timeout doubles the number of substitutes, not the wait.
+                count = max(1 + is_hedged, len(round_.substitutions.get(host_index, ())))
+                requests += [(turn, math.inf, host_index) for turn in range(count)]
+            elif is_hedged and len(times_ms) == 1:
+                requests.append((1, math.inf, host_index))
+            else:
+                requests.append((0, min(times_ms), host_index))
+        for _, limit_ms, host_index in sorted(requests, key=lambda item: (item[0], -item[1])):
+            for candidate in candidates:
+                index = candidate.participant_index
+                if not can_substitute(self._state, round_, host_index, index):
+                    continue
+                is_last_resort = candidate.has_timed_out or candidate.costs_audits
+                is_needed = not (is_last_resort and finish_times_ms[host_index])
+                if is_needed and time_ms + self._compute_timeout_ms(index) < limit_ms:
+                    candidates.remove(candidate)
+                    yield Appointment(host_index, index)
                 break
 
+    def _predict_slots(
+        self, round_: Round, time_ms: int, live_indexes: Set[int]
+    ) -> dict[int, list[int]]:
+        """Return, by unfilled host, the expected finish of each executor that has not timed out."""
+        state, max_wait_ms = self._state, self._state.policy.substitute_timeout_ms
+        finish_times_ms: dict[int, list[int]] = {}
+        late_hosts, late_substitutes = set(), set()
+        for host_index in round_.list_unfilled_hosts():
+            times_ms = finish_times_ms[host_index] = []
+            for index in (host_index, *round_.substitutions.get(host_index, ())):
+                if index not in live_indexes or index in state.revocations:
+                    continue
+                start_ms = _get_start_ms(round_, host_index, index)
+                timeout_ms = self._compute_timeout_ms(index)
+                end_ms = start_ms + (
+                    min(timeout_ms, max_wait_ms) if index == host_index else timeout_ms
+                )
+                if time_ms < end_ms:
+                    times_ms.append(start_ms + self._durations_ms.get(index, 0))
+                    self.next_timeout_ms = min(end_ms, self.next_timeout_ms or end_ms)
+                elif index == host_index:
+                    late_hosts.add(index)
+                else:
+                    late_substitutes.add(index)
+        if not self._is_congested(round_, time_ms, len(late_hosts)):
+            self._timed_out |= late_substitutes
+            return finish_times_ms
+        return {host: times for host, times in finish_times_ms.items() if host not in late_hosts}
 
-def plan_substitutes(
-    state: LedgerState, time_ms: int, candidates: Iterable[int], suspected_hosts: Sequence[int] = ()
-) -> AppointSubstitutes | None:
-    """Spread the overdue slots of the open round over the live `candidates` that are idle.
+    def _is_congested(self, round_: Round, time_ms: int, late_count: int) -> bool:
+        """When many live hosts are late, the cause is shared, and duplicate work adds to it."""
+        share_count = len(round_.host_indexes) * CONGESTED_SLOT_PERCENT // 100
+        max_wait_ms = MAX_CONGESTED_TIMEOUTS * self._state.policy.substitute_timeout_ms
+        is_widespread = late_count > max(MIN_CONGESTED_SLOT_COUNT, share_count)
+        return is_widespread and time_ms < round_.opened_ms + max_wait_ms
 
-    `suspected_hosts` are expected to miss the timeout, the most likely first. Their slots do not
-    wait for it, but each takes its own candidate that has filled only its own slot of this round.
-    """
-    round_ = state.open_round
-    if round_ is None or len(round_.contributions) == len(round_.host_indexes):
-        return None
-    unfilled_hosts = round_.list_unfilled_hosts()
-    due_hosts = [host for host in unfilled_hosts if _is_overdue(state, round_, host, time_ms)]
-    if _is_recomputation_congested(state, round_, time_ms):
-        due_hosts = [host for host in due_hosts if host in state.revocations]
-    unsubstituted_hosts = set(unfilled_hosts).difference(round_.substitutions)
-    early_hosts = [host for host in dict.fromkeys(suspected_hosts) if host in unsubstituted_hosts]
-    if not due_hosts and not early_hosts:
-        return None
-    workloads = Counter(unfilled_hosts)
-    for host_index in unfilled_hosts:
-        if substitution := round_.substitutions.get(host_index):
-            workloads.update(substitution.executor_indexes)
-    idle_candidates = {index for index in candidates if not workloads[index]}
-    if not due_hosts:
-        idle_candidates &= {item.header.executor_index for item in round_.contributions.values()}
-        idle_candidates -= _list_used_substitutes(round_)
-        due_hosts = early_hosts[: len(idle_candidates)]
-    ranking = _rank_substitutes(state, round_, idle_candidates)
-    appointments = tuple(_spread_slots(state, round_, due_hosts, ranking))
-    return AppointSubstitutes(round_.open_index, appointments) if appointments else None
+    def _compute_timeout_ms(self, participant_index: int) -> int:
+        duration_ms = self._durations_ms.get(participant_index)
+        if duration_ms is None:
+            return self._state.policy.substitute_timeout_ms
+        return int(TIMEOUT_FACTOR * duration_ms) + TIMEOUT_SLACK_MS
+
+    def _rank_candidates(self, round_: Round, idle_indexes: Set[int]) -> list[_Candidate]:
+        used_indexes = set()
+        if round_.audit_policy.sample_ppm < MILLION:
+            substituted = round_.list_substituted_contributions()
+            used_indexes = {contribution.header.executor_index for contribution in substituted}
+        newest = self._state.rounds[self._state.last_opened_round]
+        candidates = []
+        for index in idle_indexes:
+            draw = 1 + hash((round_.open_index, index)) % 1024 / 1024
+            rank = draw * self._compute_timeout_ms(index)
+            if newest is self._state.open_round and index not in newest.contributions:
+                rank += self._state.policy.round_ms  # Its own slot, if it has one, comes first.
+            candidates.append(
+                _Candidate(index in self._timed_out, index in used_indexes, rank, index)
+            )
+        return sorted(candidates)
+
+
+def _get_start_ms(round_: Round, host_index: int, executor_index: int) -> int:
+    """An appointment from before a rollback starts anew when the round reopens."""
+    return max(round_.opened_ms, round_.substitutions.get(host_index, {}).get(executor_index, 0))

@@ -124,6 +124,12 @@ class RecordEquivocation(Record, frozen=True, tag="equivocation"):
     proof: EquivocationProof
 
 
+class RecordVariation(Record, frozen=True, tag="variation"):
+    """The result of the header's slot keeps varying on the referee. Version 2 only."""
+
+    header: SignedHeader
+
+
 class Finalize(Record, frozen=True, tag="finalize"):
     """The leader logs it when a majority of each group has lately confirmed the round's bytes."""
 
@@ -148,6 +154,7 @@ Command = (
     | RecordVerdict
     | ConfirmChallenge
     | RecordEquivocation
+    | RecordVariation
     | Finalize
 )
 

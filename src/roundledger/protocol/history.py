@@ -2,8 +2,8 @@
 
 from enum import StrEnum
 
-from roundledger.protocol.checkpoints import StripeResult
-from roundledger.protocol.contributions import Slot
+from roundledger.protocol.checkpoints import StripeResult, build_checkpoint
+from roundledger.protocol.contributions import SignedHeader, Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Record, Unsigned
 
@@ -15,7 +15,8 @@ class ChainLink(Record, frozen=True):
 
 class CommittedRound(Record, frozen=True):
     round_number: Unsigned
-    base_digest: Digest
+    # The weights to which its delta applies. The base of its slots can differ after a rollback.
+    parent_digest: Digest
     seal_index: Unsigned
     commit_index: Unsigned
     committed_ms: Unsigned
@@ -33,6 +34,24 @@ class FinalContribution(Record, frozen=True, gc=False):
     is_reexecuted: bool
 
 
+class Finding(StrEnum):
+    """What the referee's re-execution showed about a header."""
+
+    CORRECT = "correct"
+    FALSE = "false"
+    VARYING = "varying"
+
+
+class StruckContribution(Record, frozen=True):
+    """It filled its slot from `accept_index` until `strike_index`."""
+
+    header: SignedHeader
+    accept_index: Unsigned
+    strike_index: Unsigned
+    # None until the referee has checked it, which precedes its round's finality.
+    finding: Finding | None
+
+
 class FinalRound(Record, frozen=True):
     commit: CommittedRound
     link: ChainLink
@@ -43,6 +62,16 @@ class FinalRound(Record, frozen=True):
     lineage_reexecuted_count: Unsigned
     # In order of host index.
     contributions: tuple[FinalContribution, ...]
+    # The abandoned commit on which its slots were computed, or None if that is the parent.
+    base_commit: CommittedRound | None = None
+    # Its abandoned commits on which the base of a later round rests.
+    retained_commits: tuple[CommittedRound, ...] = ()
+    struck: tuple[StruckContribution, ...] = ()
+
+    def compute_base_digest(self) -> Digest:
+        if self.base_commit is None:
+            return self.commit.parent_digest
+        return build_checkpoint(self.base_commit.results).compute_weights_digest()
 
 
 class Offence(StrEnum):
@@ -71,6 +100,21 @@ class Rollback(Record, frozen=True):
     time_ms: Unsigned
     first_round: Unsigned
     abandoned: tuple[CommittedRound, ...]
+
+
+class Taint(Record, frozen=True):
+    """`epoch` recomputes the rounds from `first_round` on. It only sums earlier ones again."""
+
+    epoch: Unsigned
+    log_index: Unsigned
+    first_round: Unsigned
+
+
+class Variation(Record, frozen=True):
+    """The referee obtained different results for `slot`."""
+
+    log_index: Unsigned
+    slot: Slot
 
 
 class Advisory(Record, frozen=True):

@@ -33,7 +33,7 @@ class DutyChecker:
                 assignment,
                 base_digest=state.head.weights_digest,
                 stripe_weights=state.head.checkpoint.stripe_weights,
-                parent_digest=commit and commit.base_digest,
+                parent_digest=commit and commit.parent_digest,
                 stripe_deltas=tuple(result.delta for result in commit.results) if commit else (),
             )
             max_ms = max(0, attempt.deadline_ms - state.time_ms)

@@ -206,7 +206,7 @@ class LedgerInterpreter:
     def _commit_round(self, attempt: RoundAttempt, command: entries.Commit) -> None:
         attempt.commit = CommittedRound(
             round_number=attempt.round_number,
-            base_digest=attempt.base_digest,
+            parent_digest=attempt.base_digest,
             seal_index=command.seal_index,
             commit_index=self._log_index,
             committed_ms=self._time_ms,

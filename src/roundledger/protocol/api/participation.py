@@ -10,6 +10,7 @@ from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Message, Unsigned
 from roundledger.protocol.enrollment import Enrollment
+from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.orders import Order
 from roundledger.protocol.replies import Assignment
 from roundledger.protocol.rpc import Endpoint, NodeRole, Route
@@ -80,6 +81,8 @@ class Duties(Reply, frozen=True):
     # The unverified objects that `assignment.stripe_deltas` names, or none. They are attached only
     # if they are small and apply to the request's `held_weights_digest`.
     deltas: tuple[memoryview, ...] = ()
+    # The head, if the assignment's base is another commit. The next base will descend from it.
+    head_commit: CommittedRound | None = None
 
 
 class PresentedPass(Message, frozen=True):

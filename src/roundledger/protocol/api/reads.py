@@ -7,7 +7,15 @@ from roundledger.protocol.certificates import Certificate, InclusionProof
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Message, Positive, Unsigned
-from roundledger.protocol.history import Advisory, CommittedRound, Conviction, Rollback
+from roundledger.protocol.history import (
+    Advisory,
+    CommittedRound,
+    Conviction,
+    Rollback,
+    StruckContribution,
+    Taint,
+    Variation,
+)
 from roundledger.protocol.manifest import SignedManifest
 from roundledger.protocol.rpc import Endpoint, NodeRole, Route
 from roundledger.protocol.signatures import PublicKey
@@ -107,6 +115,10 @@ class RoundReply(Reply, frozen=True):
     # In order of host index.
     headers: tuple[SignedHeader, ...]
     reexecuted_hosts: tuple[Unsigned, ...]
+    # As in `FinalRound`.
+    base_commit: CommittedRound | None = None
+    retained_commits: tuple[CommittedRound, ...] = ()
+    struck: tuple[StruckContribution, ...] = ()
 
 
 class ParticipantRead(Read, frozen=True):
@@ -128,6 +140,8 @@ class IncidentsReply(Reply, frozen=True):
     convictions: tuple[Conviction, ...]
     rollbacks: tuple[Rollback, ...]
     advisories: tuple[Advisory, ...]
+    taints: tuple[Taint, ...] = ()
+    variations: tuple[Variation, ...] = ()
 
 
 class EntriesRead(Read, frozen=True):

@@ -55,7 +55,7 @@ class RoundContent(NamedTuple):
         return None
 
     def judge_header(self, header: Header) -> Admission:
-        if header.slot.base_digest != self.commit.base_digest:
+        if self.headers and header.slot.base_digest != self.headers[0].body.slot.base_digest:
             return Admission.STALE_BASE
         if (accepted := self.find_header(header.slot.host_index)) is None:
             return Admission.ROUND_CLOSED

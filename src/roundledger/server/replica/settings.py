@@ -1,6 +1,8 @@
 """The `[replica]` table of node.toml."""
 
-from msgspec import Struct
+from typing import Annotated
+
+from msgspec import Meta, Struct
 
 from roundledger.consensus.settings import LogSettings
 from roundledger.protocol.encoding import Positive, Unsigned
@@ -14,6 +16,9 @@ class ReplicaSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # After aggregators have reported to a new leader, hosts of a dead machine have this long
     # to upload elsewhere before a deadline can seal the round.
     failover_grace_ms: Unsigned = 400
+    # A round with less than this share of the previous round's contributions at its deadline stays
+    # open for one round length after hosts return. 0: it seals at the deadline.
+    min_round_share_percent: Annotated[int, Meta(ge=0, le=100)] = 40
     # An aggregator's report counts as a confirmation for this long.
     report_timeout_ms: Positive = 2_000
     log: LogSettings = LogSettings()

@@ -112,7 +112,7 @@ class WeightsBuilder:
             matches = [
                 parent
                 for parent in ledger.list_abandoned_commits(child.round_number - 1)
-                if build_checkpoint(parent.results).compute_weights_digest() == child.base_digest
+                if build_checkpoint(parent.results).compute_weights_digest() == child.parent_digest
             ]
         return branch
 

@@ -125,8 +125,9 @@ class DutyService:
 
     def _build_duties(self, index: int, held_digest: Digest | None) -> Duties:
         state = self._state
-        assignment = duties.build_assignment(state, self._applier.estimate_time_ms())
-        open_slots = duties.list_open_slots(state, index)
+        round_, open_slots = duties.find_open_slots(state, index)
+        assignment = duties.build_assignment(state, self._applier.estimate_time_ms(), round_)
+        is_head_new = round_ is not None and round_.base.commit != state.head_commit
         return Duties(
             position=state.position,
             version=self._versions.get_version(index),
@@ -143,4 +144,5 @@ class DutyService:
             deltas=self._deltas.get_deltas(assignment, held_digest)
             if assignment and open_slots
             else (),
+            head_commit=state.head_commit if is_head_new else None,
         )

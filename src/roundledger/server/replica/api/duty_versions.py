@@ -32,7 +32,15 @@ class DutyVersions:
             return []
         participant_indexes = self._list_affected(outcome.command)
         has_new_delay = self._refresh_delay()
-        if has_new_delay or isinstance(outcome.command, entries.OpenRound | entries.ApplyOrder):
+        # Hosts fetch the lineage that was summed again while they compute on the old one.
+        has_new_head = isinstance(outcome.command, entries.Commit) and (
+            state.current_round is not None and not state.sealed_rounds
+        )
+        if (
+            has_new_delay
+            or has_new_head
+            or isinstance(outcome.command, entries.OpenRound | entries.ApplyOrder)
+        ):
             self._common_version = state.log_index
             self._own_versions.clear()
             return None
@@ -58,22 +66,45 @@ class DutyVersions:
             case entries.AppointSubstitutes(_, appointments):
                 return [appointment.substitute_index for appointment in appointments]
             case entries.Accept(signed_headers):
-                return [i for signed in signed_headers for i in self._list_superseded(signed.body)]
-            case entries.OpenDispute() | entries.RecordVerdict() | entries.RecordEquivocation():
+                return [i for signed in signed_headers for i in self._list_released(signed.body)]
+            case (
+                entries.OpenDispute()
+                | entries.RecordVerdict()
+                | entries.RecordEquivocation()
+                | entries.RecordVariation()
+            ):
                 previous_parties = self._dispute_parties
                 self._dispute_parties = self._list_dispute_parties()
                 convicted = list(state.convictions)[self._conviction_count :]
                 self._conviction_count = len(state.convictions)
-                return [*previous_parties, *self._dispute_parties, *convicted]
+                return [
+                    *previous_parties,
+                    *self._dispute_parties,
+                    *convicted,
+                    *self._list_reopened(),
+                ]
             case _:
                 return []
 
-    def _list_superseded(self, header: Header) -> list[int]:
-        """Return the other executors of a slot with substitutes, who can stop working on it."""
-        round_, host_index = self._state.open_round, header.slot.host_index
-        substitution = round_.substitutions.get(host_index) if round_ else None
-        executor_indexes = [host_index, *substitution.executor_indexes] if substitution else []
-        return [index for index in executor_indexes if index != header.executor_index]
+    def _list_released(self, header: Header) -> list[int]:
+        """Return who can stop working on the slot of `header`, or turn to another open round."""
+        round_, host_index = (
+            self._state.rounds.get(header.slot.round_number),
+            header.slot.host_index,
+        )
+        indexes = [host_index, *round_.substitutions.get(host_index, ())] if round_ else []
+        if self._state.open_round is self._state.current_round:
+            return [index for index in indexes if index != header.executor_index]
+        return indexes
+
+    def _list_reopened(self) -> list[int]:
+        """Return the executors of the slots that a rollback has emptied in open rounds."""
+        return [
+            index
+            for round_ in self._state.open_rounds
+            for host_index in round_.list_unfilled_hosts()
+            for index in (host_index, *round_.substitutions.get(host_index, ()))
+        ]
 
     def _list_dispute_parties(self) -> list[int]:
         return [

@@ -6,6 +6,7 @@ loads afterwards is final, so each reply describes one state.
 
 from bisect import bisect_right
 
+from roundledger.ledger.bases import find_abandoned_base, list_retained_commits
 from roundledger.ledger.state import Round
 from roundledger.protocol.api import reads
 from roundledger.protocol.api.common import Empty, Read
@@ -69,9 +70,18 @@ class ReadService:
             return self._applier.memoize(("round", number), lambda: self._describe_round(round_))
         (summary,) = await self._get_final_summaries(range(number, number + 1))
         loaded = await self._final_rounds.get_round(number)
-        contributions = loaded.final_round.contributions
+        final_round = loaded.final_round
+        contributions = final_round.contributions
         reexecuted_hosts = tuple(item.host_index for item in contributions if item.is_reexecuted)
-        return reads.RoundReply(position, summary, loaded.headers, reexecuted_hosts)
+        return reads.RoundReply(
+            position,
+            summary,
+            loaded.headers,
+            reexecuted_hosts,
+            final_round.base_commit,
+            final_round.retained_commits,
+            final_round.struck,
+        )
 
     async def get_participant(self, request: reads.ParticipantRead) -> reads.ParticipantReply:
         await self._applier.prepare_read(request)
@@ -85,6 +95,8 @@ class ReadService:
             tuple(state.convictions.values()),
             tuple(state.rollbacks),
             tuple(state.advisories),
+            tuple(state.taints),
+            tuple(state.variations),
         )
 
     async def _get_final_summaries(self, numbers: range) -> list[reads.RoundSummary]:
@@ -103,4 +115,7 @@ class ReadService:
             self._summarize_round(round_),
             tuple(contribution.signed_header for _, contribution in contributions),
             tuple(host for host, contribution in contributions if contribution.is_reexecuted),
+            find_abandoned_base(self._state, round_),
+            tuple(list_retained_commits(self._state, round_.round_number)),
+            round_.list_struck_contributions(),
         )

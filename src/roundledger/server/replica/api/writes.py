@@ -181,11 +181,11 @@ class WriteService:
         leaf_index = loaded.find_leaf_index(header.slot.host_index)
         if leaf_index is None or loaded.headers[leaf_index].body != header:
             raise RejectedCommandError(f"round {round_number} does not hold the challenged header")
-        parent_commit = None
-        if round_number > 1:
-            parent_commit = (await self._history.load_summaries([round_number - 1]))[0].commit
+        base_commit = loaded.final_round.base_commit
+        if base_commit is None and round_number > 1:
+            base_commit = (await self._history.load_summaries([round_number - 1]))[0].commit
         contribution = loaded.final_round.contributions[leaf_index]
-        return build_final_slot(self._state, parent_commit, contribution)
+        return build_final_slot(self._state, base_commit, contribution)
 
     def _verify_pass(self, presented: participation.PresentedPass) -> Audit | None:
         """Return the pending audit that the pass answers, if there is one."""

@@ -2,12 +2,13 @@
 
 import asyncio
 import logging
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 
 from roundledger.concurrency import get_monotonic_ms
-from roundledger.ledger.disputes import check_challenge
+from roundledger.ledger.disputes import check_assigned_limit, check_challenge
 from roundledger.ledger.participants import check_enrollment, check_order
 from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.ledger.transition import Outcome
@@ -42,6 +43,7 @@ def _check_client_command(state: LedgerState, command: Command) -> None:
             check_order(state, order)
         case OpenDispute():
             check_challenge(state, command)
+            check_assigned_limit(state, command.challenge.body)
 
 
 class Leader:
@@ -63,6 +65,7 @@ class Leader:
         # Requested commands in flight. Equal requests share one entry.
         self._proposals_by_command: dict[bytes, _Proposal] = {}
         self._proposals_by_index: dict[int, _Proposal] = {}
+        self._challenge_locks: dict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._has_input = asyncio.Event()
         applier.entry_listeners.append(self._observe_entry)
 
@@ -75,6 +78,13 @@ class Leader:
             planner.record_outage()
 
     async def propose(self, request: nodes.ProposeRequest) -> nodes.ProposeReply:
+        if not isinstance(request.command, OpenDispute):
+            return await self._commit_request(request)
+        # One at a time, so that the check of the limit sees the auditor's previous challenge.
+        async with self._challenge_locks[request.command.challenge.body.challenger_index]:
+            return await self._commit_request(request)
+
+    async def _commit_request(self, request: nodes.ProposeRequest) -> nodes.ProposeReply:
         planner = await self._wait_for_planner()
         state = self._applier.state
         try:

@@ -4,7 +4,7 @@ The driver asks for the next plan only after the previous one is applied. Each p
 made from a state that includes all earlier plans, and whatever arrives meanwhile forms one batch.
 """
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence, Set
 from itertools import chain, takewhile
 
 import msgspec
@@ -13,7 +13,8 @@ from roundledger.ledger import conditions
 from roundledger.ledger.state import Contribution, LedgerState, Round
 from roundledger.ledger.transition import Outcome
 from roundledger.planning.audit_planner import AuditPlanner
-from roundledger.planning.substitutes import LateSlots, plan_substitutes
+from roundledger.planning.substitutes import SubstitutePlanner
+from roundledger.planning.thin_rounds import ThinRoundGuard
 from roundledger.protocol import entries
 from roundledger.protocol.api.nodes import AggregatorReport
 from roundledger.protocol.api.participation import Presence
@@ -67,8 +68,8 @@ class Planner:
         self._headers = PendingHeaders(state)
         # In order of expiry.
         self._presence_expiry_ms: dict[Presence, int] = {}
-        self._late_slots = LateSlots(state)
-        self._suspected_hosts: list[int] = []
+        self._substitutes = SubstitutePlanner(state)
+        self._thin_rounds = ThinRoundGuard(state, settings.min_round_share_percent)
         self._reconnect_end_ms = 0
         # None until a majority of each group has reported, and again after any outage.
         self._grace_end_ms: int | None = None
@@ -95,13 +96,14 @@ class Planner:
             self._presence_expiry_ms[presence] = now_ms + LIVENESS_TIMEOUT_MS
 
     def observe_entry(self, outcome: Outcome) -> None:
+        state = self._state
         self._needs_scheduling |= self._audits.observe_entry(outcome)
         match outcome.command:
             case entries.Accept(signed_headers):
                 self._headers.forget_accepted(signed_headers)
-                self._late_slots.record_headers(signed_headers)
+                self._substitutes.record_headers(signed_headers)
                 # Their executors are now idle, and can substitute.
-                self._needs_scheduling |= bool(self._suspected_hosts)
+                self._needs_scheduling |= bool(self._substitutes.list_incomplete_rounds())
             case entries.OpenRound() | entries.AppointSubstitutes() | entries.ApplyOrder():
                 self._headers.reconsider_headers()
                 self._needs_scheduling = True
@@ -109,6 +111,8 @@ class Planner:
                 pass
             case _:
                 self._needs_scheduling = True
+                if (rollbacks := state.rollbacks) and rollbacks[-1].log_index == state.log_index:
+                    self._headers.reconsider_headers()
 
     def record_outage(self) -> None:
         """The leader has no quorum, so hosts may be unable to learn of the round or to upload."""
@@ -141,7 +145,7 @@ class Planner:
         if signed_headers := self._take_due_headers(now_ms):
             commands.append(entries.Accept(signed_headers))
         if self.round_blocker is None:
-            commands += self._plan_round(now_ms, signed_headers)
+            commands += [*self._plan_seals(now_ms, signed_headers), *self._plan_commits()]
         return commands or ([entries.Tick()] if self._needs_tick() else [])
 
     def compute_delay_ms(self, now_ms: int) -> int:
@@ -162,15 +166,10 @@ class Planner:
         interval_ms = CLOCK_INTERVAL_MS
         if self._needs_scheduling:
             interval_ms = len(self._state.participants) // PARTICIPANTS_PER_SCHEDULING_MS
-        round_ = self._state.open_round
-        if round_ and len(round_.contributions) < len(round_.host_indexes):
-            # Each re-derived round with a slow host waits for its first appointments.
-            timeout_end_ms = round_.opened_ms + self._state.policy.substitute_timeout_ms
-            if (remaining_ms := timeout_end_ms - self._last_scheduling_time_ms) > 0:
-                interval_ms = min(interval_ms, remaining_ms)
+        if (timeout_ms := self._substitutes.next_timeout_ms) is not None:
+            interval_ms = min(interval_ms, timeout_ms - self._last_scheduling_time_ms)
         due_ms = self._last_scheduling_ms + min(interval_ms, CLOCK_INTERVAL_MS)
-        awaits_commit = self._state.current_round is not round_
-        return max(due_ms, self._commit_wait_end_ms) if awaits_commit else due_ms
+        return max(due_ms, self._commit_wait_end_ms) if self._state.sealed_rounds else due_ms
 
     def _take_due_headers(self, now_ms: int) -> tuple[SignedHeader, ...]:
         """Headers wait for others only while the round could not seal, with or without them."""
@@ -186,25 +185,32 @@ class Planner:
             self._next_accept_ms = now_ms + min(interval_ms, MAX_ACCEPT_INTERVAL_MS)
         return signed_headers
 
-    def _plan_round(self, now_ms: int, accepted: Sequence[SignedHeader]) -> Iterator[Command]:
+    def _plan_seals(self, now_ms: int, accepted: Sequence[SignedHeader]) -> Iterator[Command]:
         """`accepted` holds the headers of the `Accept` entry that precedes these commands."""
-        state, round_ = self._state, self._state.current_round
-        if round_ is None:
-            yield from self._plan_opening(state)
-        elif round_.seal_index is None:
-            is_in_grace = self._grace_end_ms is None or now_ms < self._grace_end_ms
+        state = self._state
+        is_in_grace = self._grace_end_ms is None or now_ms < self._grace_end_ms
+        for open_round in state.open_rounds:
+            round_ = _predict_round(open_round, accepted)
             # During the grace period, a round seals only if it is complete.
             time_ms = round_.opened_ms if is_in_grace else self.clock.time_ms
-            if (
-                conditions.find_seal_blocker(state, _predict_round(round_, accepted), time_ms)
-                is None
+            if blocker := self._thin_rounds.find_seal_blocker(
+                round_, time_ms, self._count_live_hosts
             ):
+                self.round_blocker = blocker
+            elif conditions.find_seal_blocker(state, round_, time_ms) is None:
                 self._commit_wait_end_ms = now_ms + MAX_COMMIT_WAIT_MS
                 yield entries.Seal(round_.open_index)
-        elif results := self.reports.find_results(round_.seal_index):
+
+    def _plan_commits(self) -> Iterator[Command]:
+        state = self._state
+        for round_ in state.sealed_rounds:
+            if not (
+                round_.seal_index and (results := self.reports.find_results(round_.seal_index))
+            ):
+                return
             yield entries.Commit(round_.seal_index, results)
-            committed_state = msgspec.structs.replace(state, head_round=round_.round_number)
-            yield from self._plan_opening(committed_state)
+            state = msgspec.structs.replace(state, head_round=round_.round_number)
+        yield from self._plan_opening(state)
 
     def _plan_opening(self, state: LedgerState) -> Iterator[Command]:
         if conditions.find_open_blocker(state) is None:
@@ -237,22 +243,16 @@ class Planner:
         candidates = (item.participant_index for item in expiries_ms if item.accepts_substitution)
         yield from self._audits.plan_commands(self.clock.time_ms, now_ms < self._reconnect_end_ms)
         self.finality_blocker = self._audits.blocker or self.finality_blocker
-        self._suspected_hosts = self._list_suspected_hosts(now_ms)
-        if appointments := plan_substitutes(
-            self._state, self.clock.time_ms, candidates, self._suspected_hosts
-        ):
-            yield appointments
+        live_indexes: Set[int] = self._state.participants.keys()
+        if now_ms >= self._reconnect_end_ms and self._substitutes.list_incomplete_rounds():
+            live_indexes = self._list_live_indexes()
+        yield from self._substitutes.plan_commands(self.clock.time_ms, candidates, live_indexes)
 
-    def _list_suspected_hosts(self, now_ms: int) -> list[int]:
-        """Return the hosts of the open round's roster that are offline, then the slow ones."""
-        round_ = self._state.open_round
-        if round_ is None or not round_.has_roster:
-            return []
-        offline_hosts: list[int] = []
-        if now_ms >= self._reconnect_end_ms:
-            live_indexes = (presence.participant_index for presence in self._presence_expiry_ms)
-            offline_hosts = sorted(round_.host_indexes.difference(live_indexes))
-        return offline_hosts + self._late_slots.predict_late_hosts(round_)
+    def _list_live_indexes(self) -> set[int]:
+        return {presence.participant_index for presence in self._presence_expiry_ms}
+
+    def _count_live_hosts(self) -> int:
+        return len(self._list_live_indexes() & self._state.active_hosts)
 
     def _needs_tick(self) -> bool:
         state = self._state
@@ -267,9 +267,13 @@ class Planner:
 
 def _predict_round(round_: Round, accepted: Sequence[SignedHeader]) -> Round:
     """Return `round_` with the slots of the admissible headers `accepted` filled."""
-    if not accepted:
+    filled = {
+        header.body.slot.host_index: Contribution(0, header, 0)
+        for header in accepted
+        if header.body.slot.round_number == round_.round_number
+    }
+    if not filled:
         return round_
-    filled = {header.body.slot.host_index: Contribution(0, header, 0) for header in accepted}
     return msgspec.structs.replace(
         round_,
         contributions=round_.contributions | filled,
@@ -284,7 +288,6 @@ def _iterate_deadlines_ms(state: LedgerState) -> Iterator[int]:
         # Coverage audits start once a round is a whole length overdue.
         yield open_round.deadline_ms + policy.round_ms
         yield open_round.opened_ms + policy.substitute_timeout_ms
-        yield from (item.next_due_ms for item in open_round.substitutions.values())
     for round_ in state.rounds.values():
         if round_.window_start_ms is not None:
             yield round_.window_start_ms + policy.window_ms

@@ -77,10 +77,11 @@ class FinalRounds:
                         key = (log_index, header.body.slot, header.body.executor_index)
                         headers.setdefault(key, header)
             await asyncio.sleep(0)
+        base_digest = final_round.compute_base_digest()
         return tuple(
             headers[
                 item.accept_index,
-                Slot(commit.round_number, commit.base_digest, item.host_index),
+                Slot(commit.round_number, base_digest, item.host_index),
                 item.executor_index,
             ]
             for item in contributions

@@ -79,7 +79,8 @@ def _decode_summary(record: bytes) -> RoundSummary:
     totals = decode(record, _RoundTotals)
     final_round, commit = totals.final_round, totals.final_round.commit
     return build_summary(
-        commit,
+        commit.round_number,
+        final_round.compute_base_digest(),
         commit,
         phase=Phase.FINAL,
         contribution_count=commit.contribution_count,

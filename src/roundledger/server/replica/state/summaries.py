@@ -3,12 +3,14 @@
 from roundledger.ledger.state import Contribution, LedgerState, Round
 from roundledger.protocol.api.reads import ParticipantReply, Phase, RoundSummary
 from roundledger.protocol.checkpoints import build_checkpoint
+from roundledger.protocol.digests import Digest
 from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.replies import NotFoundError
 
 
 def build_summary(
-    round_: Round | CommittedRound,
+    round_number: int,
+    base_digest: Digest,
     commit: CommittedRound | None,
     *,
     phase: Phase,
@@ -19,9 +21,9 @@ def build_summary(
 ) -> RoundSummary:
     checkpoint = build_checkpoint(commit.results) if commit else None
     return RoundSummary(
-        round_number=round_.round_number,
+        round_number=round_number,
         phase=phase,
-        base_digest=round_.base_digest,
+        base_digest=base_digest,
         contribution_count=contribution_count,
         reexecuted_count=reexecuted_count,
         commit=commit,
@@ -40,7 +42,8 @@ def get_current_contributions(round_: Round) -> dict[int, Contribution]:
 def summarize_round(round_: Round) -> RoundSummary:
     contributions = get_current_contributions(round_).values()
     return build_summary(
-        round_,
+        round_.round_number,
+        round_.base_digest,
         round_.commit,
         phase=round_.phase,
         contribution_count=len(contributions),

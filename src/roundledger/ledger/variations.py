@@ -1,0 +1,29 @@
+"""A slot whose result varies on the referee. The program is at fault, so nobody is convicted."""
+
+from roundledger.ledger.audits import hooks as audit_hooks
+from roundledger.ledger.rollback import remove_varying_slot
+from roundledger.ledger.state import LedgerState, RejectedCommandError
+from roundledger.protocol.contributions import Slot
+from roundledger.protocol.history import Finding, Variation
+
+
+def record_variation(state: LedgerState, slot: Slot) -> None:
+    if state.manifest.format_version == 1:
+        raise RejectedCommandError("a version 1 run has no rule for a varying slot")
+    round_ = state.rounds.get(slot.round_number)
+    records = [
+        contribution
+        for contribution in (round_.list_records(slot.host_index) if round_ else ())
+        if contribution.header.slot == slot and contribution.finding is not Finding.VARYING
+    ]
+    disputes = [dispute for dispute in state.disputes if dispute.header.slot != slot]
+    if not records and len(disputes) == len(state.disputes):
+        raise RejectedCommandError("the slot is already settled")
+    state.disputes = disputes
+    state.variations.append(Variation(state.log_index, slot))
+    for contribution in records:
+        contribution.finding, contribution.unconfirmed_challenges = Finding.VARYING, ()
+        audit_hooks.record_dispute_change(state, contribution)
+    if round_:
+        host_index = slot.host_index if slot.base_digest == round_.base_digest else None
+        remove_varying_slot(state, round_, host_index, round_.select_influential(records))

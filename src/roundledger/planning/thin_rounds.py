@@ -1,0 +1,61 @@
+"""Delays the first seal of a round that has far fewer contributions than the one before.
+
+After an outage of the clients, the round is overdue, and would otherwise seal on the first update
+that arrives. See journal/thin-rounds.md.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from roundledger.ledger.state import LedgerState, Round
+from roundledger.protocol.api.reads import Blocker
+
+# Bounds the delay that a key can cause by disconnecting and returning.
+MAX_RETURN_COUNT = 12
+
+
+@dataclass
+class _Extension:
+    open_index: int
+    end_ms: int
+    # The fewest live hosts since `end_ms` was set. Twice as many means that hosts have returned.
+    live_count: int
+    return_count: int = 0
+
+
+class ThinRoundGuard:
+    def __init__(self, state: LedgerState, min_share_percent: int) -> None:
+        self._state = state
+        self._min_share_percent = min_share_percent
+        self._extension: _Extension | None = None
+
+    def find_seal_blocker(
+        self, round_: Round, time_ms: int, count_live_hosts: Callable[[], int]
+    ) -> Blocker | None:
+        """Call for an open `round_` in every plan."""
+        state, filled_count = self._state, len(round_.contributions)
+        parent = round_.base.commit
+        if parent is None or round_.has_roster or time_ms < round_.deadline_ms or state.is_ending:
+            return None
+        expected_count = min(parent.contribution_count, len(state.active_hosts))
+        live_count = count_live_hosts()
+        extension, end_ms = self._extension, time_ms + state.policy.round_ms
+        if extension is None or extension.open_index != round_.open_index:
+            if 100 * filled_count >= self._min_share_percent * expected_count:
+                return None
+            extension = self._extension = _Extension(round_.open_index, end_ms, live_count)
+        has_returned = live_count >= max(1, 2 * extension.live_count)
+        if has_returned and extension.return_count < MAX_RETURN_COUNT:
+            extension.end_ms, extension.live_count = end_ms, live_count
+            extension.return_count += 1
+        elif not (live_count and filled_count):
+            # Nobody is back, or hosts reach the replicas but no aggregator.
+            extension.end_ms = end_ms
+        extension.live_count = min(extension.live_count, live_count)
+        if filled_count >= expected_count or time_ms >= extension.end_ms:
+            return None
+        return Blocker(
+            "thin_round",
+            f"round {round_.round_number} has {filled_count} of the usual {expected_count} "
+            f"contributions and {live_count} hosts are online; it waits one round length for more",
+        )

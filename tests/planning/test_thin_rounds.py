@@ -1,0 +1,67 @@
+"""The first seal of a round with far fewer contributions than the one before."""
+
+from roundledger.planning.thin_rounds import MAX_RETURN_COUNT, ThinRoundGuard
+from roundledger.protocol.api.participation import Presence
+from roundledger.protocol.entries import Seal
+from tests.ledger.script import LedgerScript
+from tests.replica.test_planner import STEP_MS, ScriptedLeader
+
+HOST_COUNT = 10
+ROUND_MS = 4000
+
+
+def create_leader():
+    script = LedgerScript(HOST_COUNT, round_ms=ROUND_MS)
+    script.run_rounds()
+    script.open_round()
+    return ScriptedLeader(script)
+
+
+def wait_for_seal(leader, live_hosts, timeout_ms):
+    """Return the time until the seal, or None."""
+    for elapsed_ms in range(STEP_MS, timeout_ms + 1, STEP_MS):
+        leader.planner.add_presences([Presence(i, 0, True) for i in live_hosts], leader.now_ms)
+        if Seal in leader.advance_time(STEP_MS):
+            return elapsed_ms
+    return None
+
+
+def test_overdue_round_gets_a_full_length_after_hosts_return():
+    leader = create_leader()
+    assert wait_for_seal(leader, [], 15_000) is None
+    leader.script.accept_hosts([0])
+    assert wait_for_seal(leader, range(HOST_COUNT), ROUND_MS // 2) is None
+    assert leader.planner.round_blocker.code == "thin_round"
+    leader.script.accept_hosts(range(1, HOST_COUNT - 1))
+    assert wait_for_seal(leader, range(HOST_COUNT), ROUND_MS) == ROUND_MS // 2
+
+
+def test_update_from_before_an_outage_does_not_seal_the_round():
+    leader = create_leader()
+    leader.script.accept_hosts([0])
+    assert wait_for_seal(leader, [], 15_000) is None
+    leader.script.accept_hosts(range(1, HOST_COUNT))
+    assert wait_for_seal(leader, range(HOST_COUNT), ROUND_MS) == STEP_MS
+
+
+def test_fleet_that_shrank_loses_one_round_length_once():
+    leader = create_leader()
+    leader.script.accept_hosts([0])
+    assert abs(wait_for_seal(leader, [0], 3 * ROUND_MS) - 2 * ROUND_MS) <= 2 * STEP_MS
+    leader.script.apply(leader.script.build_commit())
+    leader.script.open_round()
+    leader.script.accept_hosts([0])
+    assert wait_for_seal(leader, [0], 3 * ROUND_MS) == ROUND_MS
+
+
+def test_key_that_keeps_returning_delays_the_seal_for_a_bounded_time():
+    script = create_leader().script
+    script.accept_hosts([0])
+    guard, round_ = ThinRoundGuard(script.state, 40), script.state.open_round
+    blockers = [
+        guard.find_seal_blocker(
+            round_, round_.deadline_ms + step * ROUND_MS // 4, lambda step=step: 1 + step % 2
+        )
+        for step in range(2 * MAX_RETURN_COUNT + 5)
+    ]
+    assert all(blockers[: 2 * MAX_RETURN_COUNT]) and blockers[-1] is None
