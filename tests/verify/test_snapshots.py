@@ -2,6 +2,7 @@ import re
 
 import pytest
 
+from roundledger.ledger.snapshots import encode_canonical_state
 from roundledger.ledger.state import decode_state
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.errors import RoundledgerError, VerificationError
@@ -12,7 +13,6 @@ from roundledger.verify.export_index import read_snapshot_index, write_index
 from roundledger.verify.replay import replay_export
 from roundledger.verify.snapshots import (
     Snapshot,
-    encode_snapshot,
 )
 
 
@@ -23,7 +23,7 @@ def forge_snapshot(root, edit_state):
     snapshot = snapshots[len(snapshots) // 2]
     state = snapshot.read_state(directory)
     edit_state(state)
-    data = encode_snapshot(state)
+    data = encode_canonical_state(state)
     snapshots[len(snapshots) // 2] = forged = Snapshot(snapshot.log_index, hash_object(data))
     forged.get_path(directory).write_bytes(data)
     write_index(directory, snapshots)
@@ -97,11 +97,11 @@ def test_snapshots_beyond_the_certificate_are_ignored(finished_run, split_export
 
 
 def test_snapshot_does_not_depend_on_the_order_of_a_set(finished_run):
-    data = encode_snapshot(finished_run.cluster.observer.state)
+    data = encode_canonical_state(finished_run.cluster.observer.state)
     first, second = decode_state(data), decode_state(data)
     first.active_hosts, second.active_hosts = {0, 8}, {8, 0}
     assert list(first.active_hosts) != list(second.active_hosts)
-    assert encode_snapshot(first) == encode_snapshot(second)
+    assert encode_canonical_state(first) == encode_canonical_state(second)
 
 
 def test_large_false_snapshot_is_never_decoded(split_export, monkeypatch):

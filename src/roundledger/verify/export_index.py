@@ -1,15 +1,13 @@
 """The index of an export: facts that `export` derives to save work, and that nothing trusts."""
 
 from concurrent.futures import ThreadPoolExecutor
-from functools import cache
 from hashlib import file_digest
 from pathlib import Path
 from typing import Any, cast
 
-import msgspec
 from blake3 import blake3
 
-from roundledger.ledger.state import LedgerState
+from roundledger.ledger.snapshots import compute_layout_digest
 from roundledger.network.runtime import count_usable_cores
 from roundledger.protocol.digests import Digest, hash_values
 from roundledger.protocol.encoding import Record
@@ -28,11 +26,6 @@ class ExportIndex(Record, frozen=True):
     snapshots: list[Snapshot]
     # `hash_content` when `export` had verified every file.
     content_digest: Digest
-
-
-@cache
-def _hash_state_layout() -> Digest:
-    return hash_values("state-layout", msgspec.json.encode(msgspec.json.schema(LedgerState)))
 
 
 def _hash_file(path: Path) -> Digest:
@@ -56,7 +49,7 @@ def read_index(directory: ExportDirectory) -> ExportIndex | None:
     if not path.exists() and (directory.snapshots_path / INDEX_NAME).exists():
         return None  # Release 0.1.0 kept its index there.
     index = read_record_file(require_regular_file(path), "index", ExportIndex)
-    return index if index.state_layout == _hash_state_layout() else None
+    return index if index.state_layout == compute_layout_digest() else None
 
 
 def read_snapshot_index(directory: ExportDirectory) -> list[Snapshot]:
@@ -69,5 +62,5 @@ def write_index(directory: ExportDirectory, snapshots: list[Snapshot]) -> None:
     retained_paths = {snapshot.get_path(directory) for snapshot in snapshots}
     for path in set(directory.snapshots_path.glob("*.bin")) - retained_paths:
         path.unlink()
-    index = ExportIndex(_hash_state_layout(), snapshots, hash_content(directory))
+    index = ExportIndex(compute_layout_digest(), snapshots, hash_content(directory))
     write_record_file(directory.root / INDEX_NAME, "index", index)

@@ -6,20 +6,16 @@ No snapshot is trusted: the span before it must produce the same bytes.
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
-from typing import TypeVar
 
-from msgspec import Raw, Struct, structs
-
-from roundledger.ledger.state import LedgerState, create_state, decode_state, encode_state
+from roundledger.ledger.snapshots import encode_canonical_state
+from roundledger.ledger.state import LedgerState, create_state, decode_state
 from roundledger.protocol.digests import Digest, hash_object
-from roundledger.protocol.encoding import Positive, Record, encode
+from roundledger.protocol.encoding import Positive, Record
 from roundledger.protocol.entries import Accept
 from roundledger.protocol.history import ChainLink
 from roundledger.training.layout import get_update_bytes
 from roundledger.verify.export_directory import ExportDirectory, read_object
 from roundledger.verify.ledger_scan import ScannedEntry, scan_ledger
-
-StructT = TypeVar("StructT", bound=Struct)
 
 MAX_SNAPSHOT_BYTES = 1024**3
 # All snapshots together take about the size of the ledger, plus this fraction of the updates.
@@ -45,20 +41,6 @@ class SnapshotFile:
     data: bytes
 
 
-def encode_snapshot(state: LedgerState) -> bytes:
-    """Return bytes that depend only on the ledger, not on the snapshot that `state` came from."""
-    rounds = {number: _sort_sets(round_) for number, round_ in state.rounds.items()}
-    manifest = Raw(encode(state.manifest))
-    return encode_state(structs.replace(_sort_sets(state), manifest=manifest, rounds=rounds))
-
-
-def _sort_sets(value: StructT) -> StructT:
-    fields = structs.asdict(value).items()
-    return structs.replace(
-        value, **{name: sorted(item) for name, item in fields if isinstance(item, set)}
-    )
-
-
 def scan_export(
     directory: ExportDirectory, as_of: ChainLink
 ) -> Iterator[ScannedEntry | SnapshotFile]:
@@ -68,7 +50,7 @@ def scan_export(
     budget_bytes, data = 0, b""
     for entries in directory.iterate_segments(1, as_of.log_index):
         if state.log_index and budget_bytes >= len(data):
-            budget_bytes, data = 0, encode_snapshot(state)
+            budget_bytes, data = 0, encode_canonical_state(state)
             yield SnapshotFile(Snapshot(state.log_index, hash_object(data)), data)
         budget_bytes += sum(map(len, entries))
         for entry in scan_ledger(state, entries):

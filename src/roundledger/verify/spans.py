@@ -11,6 +11,7 @@ from roundledger.ledger.authentication import (
     verify_command_signatures,
 )
 from roundledger.ledger.certification import add_unaudited_counts
+from roundledger.ledger.snapshots import encode_canonical_state
 from roundledger.ledger.state import Contribution, LedgerState, create_state
 from roundledger.protocol import entries
 from roundledger.protocol.audits import AuditPass
@@ -25,7 +26,7 @@ from roundledger.protocol.signatures import PublicKey
 from roundledger.verify.jobs import JobContext, SignatureJob
 from roundledger.verify.ledger_scan import ScannedEntry, scan_ledger
 from roundledger.verify.reporting import label_errors
-from roundledger.verify.snapshots import Snapshot, encode_snapshot
+from roundledger.verify.snapshots import Snapshot
 
 SIGNATURES_PER_JOB = 512
 
@@ -119,7 +120,7 @@ class SpanJob(Struct, frozen=True, tag=True):
                 result.signature_jobs.append(Raw(encode(signatures)))
                 signatures = SignatureJob()
         result.signature_jobs.append(Raw(encode(signatures)))
-        encoded_state = encode_snapshot(state)
+        encoded_state = encode_canonical_state(state)
         if self.end is None:
             directory.verify_chain_end(state.chain_digest, self.as_of)
             result.last_state = encoded_state
