@@ -20,7 +20,7 @@ from roundledger.network.http_stream import (
 from roundledger.network.listener import ConnectionPermit
 from roundledger.network.scheduler import FairScheduler
 from roundledger.network.settings import HttpSettings
-from roundledger.protocol.encoding import Buffer
+from roundledger.protocol.encoding import MEBIBYTE, Buffer
 from roundledger.protocol.replies import UnavailableError
 
 DEFAULT_RETRY_AFTER_MS = 1000
@@ -35,6 +35,9 @@ SMALL_BODY_BYTES = 64 * 1024
 ROUND_REQUESTS_PER_ITERATION = 32
 READER_REQUESTS_PER_ITERATION = 16
 ADDRESS_MS_PER_ITERATION = 5
+# Receiving takes time too, so a long body takes a turn after each part of this size.
+BODY_BYTES_PER_TURN = MEBIBYTE
+BODY_TURNS_PER_ITERATION = 4
 _ABSOLUTE_FORM_PREFIX = re.compile(rb"^https?://[^/?]*/?", re.IGNORECASE)
 _STATUS_LINES = {item.value: f"HTTP/1.1 {item.value} {item.phrase}".encode() for item in HTTPStatus}
 
@@ -63,6 +66,8 @@ class ClientLimits:
         self.reader_traffic = TrafficClass(settings, READER_REQUESTS_PER_ITERATION)
         self.small_body_share = FairShare(settings.max_small_body_bytes)
         self.json_share = FairShare(settings.max_json_ms_per_second)
+        self.decoding_share = FairShare(settings.max_decoding_ms_per_second)
+        self.body_scheduler = FairScheduler(BODY_TURNS_PER_ITERATION, ADDRESS_MS_PER_ITERATION)
         self.counters: Counter[str] = Counter()
         self.date_line = _format_date_line()
 
@@ -76,6 +81,7 @@ class ClientLimits:
             self.date_line = _format_date_line()
             self.request_share.release_all()
             self.json_share.release_all()
+            self.decoding_share.release_all()
             for connection in [item for item in self.connections if item.deadline < cutoff]:
                 self.counters["timed_out_connections"] += 1
                 connection.abort()
@@ -83,6 +89,10 @@ class ClientLimits:
     async def wait_for_rate(self, address: str) -> None:
         if not await self.request_share.acquire(address, 1, timeout_ms=_RATE_WAIT_MS):
             raise self.build_limit_error(address, "max_requests_per_second")
+
+    async def wait_for_decoding_time(self, address: str) -> None:
+        if not await self.decoding_share.acquire(address, 0, timeout_ms=_RATE_WAIT_MS):
+            raise self.build_limit_error(address, "max_decoding_ms_per_second")
 
     def build_limit_error(self, address: str, setting_name: str) -> UnavailableError:
         self.counters["throttled_requests"] += 1
@@ -115,6 +125,7 @@ class ClientConnection(HttpStream):
         self._task: asyncio.Task[None] | None = None
         # The part of the body that `read_body` awaits. Input goes there instead of to the parser.
         self._unread_body: memoryview | None = None
+        self._turn_bytes = 0
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
@@ -126,7 +137,9 @@ class ClientConnection(HttpStream):
         self._release_if_unused()
 
     def get_buffer(self, sizehint: int) -> memoryview:
-        return self._unread_body or super().get_buffer(sizehint)
+        if self._unread_body:
+            return self._unread_body[:BODY_BYTES_PER_TURN]
+        return super().get_buffer(sizehint)
 
     def buffer_updated(self, nbytes: int) -> None:
         if self._unread_body:
@@ -171,14 +184,19 @@ class ClientConnection(HttpStream):
         if self.is_complete:
             return start
         body = self._unread_body = allocate_buffer(body_bytes)
-        self.deadline = self._compute_deadline(0)
+        self.deadline, self._turn_bytes = self._compute_deadline(0), 0
         self.data_received(start)
         try:
             if not start and self.get_header(b"expect").lower() == "100-continue":
                 await self.write_buffers(b"HTTP/1.1 100 Continue\r\n\r\n")
             while not self.is_complete:
                 self._check_input()
-                await self._wait_for_event()
+                if self._turn_bytes < BODY_BYTES_PER_TURN:
+                    await self._wait_for_event()
+                    continue
+                await self.limits.body_scheduler.wait_for_turn(self.address)
+                self._turn_bytes = 0
+                self._resume_reading()
         finally:
             self._unread_body = None
         self.deadline = math.inf
@@ -232,6 +250,10 @@ class ClientConnection(HttpStream):
         if self._unread_body:
             earned_seconds = byte_count / self.limits.settings.min_bytes_per_second
             self.deadline = min(self.deadline + earned_seconds, self._compute_deadline(0))
+            self._turn_bytes += byte_count
+            if self._turn_bytes >= BODY_BYTES_PER_TURN:
+                self._pause_reading()
+                self._notify_waiter()
         else:
             self.parser = httptools.HttpRequestParser(self)  # The old one still expects the body.
             self.is_complete = True

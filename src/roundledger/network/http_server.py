@@ -5,6 +5,7 @@ import logging
 import math
 import socket
 import ssl
+import time
 from collections.abc import Awaitable, Callable
 from functools import lru_cache, partial
 from typing import Any
@@ -83,6 +84,12 @@ class HttpServer:
             for connection in list(self._limits.connections):
                 connection.abort()
 
+    def replace_tls_context(self, tls_context: ssl.SSLContext) -> None:
+        self._listener.tls_context = tls_context
+
+    def count_round_requests(self) -> int:
+        return self._limits.counters["round_requests"]
+
     def count_connections(self) -> int:
         return self._listener.share.used
 
@@ -125,6 +132,7 @@ class HttpServer:
         if connection.method == b"POST" or self._round_routes.find_route(
             "GET", connection.target.decode("latin-1").partition("?")[0]
         ):
+            self._limits.counters["round_requests"] += 1
             return self._limits.round_traffic
         return self._limits.reader_traffic
 
@@ -201,7 +209,7 @@ class HttpServer:
         try:
             if binding.wait_for_capacity:
                 await binding.wait_for_capacity()
-            request = decode(await connection.read_body(body_bytes), endpoint.request_type)
+            request = await self._read_request(connection, body_bytes, endpoint.request_type)
             page = encode_reply(connection, await self._service.dispatch(endpoint, request))
             del request  # A client that does not read its reply must not keep the body in memory.
         except DecodingError as error:
@@ -210,3 +218,26 @@ class HttpServer:
             if is_counted:
                 share.release(connection.address, body_bytes)
         await send_page(connection, page)
+
+    async def _read_request(
+        self, connection: ClientConnection, body_bytes: int, request_type: type[Any]
+    ) -> Any:
+        """A body's size does not bound its cost: millions of tiny values decode slowly."""
+        if body_bytes <= BUFFER_BYTES:
+            return decode(await connection.read_body(body_bytes), request_type)
+        limits, address = self._limits, connection.address
+        is_large = body_bytes > SMALL_BODY_BYTES
+        if is_large:
+            await limits.wait_for_decoding_time(address)
+        body = await connection.read_body(body_bytes)
+        scheduler = connection.traffic_class.scheduler
+        if not scheduler.try_start_turn(address):
+            await scheduler.wait_for_turn(address, is_continuation=True)
+        if is_large and not limits.decoding_share.has_capacity(address):
+            raise limits.build_limit_error(address, "max_decoding_ms_per_second")
+        start_seconds = time.thread_time()
+        try:
+            return decode(body, request_type)
+        finally:
+            elapsed_ms = int(1000 * (time.thread_time() - start_seconds))
+            limits.decoding_share.charge_units(address, elapsed_ms)

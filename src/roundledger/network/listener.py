@@ -53,12 +53,15 @@ class Listener:
     ) -> None:
         self.share = FairShare(max_connections)
         self.refused_count = 0
+        # Replacing it affects only later connections.
+        self.tls_context: ssl.SSLContext | None = None
         self._create_protocol = create_protocol
         self._timeout_seconds = handshake_timeout_ms / 1000
         self._scheduler = FairScheduler(_MAX_HANDSHAKES_PER_ITERATION, _HANDSHAKE_MS_PER_ITERATION)
 
     async def serve(self, bound_socket: socket.socket, tls_context: ssl.SSLContext | None) -> None:
         """Accept connections until cancelled, then close `bound_socket`."""
+        self.tls_context = tls_context
         with bound_socket:
             check_listener(bound_socket, is_encrypted=tls_context is not None)
             bound_socket.setblocking(False)
@@ -68,7 +71,7 @@ class Listener:
                     await _wait_until_readable(bound_socket)
                     try:
                         for _ in range(_MAX_ACCEPTS_PER_ITERATION):
-                            self._accept_connection(bound_socket, tls_context, tasks)
+                            self._accept_connection(bound_socket, self.tls_context, tasks)
                     except (BlockingIOError, ConnectionError):
                         continue
                     except OSError as error:

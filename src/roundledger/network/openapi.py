@@ -87,7 +87,7 @@ class _SchemaBuilder:
     def _register_struct(self, info: inspect.StructType) -> str:
         if info.cls not in self._names:
             parts = (info.cls, *getattr(info.cls, "__args__", ()))
-            name = "Packed" * self._is_packed + "".join(part.__name__ for part in parts)
+            name = "Packed" * self._is_packed + "".join(map(_format_type_name, parts))
             while name in self._components:  # Two modules can use one class name.
                 name += "_"
             self._names[info.cls] = name
@@ -96,7 +96,7 @@ class _SchemaBuilder:
         return self._names[info.cls]
 
     def _build_struct_schema(self, info: inspect.StructType) -> _Document:
-        fields = {} if info.tag is None else {"type": {"const": info.tag}}
+        fields = {} if info.tag is None else {str(info.tag_field): {"const": info.tag}}
         fields |= {field.name: self.build_schema(field.type) for field in info.fields}
         docstring = getattr(info.cls, "__origin__", info.cls).__doc__
         schema = _omit_none(description=docstring and python_inspect.cleandoc(docstring))
@@ -105,6 +105,11 @@ class _SchemaBuilder:
         optional = {field.name for field in info.fields if self._is_packed and not field.required}
         required = [name for name in fields if name not in optional]
         return schema | {"type": "object", "properties": fields, "required": required}
+
+
+def _format_type_name(value_type: Any) -> str:
+    """A union takes the name of its first member."""
+    return str(getattr(value_type, "__name__", None) or value_type.__args__[0].__name__)
 
 
 def _build_tuple_schema(items: list[_Document]) -> _Document:

@@ -8,7 +8,7 @@ from roundledger.protocol.encoding import MEBIBYTE, Positive
 
 
 class HttpSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """Limits on clients. One address can use up to half of each of the first six."""
+    """Limits on clients. One address can use up to half of each of the first seven."""
 
     max_connections: Positive = 65_536
     max_requests_per_second: Positive = 40_000
@@ -21,6 +21,8 @@ class HttpSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # The event loop's time for JSON replies that take 1 ms or more. A burst of them stalls the
     # node for this long, so it is below the election timeout.
     max_json_ms_per_second: Positive = 200
+    # The same for request bodies that take 1 ms or more to decode, which no update does.
+    max_decoding_ms_per_second: Positive = 100
     # The time for a TLS handshake or a first request, and the longest stall of a transfer.
     stall_timeout_ms: Positive = 30_000
     # A transfer that averages less than this is disconnected.

@@ -15,6 +15,7 @@ from roundledger.protocol.manifest import Run, SignedManifest, verify_manifest
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import KeySeed, SigningKey
 from roundledger.server.aggregator.settings import AggregatorSettings
+from roundledger.server.health.settings import HealthSettings
 from roundledger.server.referee.settings import RefereeSettings
 from roundledger.server.replica.settings import ReplicaSettings
 from roundledger.storage.local_files import (
@@ -31,10 +32,11 @@ SERVER_IDENTITY_FILE = "keys/server.pem"
 
 
 class NodeSettings(Struct, frozen=True, forbid_unknown_fields=True):
-    """Tuning. A node uses http, peer and the table of its own role."""
+    """Tuning. A node uses http, peer, health and the table of its own role."""
 
     http: HttpSettings = HttpSettings()
     peer: PeerSettings = PeerSettings()
+    health: HealthSettings = HealthSettings()
     replica: ReplicaSettings = ReplicaSettings()
     aggregator: AggregatorSettings = AggregatorSettings()
     referee: RefereeSettings = RefereeSettings()
@@ -54,7 +56,7 @@ class Addresses(Struct, frozen=True, forbid_unknown_fields=True):
 class TlsSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # Without TLS, every address must be loopback.
     enabled: bool = True
-    # The PEM files presented to clients. Replace them to use a certificate of your own.
+    # The PEM files presented to clients. The node loads them again when they change.
     certificate_file: str = SERVER_IDENTITY_FILE
     key_file: str = SERVER_IDENTITY_FILE
 

@@ -6,6 +6,7 @@ from typing import Protocol
 
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.rpc import Service, Transport
+from roundledger.server.health.observations import NodeObservations
 from roundledger.server.problems import ProblemRegistry
 from roundledger.storage.disk import Disk
 
@@ -22,6 +23,8 @@ class NodeContext:
     problems: ProblemRegistry = field(default_factory=ProblemRegistry)
     # Equal for the nodes whose disks share their free space. Empty if no other node does.
     file_system_id: str = ""
+    # Filled by the probes of the node's process.
+    observations: NodeObservations = field(default_factory=NodeObservations)
 
 
 class Node(Protocol):

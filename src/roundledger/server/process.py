@@ -16,6 +16,7 @@ import msgspec
 import uvloop
 from msgspec.structs import replace
 
+from roundledger.concurrency import TaskScope
 from roundledger.network import runtime, tls
 from roundledger.network.http_server import HttpServer
 from roundledger.network.openapi import OPENAPI_PATH, build_openapi_page
@@ -28,9 +29,12 @@ from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.versions import FormatVersionError
 from roundledger.server.config import Addresses, NodeConfig, NodeDirectory, read_manifest
 from roundledger.server.dashboard.routes import add_dashboard_routes
+from roundledger.server.health.certificate import ServerCertificate
+from roundledger.server.health.probes import Prober
+from roundledger.server.health.self_checks import SelfChecks
 from roundledger.server.node import Node, NodeContext
 from roundledger.server.roles import build_node
-from roundledger.server.telemetry import MetricsPage, bind_health_endpoints, configure_logging
+from roundledger.server.telemetry import MetricsPage, collect_log_metrics, configure_logging
 from roundledger.storage.disk import FileDisk, lock_directory
 
 # More than the cores need, so that an fsync never queues behind computations.
@@ -51,6 +55,7 @@ def run_node(
     path: Path, *, data_directory: Path | None = None, addresses: Addresses | None = None
 ) -> int:
     """Serve until SIGTERM or SIGINT, and return the exit status. The options override node.toml."""
+    signal.signal(signal.SIGHUP, signal.SIG_IGN)  # Until it reloads the certificate.
     runtime.limit_blas_threads()
     runtime.limit_malloc_arenas()
     directory = NodeDirectory(path)
@@ -120,12 +125,16 @@ def _limit_connections(settings: _Settings, descriptor_fraction: float) -> _Sett
     return replace(settings, max_connections=max_count)
 
 
-def _build_http_server(node: Node, context: NodeContext, config: NodeConfig) -> HttpServer:
+def _build_http_server(
+    node: Node, context: NodeContext, config: NodeConfig, checks: SelfChecks
+) -> HttpServer:
     settings = _limit_connections(config.settings.http, CLIENT_DESCRIPTOR_FRACTION)
     server = HttpServer(node.service, settings)
+    checks.count_round_requests = server.count_round_requests
     metrics = MetricsPage(
         context.problems,
-        lambda: {"node_ready": node.is_ready()},
+        lambda: {"node_ready": checks.is_ready()},
+        collect_log_metrics,
         node.collect_metrics,
         server.collect_metrics,
     )
@@ -143,9 +152,9 @@ async def _serve_node(
     addresses = config.addresses
     peer_settings = _limit_connections(config.settings.peer, PEER_DESCRIPTOR_FRACTION)
     identity = directory.read_peer_identity(run, config.node_name)
-    http_context = caller_context = peer_context = None
+    certificate = caller_context = peer_context = None
     if config.tls.enabled:
-        http_context = tls.create_server_context(
+        certificate = ServerCertificate(
             directory.path / config.tls.certificate_file, directory.path / config.tls.key_file
         )
         contexts = tls.create_peer_contexts(directory.peer_identity_path, directory.peers_path)
@@ -156,8 +165,8 @@ async def _serve_node(
         run, config.index, urls, transport, disk, SystemRandom(), file_system_id=file_system_id
     )
     node = build_node(directory, config, context)
-    bind_health_endpoints(node, context, config.node_name)
-    http_server = _build_http_server(node, context, config)
+    checks = SelfChecks(node, context, config.node_name, config.settings.health)
+    http_server = _build_http_server(node, context, config, checks)
     peer_server = PeerServer(node.service, identity, peer_settings)
     http_listener, peer_listener = map(_bind_listener, (addresses.listen, addresses.peer_listen))
     runtime.tune_garbage_collector()
@@ -171,11 +180,35 @@ async def _serve_node(
         await _run_until_signal(
             node.run(),
             peer_server.serve(peer_listener, peer_context),
-            http_server.serve(http_listener, http_context),
+            http_server.serve(http_listener, certificate.context if certificate else None),
+            _monitor_health(context, config, checks, certificate, http_server),
             _track_connection_count(http_server),
         )
     finally:
         transport.close()
+
+
+async def _monitor_health(
+    context: NodeContext,
+    config: NodeConfig,
+    checks: SelfChecks,
+    certificate: ServerCertificate | None,
+    server: HttpServer,
+) -> None:
+    settings, reload_requested = config.settings.health, asyncio.Event()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, reload_requested.set)
+    async with TaskScope() as scope:
+        scope.create_task(checks.watch_processor())
+        if config.role is not NodeRole.REFEREE:
+            scope.create_task(checks.watch_disk())
+        if certificate:
+            interval_ms, use_context = settings.self_check_interval_ms, server.replace_tls_context
+            scope.create_task(
+                certificate.watch_files(
+                    reload_requested, interval_ms, context.problems, use_context
+                )
+            )
+        await Prober(context, config.role, settings).run()
 
 
 async def _track_connection_count(server: HttpServer) -> None:

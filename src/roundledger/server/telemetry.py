@@ -1,10 +1,13 @@
-"""What a node tells its operator: JSON logs, health probes and Prometheus metrics."""
+"""What a node tells its operator: JSON logs and Prometheus metrics."""
 
 import json
 import logging
+import os
+import threading
 from collections import Counter
 from collections.abc import Callable, Iterator
 from datetime import UTC, datetime
+from queue import SimpleQueue
 
 from prometheus_client import (
     CONTENT_TYPE_LATEST,
@@ -17,13 +20,12 @@ from prometheus_client.registry import Collector
 
 from roundledger.network.http_pages import Page
 from roundledger.network.http_stream import format_headers
-from roundledger.protocol.api.common import Empty
-from roundledger.protocol.api.health import GET_HEALTH, GET_READINESS, Health
-from roundledger.protocol.replies import UnavailableError
-from roundledger.server.node import Node, NodeContext
 from roundledger.server.problems import ProblemRegistry
 
 METRIC_PREFIX = "roundledger_"
+MAX_QUEUED_LOG_LINES = 10_000
+LOG_FLUSH_TIMEOUT_SECONDS = 2
+_STANDARD_ERROR_DESCRIPTOR = 2
 
 
 class JsonFormatter(logging.Formatter):
@@ -46,29 +48,50 @@ class JsonFormatter(logging.Formatter):
         return json.dumps(fields)
 
 
+class NonBlockingHandler(logging.Handler):
+    """Writes on a thread, because a full pipe or a stalled disk would stop the event loop."""
+
+    def __init__(self, descriptor: int) -> None:
+        super().__init__()
+        self.dropped_count = 0
+        self._descriptor = descriptor
+        # An event marks a flush.
+        self._lines: SimpleQueue[bytes | threading.Event] = SimpleQueue()
+        threading.Thread(target=self._write_lines, daemon=True).start()
+
+    def emit(self, record: logging.LogRecord) -> None:
+        if self._lines.qsize() < MAX_QUEUED_LOG_LINES:
+            self._lines.put(f"{self.format(record)}\n".encode())
+        else:
+            self.dropped_count += 1
+
+    def flush(self) -> None:
+        self._lines.put(is_written := threading.Event())
+        is_written.wait(LOG_FLUSH_TIMEOUT_SECONDS)
+
+    def _write_lines(self) -> None:
+        while True:
+            if isinstance(line := self._lines.get(), threading.Event):
+                line.set()
+                continue
+            try:
+                while line:
+                    line = line[os.write(self._descriptor, line) :]
+            except OSError:
+                self.dropped_count += 1
+
+
 def configure_logging(node_name: str) -> None:
-    handler = logging.StreamHandler()
+    handler = NonBlockingHandler(_STANDARD_ERROR_DESCRIPTOR)
     handler.setFormatter(JsonFormatter(node_name))
     logging.basicConfig(handlers=[handler], level=logging.WARNING, force=True)
     logging.getLogger("roundledger").setLevel(logging.INFO)
     logging.captureWarnings(True)
 
 
-def bind_health_endpoints(node: Node, context: NodeContext, node_name: str) -> None:
-    async def get_health(_request: Empty) -> Health:
-        problems = context.problems.list_problems()
-        is_ready = node.is_ready() and not any(item.is_disabling for item in problems)
-        position = node.service.get_position()
-        return Health(position, context.run.run_id, node_name, is_ready, problems)
-
-    async def get_readiness(request: Empty) -> Health:
-        if (health := await get_health(request)).is_ready:
-            return health
-        causes = "; ".join(item.message for item in health.problems if item.is_disabling)
-        raise UnavailableError(causes or f"{node_name} has not caught up with the cluster")
-
-    node.service.bind(GET_HEALTH, get_health)
-    node.service.bind(GET_READINESS, get_readiness)
+def collect_log_metrics() -> dict[str, float]:
+    handlers = [item for item in logging.root.handlers if isinstance(item, NonBlockingHandler)]
+    return {"dropped_log_lines_total": sum(handler.dropped_count for handler in handlers)}
 
 
 class MetricsPage(Collector):

@@ -29,10 +29,14 @@ class Kernel(Generic[P, R]):
     def _dispatcher(self) -> Any:
         import numba
 
+        from roundledger.training.kernel_cache import enable_cache
+
         # Numba notices changes only in the kernel's own file, and names cache files after this.
         self._function.__qualname__ += f"_{self._hash_dependencies()}"
         # The NumPy error model omits zero-divisor checks, which would prevent vectorization.
-        return numba.njit(cache=True, nogil=True, error_model="numpy")(self._function)
+        dispatcher = numba.njit(nogil=True, error_model="numpy")(self._function)
+        enable_cache(dispatcher)
+        return dispatcher
 
     def _hash_dependencies(self) -> str:
         """Hash the modules and the global constants of this kernel and of all that it calls."""

@@ -21,6 +21,14 @@ class Health(Reply, frozen=True):
     node_name: str
     is_ready: bool
     problems: tuple[Problem, ...] = ()
+    # Random, and different for each start of the node.
+    start_id: Unsigned = 0
+    # The nodes that it needs and whose latest probe failed.
+    unreachable_peers: tuple[str, ...] = ()
+    # Requests of hosts and auditors since the start.
+    round_request_count: Unsigned = 0
+    # The recent wall time of a fixed computation. None in the first seconds.
+    benchmark_us: Unsigned | None = None
 
 
 GET_HEALTH = Endpoint(
