@@ -9,8 +9,10 @@ from types import SimpleNamespace
 
 import pytest
 
+from roundledger.client.compute import ComputeJob, Purpose
 from roundledger.harness.behaviors import CorruptOperation
 from roundledger.harness.loadtest import faulty_machine
+from roundledger.harness.loadtest.conviction_costs import compute_conviction_costs
 from roundledger.harness.loadtest.history import FaultRecord, ParticipantTruth, Summary
 from roundledger.harness.loadtest.node_faults import build_target_table
 from roundledger.harness.loadtest.plan import LoadPlan, ParticipantPlan
@@ -24,6 +26,7 @@ from roundledger.harness.loadtest.scenario import (
 )
 from roundledger.harness.loadtest.timeline import TimedEvent, Timeline
 from roundledger.owner.settings import RoundSettings, RunSettings
+from roundledger.protocol.contributions import Slot
 from roundledger.protocol.errors import ConfigurationError
 from tests.loadtest.support import SCENARIOS_PATH
 from tests.support.runs import build_test_run
@@ -126,6 +129,7 @@ def test_figures_of_a_known_run(tmp_path):
             ("seal", 1, 110.5, 10_100),
             ("commit", 1, 111, 11_000),
             ("open", 2, 111, 11_000),
+            ("commit", 2, 122, 21_000),
             ("commit", 2, 125, 21_000),
             ("finalize", 2, 131, 27_000),
         ]
@@ -133,7 +137,9 @@ def test_figures_of_a_known_run(tmp_path):
     final_rounds = [
         SimpleNamespace(
             commit=SimpleNamespace(round_number=number),
-            contributions=[SimpleNamespace(host_index=index) for index in host_indexes],
+            contributions=[
+                SimpleNamespace(host_index=index, is_reexecuted=index < 2) for index in host_indexes
+            ],
         )
         for number, host_indexes in [(1, (0, 1, 2)), (2, (0, 2))]
     ]
@@ -147,9 +153,38 @@ def test_figures_of_a_known_run(tmp_path):
     report = build_report(observed, tmp_path, [])
     assert (report.goodput, report.round_rate, report.lost_due_slots) == (0.6, 0.8, {"hosts": 1})
     assert (report.turnaround_seconds.max, report.turnaround_outside_faults_seconds.max) == (8, 2)
-    assert (report.finality_lag_seconds.max, report.faults[0].next_commit_seconds) == (6, 12)
+    assert (report.finality_lag_seconds.max, report.faults[0].next_commit_seconds) == (9, 9)
+    assert report.reexecuted_share == 0.6
     assert build_report(observed, tmp_path, ["P2: a slot is filled twice"]).goodput == 0
     assert build_report(replace(observed, node_problems=["a crashed"]), tmp_path, []).goodput == 0
+
+
+def test_convictions_share_the_delays_until_their_rounds_are_final():
+    timeline = Timeline(None)
+    events = [
+        *(("open", number, seconds) for number, seconds in enumerate([0, 12, 27, 47, 57], 1)),
+        *(("conviction", 0, seconds) for seconds in (13, 30)),
+        *(("finalize", number, seconds) for number, seconds in enumerate([20, 40, 50], 1)),
+        ("open", 2, 14),
+        ("commit", 5, 90),
+    ]
+    timeline.events = [
+        TimedEvent(LedgerEvent(name), number, 0, seconds, 0, 0)
+        for name, number, seconds in sorted(events, key=lambda item: item[2])
+    ]
+    assert compute_conviction_costs(timeline, 10) == [0.5 + 0.5, 0.5]
+
+
+@pytest.mark.parametrize(
+    ("role", "compute_seconds", "audit_seconds"),
+    [("auditor", None, 0), ("auditor", 3, 3), ("both", None, 1)],
+)
+def test_audit_takes_as_long_as_a_slot(role, compute_seconds, audit_seconds):
+    plan = build_plan(1, role=role, compute_seconds=compute_seconds, compute_spread=0)
+    get_seconds, slot = ParticipantPlan(plan, 1).get_job_seconds, Slot(1, bytes(32), 0)
+    assert get_seconds(ComputeJob(Purpose.SLOT, slot)) == (compute_seconds or 1)
+    assert get_seconds(ComputeJob(Purpose.AUDIT, slot)) == audit_seconds
+    assert plan.scenario.get_referee_compute_seconds() == 1
 
 
 FAULTY_MACHINE_SCRIPT = """

@@ -79,8 +79,11 @@ def _format_report(report: LoadReport) -> Iterator[str]:
     )
     yield (
         f"Fakes: {report.fakes_signed} signed, {report.fakes_finalized} finalized. "
+        f"Re-executed: {report.reexecuted_share:.2%} of the final contributions. "
         f"Convicted: {report.convicted_participants or 'nobody'}."
     )
+    if report.lost_rounds_per_conviction:
+        yield f"Round lengths lost per conviction: {report.lost_rounds_per_conviction}."
     distributions = {
         "Round": report.round_seconds,
         "Finality lag": report.finality_lag_seconds,
@@ -92,7 +95,10 @@ def _format_report(report: LoadReport) -> Iterator[str]:
         if value:
             yield f"{label}: p50 {value.p50:.3f} s, p99 {value.p99:.3f} s, max {value.max:.3f} s."
     for rollback in report.rollbacks:
-        yield f"Rollback of {rollback.round_count} rounds: {_format_seconds(rollback.seconds)}."
+        yield (
+            f"Rollback of {rollback.round_count} rounds, {rollback.reopened_round_count} reopened: "
+            f"{_format_seconds(rollback.seconds)}."
+        )
     for fault in report.faults:
         delay = _format_seconds(fault.next_commit_seconds)
         yield f"Fault {fault.kind} of {', '.join(fault.targets)}: next commit {delay}."

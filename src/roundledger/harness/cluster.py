@@ -85,7 +85,7 @@ class LocalCluster:
         self.nodes = {name: self._load_node(name) for name in self.node_urls}
         # Reaches every node without a proxy, so faults on links do not affect it.
         self.transport = HttpTransport({}, self.trust)
-        self._node_module = node_module
+        self.node_modules = dict.fromkeys(self.nodes, node_module)
         self._uses_ephemeral_ports = ephemeral_ports
         self._links = ClusterLinks(self.directory.logs_path / "proxy.log") if use_proxies else None
         self._exit_stack = AsyncExitStack()
@@ -122,7 +122,8 @@ class LocalCluster:
                 arguments = [str(node.directory.absolute())]
                 if self._uses_ephemeral_ports:
                     arguments += ["--addresses", msgspec.json.encode(node.addresses).decode()]
-                node.process = start_child(self._node_module, arguments, log_path=node.log_path)
+                module = self.node_modules[node.name]
+                node.process = start_child(module, arguments, log_path=node.log_path)
 
     def kill_nodes(self, *node_names: str) -> None:
         """Send SIGKILL to all of `node_names` at once. They stay down until `start_nodes`."""

@@ -4,6 +4,6 @@
 
     Input    scenario, plan
     Clients  participant_process, traffic, reader_process
-    Faults   director, timeline, node_faults, faulty_machine, owner_orders
-    Output   recording, history, inspection, report
+    Faults   director, timeline, node_faults, faulty_machine, paced_referee, owner_orders
+    Output   recording, history, inspection, report, conviction_costs
 """

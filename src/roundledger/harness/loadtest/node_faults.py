@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import os
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -13,10 +13,11 @@ from typing import Any
 
 from roundledger.harness.cluster import NODE_MODULE, LocalCluster
 from roundledger.harness.links import CLIENTS
-from roundledger.harness.loadtest import faulty_machine
+from roundledger.harness.loadtest import faulty_machine, paced_referee
 from roundledger.harness.loadtest.faulty_machine import MachineConditions, write_conditions
-from roundledger.harness.loadtest.scenario import Fault, FaultKind
+from roundledger.harness.loadtest.scenario import Fault, FaultKind, Scenario
 from roundledger.protocol.manifest import compute_majority
+from roundledger.protocol.rpc import NodeRole
 
 LINK_KINDS = {
     FaultKind.ISOLATE,
@@ -56,16 +57,20 @@ def _parse_node_index(node_name: str) -> int:
 
 
 class NodeFaults:
-    """Creates `cluster`, with proxies and with wrapped nodes only if `faults` need them."""
+    """Creates `cluster`, with proxies and with wrapped nodes only if the faults need them."""
 
-    def __init__(self, run_directory: Path, faults: Iterable[Fault], random: Random) -> None:
-        kinds = {fault.kind for fault in faults}
+    def __init__(self, run_directory: Path, scenario: Scenario) -> None:
+        kinds = {fault.kind for fault in scenario.faults}
         self.cluster = LocalCluster(
             run_directory,
             use_proxies=bool(kinds & LINK_KINDS),
             node_module=faulty_machine.__name__ if kinds & MACHINE_KINDS else NODE_MODULE,
         )
-        self._random = random
+        for name in NodeRole.REFEREE.select_names(self.cluster.nodes):
+            compute_seconds = scenario.get_referee_compute_seconds()
+            paced_referee.write_compute_seconds(self.cluster.nodes[name].directory, compute_seconds)
+            self.cluster.node_modules[name] = paced_referee.__name__
+        self._random = Random(scenario.seed)
         # Faults may overlap, so a link or a node recovers when its last fault is undone.
         self._block_counts: Counter[tuple[str, str]] = Counter()
         self._kill_counts: Counter[str] = Counter()

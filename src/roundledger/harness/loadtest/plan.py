@@ -7,6 +7,7 @@ from random import Random
 
 from msgspec import Struct
 
+from roundledger.client.compute import ComputeJob, Purpose
 from roundledger.harness.loadtest.history import iterate_records
 from roundledger.harness.loadtest.scenario import ParticipantGroup, Scenario
 from roundledger.protocol.manifest import AnyManifest
@@ -15,7 +16,6 @@ from roundledger.training.codecs import create_codec
 
 PLAN_FILE = "plan.bin"
 DUE_ROUND_FRACTION = 0.85
-DEFAULT_COMPUTE_ROUND_FRACTION = 0.1
 # A straggler's time is Pareto-distributed from a third of a round on; a fifth miss the deadline.
 MIN_STRAGGLER_ROUND_FRACTION = 1 / 3
 STRAGGLER_TAIL_INDEX = 1.5
@@ -61,7 +61,7 @@ def read_plan(history_directory: Path) -> LoadPlan:
 
 @dataclass(frozen=True)
 class RoundPlan:
-    # It applies to every slot of the round, also when recomputing and substituting.
+    # It applies to every execution of a slot of the round.
     compute_seconds: float
     is_offline: bool
     is_killed: bool
@@ -74,11 +74,8 @@ class ParticipantPlan:
         self._plan = plan
         self._ordinal = participant_index - plan.first_participant_index
         self._spread = self.group.compute_spread / math.sqrt(2)
-        median_seconds = self.group.compute_seconds
-        if median_seconds is None:
-            median_seconds = DEFAULT_COMPUTE_ROUND_FRACTION * plan.round_seconds
         slowness = plan.create_random("host", self._ordinal).lognormvariate(0, self._spread)
-        self._median_seconds = median_seconds * slowness
+        self._median_seconds = plan.scenario.get_compute_seconds(self.group) * slowness
 
     def draw_round(self, round_number: int) -> RoundPlan:
         group, random = self.group, self._plan.create_random("slot", self._ordinal, round_number)
@@ -88,6 +85,13 @@ class ParticipantPlan:
             seconds = max(seconds, min_seconds * random.paretovariate(STRAGGLER_TAIL_INDEX))
         is_offline = random.random() < group.dropout_rate
         return RoundPlan(seconds, is_offline, not is_offline and random.random() < group.kill_rate)
+
+    def get_job_seconds(self, job: ComputeJob) -> float:
+        """Return the time that a whole contribution takes on the participant's device."""
+        is_instant = self.group.compute_seconds is None and not self.group.is_host
+        if is_instant and job.purpose is not Purpose.SLOT:
+            return 0
+        return self.draw_round(job.slot.round_number).compute_seconds
 
     def list_due_rounds(self) -> tuple[int, ...]:
         """Return the rounds that the host finishes in time if the servers take no time at all."""

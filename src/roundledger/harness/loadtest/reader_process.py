@@ -44,6 +44,7 @@ READERS_PER_PROCESS = 400
 ACTIVITY_SPREAD = 1.0
 # Small, so that a read of the lineage spans requests and can span a rollback.
 ROUNDS_PER_PAGE = 4
+ROUND_POLL_SECONDS = 0.05
 
 
 class Operation(StrEnum):
@@ -97,9 +98,11 @@ class _LoadReader:
         activity = self._random.lognormvariate(-(ACTIVITY_SPREAD**2) / 2, ACTIVITY_SPREAD)
         rate = activity / (self._group.interval_seconds or self._plan.round_seconds)
         next_seconds = time.monotonic()
-        while True:
+        if self._group.join_round == 1:
             next_seconds += self._random.expovariate(rate)
+        while True:
             await asyncio.sleep(next_seconds - time.monotonic())
+            next_seconds += self._random.expovariate(rate)
             start_seconds = time.monotonic()
             status = await self._reader.fetch_status()
             self._record_latency(Operation.STATUS, start_seconds)
@@ -169,25 +172,48 @@ class _LoadReader:
             await self._downloader.complete_download(download)
 
 
+async def _wait_for_round(reader: Reader, round_number: int) -> None:
+    while True:
+        if (await reader.fetch_status()).head_round + 1 >= round_number:
+            return
+        await asyncio.sleep(ROUND_POLL_SECONDS)
+
+
 async def _run_readers(directory: Path, process_index: int, process_count: int) -> None:
     plan, log = read_plan(directory), CallLog(directory)
     trust = ServerTrust(plan.manifest.owner_key, plan.system_roots)
     latencies: list[ReadLatency] = []
 
-    async def run_reader(name: str, group: ReaderGroup) -> None:
-        rate = group.download_bytes_per_second
+    @asynccontextmanager
+    async def open_session(name: str, rate: float | None = None) -> AsyncIterator[Session]:
         async with HttpTransport(plan.node_urls, trust, download_bytes_per_second=rate) as inner:
             transport, random = RecordingTransport(inner, log, name), plan.create_random(name)
-            session = Session(transport, plan.manifest.list_replica_names(), random)
+            yield Session(transport, plan.manifest.list_replica_names(), random)
+
+    async def run_reader(index: int, group: ReaderGroup) -> None:
+        async with open_session(f"reader-{index}", group.download_bytes_per_second) as session:
             await _LoadReader(plan, group, session, latencies).run()
+
+    async def run_group(group: ReaderGroup, indexes: range) -> None:
+        async with open_session(f"reader-group-{indexes.start}") as session, TaskScope() as readers:
+            if group.join_round > 1:
+                await _wait_for_round(Reader(session), group.join_round)
+            for index in indexes:
+                readers.create_task(run_reader(index, group))
+            if group.leave_round:
+                await _wait_for_round(Reader(session), group.leave_round)
+            else:
+                await stop_event.wait()
 
     stop_event = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop_event.set)
-    readers = enumerate(group for group in plan.scenario.readers for _ in range(group.count))
+    groups = plan.scenario.readers
+    stop_indexes = itertools.accumulate(group.count for group in groups)
     tune_garbage_collector()
     async with TaskScope() as scope:
-        for index, group in itertools.islice(readers, process_index, None, process_count):
-            scope.create_task(run_reader(f"reader-{index}", group))
+        for group, stop_index in zip(groups, stop_indexes, strict=True):
+            if indexes := range(stop_index - group.count, stop_index)[process_index::process_count]:
+                scope.create_task(run_group(group, indexes))
         print("started", flush=True)
         await stop_event.wait()
     log.flush()

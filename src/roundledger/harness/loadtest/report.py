@@ -9,6 +9,7 @@ from pathlib import Path
 
 from msgspec import Struct
 
+from roundledger.harness.loadtest.conviction_costs import compute_conviction_costs
 from roundledger.harness.loadtest.history import FaultRecord, Summary
 from roundledger.harness.loadtest.plan import LoadPlan
 from roundledger.harness.loadtest.reader_process import ReadLatency, iterate_latencies
@@ -29,6 +30,8 @@ class Distribution(Struct, frozen=True):
 
 class RollbackReport(Struct, frozen=True):
     round_count: int
+    # The rounds that opened again in its epoch. The others were only summed again.
+    reopened_round_count: int
     # From the conviction until the old head is committed again. None if it never was.
     seconds: float | None
 
@@ -57,7 +60,11 @@ class LoadReport(Struct, frozen=True):
     final_rounds: int
     fakes_signed: int
     fakes_finalized: int
+    # Of the contributions of the final lineage.
+    reexecuted_share: float
     convicted_participants: list[int]
+    # In round lengths, for each entry that convicted.
+    lost_rounds_per_conviction: list[float]
     violations: int
     violation_messages: list[str]
     round_seconds: Distribution | None
@@ -103,6 +110,7 @@ def build_report(observed: Observations, history: Path, violations: list[str]) -
     commits = timeline.list_events(LedgerEvent.COMMIT)
     # A later commit of a round replaces an abandoned one.
     commit_times = {item.round_number: item.observed_seconds for item in commits}
+    first_commit_times = {item.round_number: item.observed_seconds for item in commits[::-1]}
     round_rate = _compute_round_rate(observed, commit_times)
     slot_share = 1 - lost_counts.total() / due_count if due_count else 0
     violations = [*violations, *observed.node_problems]
@@ -116,12 +124,14 @@ def build_report(observed: Observations, history: Path, violations: list[str]) -
         final_rounds=observed.state.final_round,
         fakes_signed=len(summary.fake_headers),
         fakes_finalized=observed.fakes_finalized,
+        reexecuted_share=_compute_reexecuted_share(observed.final_rounds),
         convicted_participants=sorted(observed.state.convictions),
+        lost_rounds_per_conviction=compute_conviction_costs(timeline, observed.plan.round_seconds),
         violations=len(violations),
         violation_messages=violations[:MAX_LISTED_VIOLATIONS],
         round_seconds=_summarize_intervals(commits),
         finality_lag_seconds=summarize_distribution(
-            item.observed_seconds - commit_times[item.round_number]
+            item.observed_seconds - first_commit_times[item.round_number]
             for item in timeline.list_events(LedgerEvent.FINALIZE)
         ),
         turnaround_seconds=summarize_distribution(end - start for start, end in turnarounds),
@@ -147,6 +157,11 @@ def _count_lost_slots(observed: Observations) -> Counter[str]:
         for round_number in truth.due_rounds
         if truth.participant_index not in final_hosts.get(round_number, ())
     )
+
+
+def _compute_reexecuted_share(final_rounds: Iterable[FinalRound]) -> float:
+    flags = [item.is_reexecuted for final in final_rounds for item in final.contributions]
+    return sum(flags) / len(flags) if flags else 0
 
 
 def _compute_round_rate(observed: Observations, commit_times: dict[int, float]) -> float:
@@ -222,12 +237,15 @@ def _measure_delay(start_seconds: float, events: Iterable[TimedEvent]) -> float 
 
 def _list_rollbacks(observed: Observations, commits: Sequence[TimedEvent]) -> list[RollbackReport]:
     reports, starts = [], observed.timeline.list_events(LedgerEvent.ROLLBACK)
+    openings = observed.timeline.list_events(LedgerEvent.OPEN)
+    first_epochs = {item.round_number: item.epoch for item in openings[::-1]}
+    reopen_counts = Counter(i.epoch for i in openings if i.epoch > first_epochs[i.round_number])
     for rollback, start in zip(observed.state.rollbacks, starts, strict=True):
         round_count = len(rollback.abandoned)
         old_head = rollback.first_round + round_count - 1
         recommits = (item for item in commits if item.round_number >= old_head)
         seconds = _measure_delay(start.observed_seconds, recommits) if round_count else 0
-        reports.append(RollbackReport(round_count, seconds))
+        reports.append(RollbackReport(round_count, reopen_counts[start.epoch], seconds))
     return reports
 
 

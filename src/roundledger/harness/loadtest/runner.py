@@ -81,7 +81,7 @@ def run_scenario(
         placement = plan_placement(cluster_settings, scenario.run.training.stripe_count)
         check_targets(scenario, [node.name for node in placement.nodes])
         owner = create_scenario_run(scenario, directory, text)
-        node_faults = NodeFaults(directory, scenario.faults, Random(scenario.seed))
+        node_faults = NodeFaults(directory, scenario)
     compile_kernels([owner.run.manifest.recipe.update_codec])
     observed = uvloop.run(_run_load(scenario, owner, node_faults, reader_cores, report_progress))
     report_progress("checking the history")

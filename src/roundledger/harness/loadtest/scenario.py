@@ -10,6 +10,7 @@ from msgspec import Meta, Struct, to_builtins
 from roundledger.client.context import ParticipantSettings
 from roundledger.harness.behaviors import AnyBehavior
 from roundledger.owner.settings import MAX_SECONDS, AuditSettings, Rate, RunSettings, Seconds
+from roundledger.protocol.api.participation import MAX_AUDIT_CAPACITY
 from roundledger.protocol.encoding import Positive, Unsigned
 from roundledger.storage.settings_files import convert_settings, read_settings
 
@@ -18,6 +19,7 @@ MAX_SLOT_COUNT = 10_000_000
 MAX_GROUP_COUNT = 100
 MAX_FAULT_COUNT = 1_000
 MAX_COPY_COUNT = 100
+DEFAULT_COMPUTE_ROUND_FRACTION = 0.1
 
 ClientCount = Annotated[int, Meta(ge=1, le=MAX_CLIENT_COUNT)]
 Delay = Annotated[float, Meta(ge=0, le=MAX_SECONDS)]
@@ -25,12 +27,18 @@ Bandwidth = Annotated[float, Meta(ge=1, le=1e12)]
 GroupName = Annotated[str, Meta(min_length=1, max_length=100)]
 
 
+def _check_round_range(join_round: int, leave_round: int | None) -> None:
+    if leave_round is not None and leave_round <= join_round:
+        raise ValueError(f"leave_round={leave_round} must be after join_round={join_round}")
+
+
 class ParticipantGroup(Struct, frozen=True, forbid_unknown_fields=True):
     name: GroupName
     count: ClientCount = 1
     role: Literal["host", "auditor", "both"] = "host"
 
-    # The median time of one slot. Default: a tenth of a round.
+    # The median time of one execution. Default: a tenth of a round, but a dedicated auditor's
+    # audits and dispute moves take no time.
     compute_seconds: Delay | None = None
     # The standard deviation of its logarithm. Half of the variance is between hosts.
     compute_spread: Annotated[float, Meta(ge=0, le=3)] = 0.5
@@ -48,6 +56,8 @@ class ParticipantGroup(Struct, frozen=True, forbid_unknown_fields=True):
     upload_bytes_per_second: Bandwidth | None = None
     download_bytes_per_second: Bandwidth | None = None
 
+    # The executions that a participant's device runs at once.
+    audit_concurrency: Annotated[int, Meta(ge=1, le=MAX_AUDIT_CAPACITY)] = 1
     # For the whole group.
     audits_per_round: Annotated[float, Meta(gt=0, le=1e9)] | None = None
     behaviors: tuple[AnyBehavior, ...] = ()
@@ -57,10 +67,7 @@ class ParticipantGroup(Struct, frozen=True, forbid_unknown_fields=True):
     is_honest: bool | None = None
 
     def __post_init__(self) -> None:
-        if self.leave_round is not None and self.leave_round <= self.join_round:
-            raise ValueError(
-                f"leave_round={self.leave_round} must be after join_round={self.join_round}"
-            )
+        _check_round_range(self.join_round, self.leave_round)
 
     @property
     def is_host(self) -> bool:
@@ -75,6 +82,7 @@ class ParticipantGroup(Struct, frozen=True, forbid_unknown_fields=True):
         return ParticipantSettings(
             is_host=self.is_host,
             is_auditor=self.is_auditor,
+            max_parallel_audits=self.audit_concurrency,
             max_audits_per_round=limit / self.count if limit else None,
         )
 
@@ -86,6 +94,12 @@ class ReaderGroup(Struct, frozen=True, forbid_unknown_fields=True):
     download_rate: Rate = 0.1
     hot_rate: Rate = 0.8
     download_bytes_per_second: Bandwidth | None = None
+    # A later round is a surge: when it opens, every reader connects and starts an operation.
+    join_round: Positive = 1
+    leave_round: Positive | None = None
+
+    def __post_init__(self) -> None:
+        _check_round_range(self.join_round, self.leave_round)
 
 
 class FaultKind(StrEnum):
@@ -114,18 +128,20 @@ ORDER_KINDS = (FaultKind.REVOKE, *_UNTARGETED_KINDS)
 
 
 class LedgerEvent(StrEnum):
-    """The tag of a ledger entry that took effect, or the start of an epoch."""
+    """The tag of a ledger entry that took effect, a conviction, or the start of an epoch."""
 
     OPEN = "open"
     ACCEPT = "accept"
     APPOINT = "appoint"
     SEAL = "seal"
     BEACON = "beacon"
+    DRAW = "draw"
     COMMIT = "commit"
     PASSES = "passes"
     FINALIZE = "finalize"
     DISPUTE = "dispute"
     VERDICT = "verdict"
+    CONVICTION = "conviction"
     ROLLBACK = "rollback"
 
 
@@ -179,6 +195,8 @@ class Scenario(Struct, frozen=True, forbid_unknown_fields=True):
     seed: Unsigned = 0
     # The longest time without a commit or finalization. Default: 60 s plus 10 rounds.
     stall_timeout_seconds: Seconds | None = None
+    # The time of one execution on a referee. Default: that of the fastest group of hosts.
+    referee_compute_seconds: Delay | None = None
 
     def __post_init__(self) -> None:
         if self.run.rounds.last_round is None:
@@ -196,6 +214,16 @@ class Scenario(Struct, frozen=True, forbid_unknown_fields=True):
                 f"the scenario has {client_count} clients and {slot_count} slots; "
                 f"the limits are {MAX_CLIENT_COUNT} and {MAX_SLOT_COUNT}"
             )
+
+    def get_compute_seconds(self, group: ParticipantGroup) -> float:
+        if group.compute_seconds is None:
+            return DEFAULT_COMPUTE_ROUND_FRACTION * self.run.rounds.round_seconds
+        return group.compute_seconds
+
+    def get_referee_compute_seconds(self) -> float:
+        if self.referee_compute_seconds is None:
+            return min(self.get_compute_seconds(item) for item in self.participants if item.is_host)
+        return self.referee_compute_seconds
 
     def count_initial_hosts(self) -> int:
         return sum(g.count for g in self.participants if g.is_host and g.join_round == 1)

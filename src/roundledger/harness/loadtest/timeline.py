@@ -36,6 +36,9 @@ class Timeline:
             return
         if event := _EVENTS_BY_TAG.get(outcome.command.__struct_config__.tag):
             self._append_event(event)
+        log_index = self._state.log_index
+        if any(item.log_index == log_index for item in self._state.convictions.values()):
+            self._append_event(LedgerEvent.CONVICTION)
         if self._state.epoch > self._epoch:
             self._epoch = self._state.epoch
             self._append_event(LedgerEvent.ROLLBACK)

@@ -35,7 +35,7 @@ class TrafficState:
     killed_rounds: set[int] = field(default_factory=set)
 
 
-class PacedExecutor(ExecutorWrapper):
+class DropoutExecutor(ExecutorWrapper):
     def __init__(self, context: BehaviorContext, plan: ParticipantPlan) -> None:
         super().__init__(context)
         self._plan = plan
@@ -44,7 +44,6 @@ class PacedExecutor(ExecutorWrapper):
         round_plan = self._plan.draw_round(slot.round_number)
         if round_plan.is_offline and slot.host_index == self.context.participant_index:
             await asyncio.Future()  # The host skips the round, even if a rollback reopens it.
-        await asyncio.sleep(round_plan.compute_seconds)
         return await self.inner.execute_slot(slot, weights, dataset)
 
 
