@@ -15,6 +15,7 @@ from roundledger.client import volunteer
 from roundledger.client.context import ParticipantSettings
 from roundledger.client.invitation import parse_invitation
 from roundledger.client.participant import Departure
+from roundledger.client.state_directory import find_state_directory, get_key_path
 from roundledger.client.weights_cache import DEFAULT_CACHE_BYTES
 from roundledger.protocol.api.participation import MAX_AUDIT_CAPACITY
 from roundledger.protocol.encoding import MAX_INTEGER, MEBIBYTE
@@ -54,9 +55,7 @@ class ParticipantRunner:
             raise ConfigurationError(
                 "the invite has no auditor role; use `roundledger join` without --audit"
             )
-        self._directory = state_directory or (
-            _get_state_home() / "roundledger" / volunteer.format_participant_id(invitation)
-        )
+        self._directory = state_directory or find_state_directory(invitation)
         self._limits = limits
         self._is_host = is_host
         self._device = device
@@ -74,7 +73,7 @@ class ParticipantRunner:
         )
         departure = None
         view = ParticipantView(self._invitation.invite.body.participant_index)
-        with view, suppress(asyncio.CancelledError):
+        with view, suppress(asyncio.CancelledError, KeyboardInterrupt):
             departure = asyncio.run(self._run_participant(settings, view))
         print_report(view.build_report(departure), view.format_summary(departure), as_json=as_json)
         if departure is Departure.CONVICTED:
@@ -96,7 +95,8 @@ class ParticipantRunner:
     ) -> Departure:
         invitation, directory = self._invitation, self._directory
         task = cast(asyncio.Task[Departure], asyncio.current_task())
-        for signal_number in (signal.SIGINT, signal.SIGTERM):
+        # Windows has no such handlers, and `asyncio.run` cancels the task at Ctrl-C.
+        for signal_number in (signal.SIGINT, signal.SIGTERM) if os.name == "posix" else ():
             asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
         async with volunteer.join_run(
             invitation,
@@ -106,7 +106,7 @@ class ParticipantRunner:
             device=self._device,
             on_event=view.show_event,
         ) as participant:
-            view.show_start(participant.manifest, volunteer.get_key_path(directory, invitation))
+            view.show_start(participant.manifest, get_key_path(directory, invitation), self._limits)
             if invitation.invite.body.is_auditor and not settings.is_auditor:
                 view.show_unused_auditor_role()
             return await participant.run()
@@ -115,11 +115,6 @@ class ParticipantRunner:
         async with volunteer.join_run(
             self._invitation, self._directory, limits=self._limits, device=self._device
         ) as participant:
-            await participant.enroll()
             is_correct = await participant.audit_contribution(round_number, host_index)
             await participant.answer_disputes()
             return is_correct
-
-
-def _get_state_home() -> Path:
-    return Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local" / "state")

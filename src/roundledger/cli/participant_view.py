@@ -1,14 +1,18 @@
 """Shows a volunteer's progress: one line per notable event, above a live status line."""
 
 import math
+import sys
 import time
+from contextlib import suppress
 from pathlib import Path
-from typing import Self
+from typing import Self, TextIO, cast
 
 from rich.console import Console
 from rich.text import Text
 
 from roundledger.cli.output import escape_text
+from roundledger.cli.pace_diagnosis import PaceDiagnosis
+from roundledger.client.volunteer import ResourceLimits
 from roundledger.client import events
 from roundledger.client.events import ParticipantEvent, ProgressChanged, SlotOutcome
 from roundledger.client.participant import Departure
@@ -31,10 +35,27 @@ _DEPARTURE_LINES = {
 }
 
 
+class _OptionalOutput:
+    """Standard output, of which a closed pipe or a full disk must not end the work."""
+
+    def __init__(self) -> None:
+        self._stream = sys.stdout
+
+    def __getattr__(self, name: str) -> object:
+        return getattr(self._stream, name)
+
+    def write(self, text: str) -> None:
+        with suppress(OSError):
+            print(text, end="", file=self._stream, flush=True)
+
+    def flush(self) -> None:
+        return
+
+
 class ParticipantView:
     def __init__(self, participant_index: int) -> None:
         self._participant_index = participant_index
-        self._console = Console(highlight=False, soft_wrap=True)
+        self._console = Console(file=cast(TextIO, _OptionalOutput()), highlight=False, soft_wrap=True)
         self._activity = "connecting and running the self-test"
         self._status = self._console.status(self._activity, refresh_per_second=4)
         self._progress = ProgressChanged(0, None, 0, 0, is_revoked=False, waiting_for=None)
@@ -42,6 +63,7 @@ class ParticipantView:
         self._last_audited_round = 0
         self._challenge_count = 0
         self._last_failure_time = -math.inf
+        self._diagnosis: PaceDiagnosis | None = None
 
     def __enter__(self) -> Self:
         self._status.start()
@@ -50,7 +72,8 @@ class ParticipantView:
     def __exit__(self, *exception_info: object) -> None:
         self._status.stop()
 
-    def show_start(self, manifest: Manifest, key_path: Path) -> None:
+    def show_start(self, manifest: Manifest, key_path: Path, limits: ResourceLimits) -> None:
+        self._diagnosis = PaceDiagnosis(manifest, self._participant_index, limits)
         self._print_line(f"Connected to {manifest.name!r}. The self-test passed.")
         self._print_line(f"Your key is {key_path}; the invite works with this key only.")
 
@@ -91,6 +114,8 @@ class ParticipantView:
                 )
             case events.RequestFailed(message):
                 self._show_failure(message)
+        if self._diagnosis and (advice := self._diagnosis.observe_event(event, time.monotonic())):
+            self._print_line(advice, "yellow")
         self._status.update(
             Text.assemble(escape_text(self._activity), (f"  {self._format_totals()}", "dim"))
         )

@@ -13,6 +13,7 @@ from roundledger.cli.output import print_report
 from roundledger.protocol.errors import ConfigurationError
 
 if TYPE_CHECKING:
+    from roundledger.protocol.api.health import Problem
     from roundledger.protocol.api.reads import Status
 
 
@@ -54,16 +55,39 @@ def _format_status(status: Status, owner_key: bytes) -> list[str]:
         "rounds": f"final {status.final_round}, committed {status.head_round}, "
         f"open {status.open_round or 'none'}",
         "checkpoint": status.final_checkpoint_digest.hex(),
-        "participants": f"hosts {status.host_count}, auditors {status.auditor_count}, "
+        "participants": f"hosts {status.host_count}{_format_online(status.online_host_count)}, "
+        f"auditors {status.auditor_count}{_format_online(status.online_auditor_count)}, "
         f"convicted {status.conviction_count}",
         "audits": f"pending {status.pending_audit_count}, "
         f"rounds in the backlog {status.backlog_round_count}",
         "incidents": f"open disputes {status.open_dispute_count}, "
         f"advisories {status.advisory_count}",
     }
-    if status.waiting_for:
-        rows["round waits"] = status.waiting_for.message
-    if status.finality_waiting_for:
-        rows["finality waits"] = status.finality_waiting_for.message
-    rows |= {node.node_name: node.state for node in status.nodes}
-    return [f"{label:<15} {text}" for label, text in rows.items()]
+    lines = list(rows.items())
+    waits = {"round waits": status.waiting_for, "finality waits": status.finality_waiting_for}
+    for label, blocker in waits.items():
+        if blocker:
+            lines.append((label, f"{blocker.message} ({_format_duration(blocker.duration_ms)} so far)"))
+            lines += [("", cause) for cause in blocker.causes]
+    lines += [("warning", _format_problem(problem)) for problem in status.problems]
+    for node in status.nodes:
+        duration = "" if node.state == "active" else f" for {_format_duration(node.duration_ms)}"
+        lines.append((node.node_name, node.state + duration))
+        lines += [("", _format_problem(problem)) for problem in node.problems]
+    return [f"{label:<15} {text}" for label, text in lines]
+
+
+def _format_online(count: int | None) -> str:
+    return "" if count is None else f" ({count} online)"
+
+
+def _format_problem(problem: Problem) -> str:
+    duration = f" ({_format_duration(problem.duration_ms)} so far)" if problem.duration_ms else ""
+    return f"{problem.code}: {problem.message}{duration}"
+
+
+def _format_duration(duration_ms: int) -> str:
+    minutes, seconds = divmod(duration_ms // 1000, 60)
+    if minutes >= 60:
+        return f"{minutes // 60} h {minutes % 60} min"
+    return f"{minutes} min {seconds} s" if minutes else f"{seconds} s"

@@ -9,20 +9,23 @@ from roundledger.client.session import Session
 from roundledger.network.http_transport import HttpTransport
 from roundledger.network.tls import ServerTrust
 from roundledger.protocol.errors import ConfigurationError
-from roundledger.protocol.manifest import Run
+from roundledger.protocol.manifest import Run, UnsupportedManifestError
 from roundledger.protocol.replies import NotFoundError
 from roundledger.protocol.signatures import PublicKey, parse_public_key
+from roundledger.protocol.versions import FormatVersionError
 
+UPGRADE_ADVICE = "ask the run's owner which release and plug-ins to install"
 DEFAULT_RETRY_TIMEOUT_MS = 15_000
 
 
 class Connection(Reader):
     """A `Reader` of a verified run. Its transport knows the URL of every node."""
 
-    def __init__(self, session: Session, transport: HttpTransport, run: Run) -> None:
+    def __init__(self, session: Session, transport: HttpTransport, run: Run, published_urls: dict[str, str]) -> None:
         super().__init__(session)
         self.transport = transport
         self.run = run
+        self.published_urls = published_urls
 
 
 @asynccontextmanager
@@ -44,7 +47,13 @@ async def connect_run(
     given_urls = {f"url-{index}": url for index, url in enumerate(urls)}
     async with HttpTransport(given_urls, ServerTrust(owner_key, system_roots)) as transport:
         session = Session(transport, list(given_urls), Random(), retry_timeout_ms=retry_timeout_ms)
-        session.on_retry = on_retry
+
+        def handle_retry(error: Exception) -> None:
+            _raise_version_error(error)
+            if on_retry:
+                on_retry(error)
+
+        session.on_retry = handle_retry
         try:
             run, node_urls = await Reader(session).fetch_run(owner_key)
         except NotFoundError as error:
@@ -55,4 +64,12 @@ async def connect_run(
         names = [*given_urls, *run.manifest.list_replica_names()]
         names_by_url = {transport.node_urls.get(name): name for name in names}
         session.replica_names = list(names_by_url.values())
-        yield Connection(session, transport, run)
+        yield Connection(session, transport, run, node_urls)
+
+
+def _raise_version_error(error: BaseException | None) -> None:
+    """No retry helps if a reply failed to decode because a later release created the run."""
+    while error:
+        if isinstance(error, UnsupportedManifestError):
+            raise FormatVersionError(f"the run needs a later release: {error}; {UPGRADE_ADVICE}")
+        error = error.__cause__

@@ -87,17 +87,18 @@ class Session:
         deadline_ms: float = math.inf,
         rotation: int = 0,
         verify_reply: Callable[[ReplyT], object] | None = None,
+        transport: Transport | None = None,
     ) -> ReplyT:
         """Return the first reply of any of `node_names` for which `verify_reply` does not raise.
 
         The request's `min_log_index` is raised to the highest index seen. A second node is asked
         after `hedge_ms`, by default the request's `wait_ms` plus `min_hedge_ms`, or later if
         recent calls were slow and the time `deadline_ms` allows it. `rotation` shifts the preferred
-        node.
+        node. `transport` replaces the session's own.
         """
         ordered_names = self._order_nodes(node_names, rotation)
         return await _Call(
-            self, ordered_names, endpoint, request, hedge_ms, deadline_ms, verify_reply
+            self, ordered_names, endpoint, request, hedge_ms, deadline_ms, verify_reply, transport or self.transport
         ).run()
 
     def observe_position(self, position: Position | None) -> None:
@@ -151,8 +152,10 @@ class _Call(Generic[RequestT, ReplyT]):
         hedge_ms: float | None,
         deadline_ms: float,
         verify_reply: Callable[[ReplyT], object] | None,
+        transport: Transport,
     ) -> None:
         self._session = session
+        self._transport = transport
         self._endpoint = endpoint
         self._request = request
         self._verify_reply = verify_reply
@@ -287,7 +290,7 @@ class _Call(Generic[RequestT, ReplyT]):
         if changes:
             request = cast(RequestT, structs.replace(cast(Struct, request), **changes))
         stall_timeout_ms = min(STALL_TIMEOUT_MS, session.retry_timeout_ms or STALL_TIMEOUT_MS)
-        reply = await session.transport.call(
+        reply = await self._transport.call(
             node_name, self._endpoint, request, timeout_ms=wait_ms + stall_timeout_ms
         )
         if self._verify_reply:

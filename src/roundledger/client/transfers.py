@@ -15,6 +15,7 @@ from roundledger.protocol.digests import Digest, hash_object
 from roundledger.protocol.encoding import Buffer, decode
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.manifest import Manifest
+from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.protocol.rpc import Endpoint, NodeRole
 from roundledger.training.dataset import DatasetChunk, PartialDataset
@@ -26,6 +27,7 @@ MIN_SNAPSHOT_RANGE_BYTES = 16 * 1024
 MIN_SNAPSHOT_RANGE_COUNT = 32
 MAX_PARALLEL_RANGES_PER_OBJECT = 3
 MAX_PARALLEL_REQUESTS = 8
+MAX_INTERRUPTED_DELTAS = 2 * MAX_PARALLEL_REQUESTS
 
 
 @dataclass
@@ -38,6 +40,8 @@ class Download:
     range_bytes: int = MAX_RANGE_BYTES
     # Unverified bytes by offset.
     ranges: dict[int, memoryview] = field(default_factory=dict)
+    # The requests in flight, by offset.
+    range_tasks: dict[int, asyncio.Task[None]] = field(default_factory=dict)
 
     def assemble_ranges(self) -> Buffer:
         """Return the verified object."""
@@ -51,28 +55,53 @@ class Download:
         return data
 
 
+def plan_weights(recipe: Recipe, stripe_index: int, round_number: int, digest: Digest) -> Download:
+    """Return an empty download of one stripe of the weights that `round_number` produced."""
+    total_bytes = get_weights_bytes(recipe, stripe_index)
+    range_bytes = max(MIN_SNAPSHOT_RANGE_BYTES, total_bytes // MIN_SNAPSHOT_RANGE_COUNT)
+    request = ObjectRead(stripe_index, round_number, digest)
+    return Download(stripes.GET_WEIGHTS, request, total_bytes, min(range_bytes, MAX_RANGE_BYTES))
+
+
 class Downloader:
-    """Raises `NotFoundError` if no aggregator that answers holds the object."""
+    """Raises `NotFoundError` if no aggregator that answers holds the object.
+
+    Inside a `with` block, the ranges in flight outlive a cancelled call, and a later call for the
+    same object uses them. Otherwise a slow link would lose its progress at every new round.
+    """
 
     def __init__(self, session: Session, manifest: Manifest) -> None:
         self.session = session
         self.manifest = manifest
         self._recipe = manifest.recipe
         self._request_permits = asyncio.Semaphore(MAX_PARALLEL_REQUESTS)
+        self._grace_seconds = 0.0
+        self._range_tasks: dict[asyncio.Task[None], asyncio.TimerHandle | None] = {}
+        # By digest, oldest first.
+        self._interrupted_deltas: dict[Digest, Download] = {}
+
+    def __enter__(self) -> None:
+        self._grace_seconds = self.manifest.policy.round_ms / 1000
+
+    def __exit__(self, *exception_info: object) -> None:
+        self._grace_seconds = 0
+        for task in self._range_tasks:
+            task.cancel()
 
     def plan_weights(self, stripe_index: int, round_number: int, digest: Digest) -> Download:
-        """Return an empty download of one stripe of the weights that `round_number` produced."""
-        total_bytes = get_weights_bytes(self._recipe, stripe_index)
-        range_bytes = max(MIN_SNAPSHOT_RANGE_BYTES, total_bytes // MIN_SNAPSHOT_RANGE_COUNT)
-        request = ObjectRead(stripe_index, round_number, digest)
-        return Download(
-            stripes.GET_WEIGHTS, request, total_bytes, min(range_bytes, MAX_RANGE_BYTES)
-        )
+        return plan_weights(self._recipe, stripe_index, round_number, digest)
 
     async def fetch_delta(self, stripe_index: int, round_number: int, digest: Digest) -> Buffer:
         request = ObjectRead(stripe_index, round_number, digest)
-        download = Download(stripes.GET_DELTA, request, get_delta_bytes(self._recipe, stripe_index))
-        return await self.complete_download(download)
+        interrupted, total_bytes = self._interrupted_deltas, get_delta_bytes(self._recipe, stripe_index)
+        download = interrupted.pop(digest, None) or Download(stripes.GET_DELTA, request, total_bytes)
+        try:
+            return await self.complete_download(download)
+        except asyncio.CancelledError:
+            interrupted[digest] = download
+            if len(interrupted) > MAX_INTERRUPTED_DELTAS:
+                del interrupted[next(iter(interrupted))]
+            raise
 
     async def fill_dataset(self, dataset: PartialDataset, byte_ranges: Iterable[range]) -> None:
         """Add to `dataset` the chunks of `byte_ranges` that it lacks."""
@@ -119,26 +148,59 @@ class Downloader:
         missing_offsets = [offset for offset in all_offsets if offset not in download.ranges]
         offsets = iter(missing_offsets)
 
+        async def fetch_range(offset: int, rotation: int) -> None:
+            byte_count = min(download.range_bytes, download.total_bytes - offset)
+            request = download.request
+            if byte_count < download.total_bytes:
+                request = structs.replace(request, offset=offset, max_bytes=byte_count)
+            reply = await session.call(
+                node_names,
+                download.endpoint,
+                request,
+                rotation=rotation,
+                verify_reply=partial(_verify_length, byte_count),
+            )
+            download.ranges[offset] = reply.data
+
         async def fetch_ranges(worker_index: int) -> None:
             """Each worker prefers its own source, so faster sources serve more ranges."""
             for offset in offsets:
-                byte_count = min(download.range_bytes, download.total_bytes - offset)
-                request = download.request
-                if byte_count < download.total_bytes:
-                    request = structs.replace(request, offset=offset, max_bytes=byte_count)
-                async with self._request_permits:
-                    reply = await session.call(
-                        node_names,
-                        download.endpoint,
-                        request,
-                        rotation=worker_index,
-                        verify_reply=partial(_verify_length, byte_count),
-                    )
-                download.ranges[offset] = reply.data
+                while offset not in download.ranges:
+                    task = download.range_tasks.get(offset)
+                    if task is None or task.done():
+                        await self._request_permits.acquire()
+                        task = asyncio.create_task(fetch_range(offset, worker_index))
+                        task.add_done_callback(self._finish_range_task)
+                        download.range_tasks[offset] = task
+                    await self._wait_for_range(task)
+                download.range_tasks.pop(offset, None)
 
         worker_count = min(MAX_PARALLEL_RANGES_PER_OBJECT, len(missing_offsets))
         await run_concurrently(map(fetch_ranges, range(worker_count)))
         return await compute_by_size(download.total_bytes, download.assemble_ranges)
+
+    async def _wait_for_range(self, task: asyncio.Task[None]) -> None:
+        if grace_timer := self._range_tasks.get(task):
+            grace_timer.cancel()
+        self._range_tasks[task] = None
+        try:
+            await asyncio.wait([task])
+        except asyncio.CancelledError:
+            if self._grace_seconds and not task.done():
+                loop = asyncio.get_running_loop()
+                self._range_tasks[task] = loop.call_later(self._grace_seconds, task.cancel)
+            else:
+                task.cancel()
+            raise
+        if not task.cancelled():
+            task.result()
+
+    def _finish_range_task(self, task: asyncio.Task[None]) -> None:
+        self._request_permits.release()
+        if grace_timer := self._range_tasks.pop(task):
+            grace_timer.cancel()
+        if not task.cancelled():
+            task.exception()  # Nobody may be waiting for it.
 
 
 def _verify_length(expected_bytes: int, reply: ByteRange) -> None:

@@ -2,7 +2,12 @@
 
 import asyncio
 from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
 from itertools import count
+from typing import Any
+
+from msgspec import structs
 
 from roundledger.client.session import Session
 from roundledger.concurrency import get_monotonic_ms, run_concurrently
@@ -11,6 +16,8 @@ from roundledger.protocol.api.stripes import UPLOAD_STRIPE, ContributionStatus, 
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.merkle import MerkleTree
+from roundledger.protocol.replies import InvalidRequestError, NotFoundError, UnavailableError
+from roundledger.protocol.rpc import Endpoint, ReplyT
 from roundledger.training.execution import Execution
 
 MAX_PARALLEL_UPLOADS = 4
@@ -19,6 +26,42 @@ MAX_PARALLEL_UPLOADS = 4
 HEDGE_FRACTION = 1 / 4
 # In hedge delays: how long an aggregator may wait for the header's acceptance.
 ACCEPTANCE_WAIT_FACTOR = 4
+# A payload up to this size costs less than a round trip to ask whether it is needed.
+MAX_UNASKED_PAYLOAD_BYTES = 1024
+# After this many resends of one stripe, each further one waits twice as long as the one before.
+MAX_PROMPT_RESENDS = 3
+
+
+class _StripeSender:
+    """The transport of one stripe. After the first attempt, it sends bytes only on request."""
+
+    def __init__(self, session: Session, round_ms: int) -> None:
+        self._session = session
+        self._max_delay_ms = round_ms
+        self._has_sent = False
+        self._resend_count = 0
+        self._resend_due_ms: float = 0
+
+    async def call(
+        self, node_name: str, endpoint: Endpoint[Any, ReplyT], request: Any, *, timeout_ms: int
+    ) -> ReplyT:
+        send = partial(self._session.transport.call, node_name, endpoint, timeout_ms=timeout_ms)
+        if self._has_sent and len(request.payload) > MAX_UNASKED_PAYLOAD_BYTES:
+            # An aggregator of release 0.1.0 calls an empty payload invalid.
+            with suppress(NotFoundError, InvalidRequestError):
+                return await send(structs.replace(request, payload=memoryview(b"")))
+            self._reserve_resend(node_name)
+        self._has_sent = True
+        return await send(request)
+
+    def _reserve_resend(self, node_name: str) -> None:
+        now_ms = get_monotonic_ms()
+        if now_ms < self._resend_due_ms:
+            raise UnavailableError(f"{node_name} lacks a stripe after {self._resend_count} resends")
+        self._resend_count += 1
+        if (excess_count := self._resend_count - MAX_PROMPT_RESENDS) > 0:
+            delay_ms = int(self._session.min_hedge_ms) << excess_count
+            self._resend_due_ms = now_ms + min(delay_ms, self._max_delay_ms)
 
 
 class Upload:
@@ -38,6 +81,7 @@ class Upload:
         self._payloads = execution.stripe_payloads
         self._tree = MerkleTree(execution.stripe_digests)
         self._get_remaining_ms = get_remaining_ms
+        self._senders = [_StripeSender(session, manifest.policy.round_ms) for _ in self._payloads]
 
     async def deliver_update(self) -> ContributionStatus:
         """Return a status other than `STORED`, or raise an aggregator's final error."""
@@ -86,6 +130,7 @@ class Upload:
             hedge_ms=hedge_ms,
             deadline_ms=get_monotonic_ms() + self._get_remaining_ms(),
             rotation=rotation,
+            transport=self._senders[stripe_index],
         )
         return reply.status
 

@@ -10,14 +10,18 @@ from pathlib import Path
 from random import Random
 
 from roundledger.client.compute import ComputeEngine
-from roundledger.client.connection import DEFAULT_RETRY_TIMEOUT_MS, connect_run
+from roundledger.client.connection import DEFAULT_RETRY_TIMEOUT_MS, UPGRADE_ADVICE, connect_run
 from roundledger.client.context import ParticipantSettings, RunResources
-from roundledger.client.events import ParticipantEvent, RequestFailed
+from roundledger.client.events import DisputeJoined, ParticipantEvent, RequestFailed
 from roundledger.client.invitation import Invitation, parse_invitation
 from roundledger.client.participant import Participant
 from roundledger.client.runner import ProgramRunner
 from roundledger.client.weights_cache import DEFAULT_CACHE_BYTES, WeightsCache
 from roundledger.client.weights_files import WeightsFiles
+from roundledger.client.node_urls import UrlFollower, read_node_urls
+from roundledger.client.state_directory import create_key, get_key_path, lock_state_directory, read_key
+from roundledger.protocol.replies import InvalidRequestError
+from roundledger.training.registry import load_program
 from roundledger.concurrency import TaskScope
 from roundledger.network.http_transport import HttpTransport
 from roundledger.protocol.enrollment import build_enrollment
@@ -30,7 +34,6 @@ from roundledger.storage.local_files import read_record_file, write_record_file
 from roundledger.training.codecs import create_codec
 from roundledger.training.registry import run_self_test
 
-_KEY_FILE_KIND = "participant-key"
 
 
 @dataclass(frozen=True)
@@ -61,14 +64,6 @@ def prepare_program(recipe: Recipe) -> None:
         codec.encode(codec.decode(payload, CHUNK_PARAMETERS), recipe.norm_cap)
 
 
-def format_participant_id(invitation: Invitation) -> str:
-    return f"{invitation.run_id.hex()[:16]}-{invitation.invite.body.participant_index}"
-
-
-def get_key_path(state_directory: Path, invitation: Invitation) -> Path:
-    return state_directory / f"{format_participant_id(invitation)}.key"
-
-
 @asynccontextmanager
 async def join_run(
     invitation: Invitation | str,
@@ -84,31 +79,40 @@ async def join_run(
     state_directory = Path(state_directory)
     limits = limits or ResourceLimits()
     key_path = get_key_path(state_directory, invitation)
-    with lock_directory(state_directory):
-        signing_key = await asyncio.to_thread(_read_key, key_path)
+    urls_path = key_path.with_suffix(".urls")
+    with lock_state_directory(state_directory):
+        saved_key = await asyncio.to_thread(read_key, key_path)
         # A volunteer that has reached the run before waits out an outage; a new one reports it.
-        retry_timeout_ms = None if signing_key else DEFAULT_RETRY_TIMEOUT_MS
-        run, node_urls = await _fetch_run(invitation, retry_timeout_ms, on_event)
-        recipe = run.manifest.recipe
-        resources = RunResources(run, node_urls, WeightsCache(recipe, limits.cache_bytes), device)
-        await asyncio.to_thread(prepare_program, recipe)
+        retry_timeout_ms = None if saved_key else DEFAULT_RETRY_TIMEOUT_MS
+        saved_urls = await asyncio.to_thread(read_node_urls, urls_path)
+        run, node_urls = await _fetch_run(invitation, saved_urls, retry_timeout_ms, on_event)
+        resources = await _prepare_resources(run, node_urls, limits, device)
         # The key is durable before the invite, which works only once, is redeemed for it.
-        signing_key = signing_key or await asyncio.to_thread(_create_key, key_path)
+        signing_key = saved_key or await asyncio.to_thread(create_key, key_path)
         invite_key = SigningKey(invitation.invite_key_seed)
         engine = ComputeEngine(
             limits.thread_count, duty_cycle=limits.cpu_cores / limits.thread_count
         )
         transport = HttpTransport(
-            node_urls | invitation.node_urls,
+            invitation.node_urls,
             invitation.trust,
             upload_bytes_per_second=limits.upload_bytes_per_second,
             download_bytes_per_second=limits.download_bytes_per_second,
         )
+        transport.add_node_urls(node_urls)
+        url_follower = UrlFollower(transport, resources, node_urls, urls_path)
+
+        def handle_event(event: ParticipantEvent) -> None:
+            if isinstance(event, RequestFailed | DisputeJoined):
+                url_follower.refresh_requested.set()
+            on_event(event)
+
         files = WeightsFiles(FileDisk(state_directory), resources)
         await files.restore_stripes()
         async with transport, TaskScope() as scope:
             scope.create_task(files.run(lambda error: on_event(RequestFailed(str(error)))))
-            yield Participant(
+            scope.create_task(url_follower.run())
+            participant = Participant(
                 resources,
                 build_enrollment(run, invitation.invite, invite_key, signing_key),
                 signing_key,
@@ -117,17 +121,47 @@ async def join_run(
                 engine=engine,
                 runner=ProgramRunner(resources.program, engine),
                 random=Random(),
-                on_event=on_event,
+                on_event=handle_event,
             )
+            await _enroll_key(participant, key_path, is_new=saved_key is None)
+            yield participant
+
+
+async def _prepare_resources(
+    run: Run, node_urls: dict[str, str], limits: ResourceLimits, device: str
+) -> RunResources:
+    recipe = run.manifest.recipe
+    try:
+        load_program(recipe)
+    except ConfigurationError as error:
+        raise ConfigurationError(f"{error}; {UPGRADE_ADVICE}") from error
+    resources = RunResources(run, node_urls, WeightsCache(recipe, limits.cache_bytes), device)
+    await asyncio.to_thread(prepare_program, recipe)
+    return resources
+
+
+async def _enroll_key(participant: Participant, key_path: Path, *, is_new: bool) -> None:
+    try:
+        await participant.enroll()
+    except InvalidRequestError as error:
+        if is_new:
+            await asyncio.to_thread(key_path.unlink)
+        raise InvalidRequestError(
+            f"{error}. An invite works only with the key that first used it: restore that key "
+            f"as {key_path}, or name its directory with --state-directory. "
+            "Otherwise, ask the owner for a new invite"
+        ) from error
 
 
 async def _fetch_run(
     invitation: Invitation,
+    saved_urls: dict[str, str],
     retry_timeout_ms: int | None,
     on_event: Callable[[ParticipantEvent], None],
 ) -> tuple[Run, dict[str, str]]:
+    saved_replica_urls = [saved_urls[name] for name in NodeRole.REPLICA.select_names(saved_urls)]
     async with connect_run(
-        invitation.replica_urls,
+        list(dict.fromkeys([*saved_replica_urls, *invitation.replica_urls])),
         invitation.owner_key,
         system_roots=invitation.system_roots,
         retry_timeout_ms=retry_timeout_ms,
@@ -138,16 +172,4 @@ async def _fetch_run(
                 f"the invite is for run {invitation.run_id.hex()}, "
                 f"but its URLs serve run {connection.run.run_id.hex()}"
             )
-        return connection.run, connection.transport.node_urls
-
-
-def _read_key(path: Path) -> SigningKey | None:
-    if not path.exists():
-        return None
-    return SigningKey(read_record_file(path, _KEY_FILE_KIND, bytes, is_secret=True))
-
-
-def _create_key(path: Path) -> SigningKey:
-    seed = secrets.token_bytes(KEY_SEED_BYTES)
-    write_record_file(path, _KEY_FILE_KIND, seed, is_secret=True)
-    return SigningKey(seed)
+        return connection.run, connection.published_urls

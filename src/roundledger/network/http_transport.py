@@ -78,6 +78,11 @@ class HttpTransport:
             if self.node_urls.setdefault(node_name, base_url) != base_url:
                 self._alternative_urls[node_name] = base_url
 
+    def replace_node_urls(self, node_urls: Mapping[str, str]) -> None:
+        for node_name, url in node_urls.items():
+            self.node_urls[node_name] = normalize_url(url)
+            self._alternative_urls.pop(node_name, None)
+
     async def close(self) -> None:
         """Close all connections. A later call opens new ones."""
         if self._drain_tasks:

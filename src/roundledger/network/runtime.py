@@ -5,7 +5,6 @@ import ctypes
 import gc
 import os
 import platform
-import resource
 import sys
 from collections.abc import Iterator
 from contextlib import suppress
@@ -64,6 +63,8 @@ def _iterate_cgroup_memory_limits() -> Iterator[int]:
 
 def raise_file_limit() -> int:
     """Raise the soft limit on open files towards the hard limit, and return it."""
+    import resource  # Only servers call this, and Windows lacks the module.
+
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     is_unlimited = hard_limit == resource.RLIM_INFINITY
     soft_limit = MAX_OPEN_FILES if is_unlimited else min(hard_limit, MAX_OPEN_FILES)

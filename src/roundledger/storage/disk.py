@@ -14,7 +14,7 @@ from typing import Protocol
 
 from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
-from roundledger.storage import direct_io
+from roundledger.storage import direct_io, system_calls
 
 MAX_BUFFERS_PER_WRITE = 1024  # IOV_MAX
 
@@ -80,20 +80,12 @@ def _translate_errors(action: str, path: Path) -> Iterator[None]:
         raise error_type(f"cannot {action} {path}: {error.strerror}") from error
 
 
-def _sync_directory(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
-
-
 def _create_directory(directory: Path) -> None:
     """Create `directory`, and make the names of its new ancestors durable."""
     missing_parents = [path for path in directory.parents if not path.exists()]
     directory.mkdir(parents=True, exist_ok=True)
     for path in missing_parents:
-        _sync_directory(path.parent)
+        system_calls.sync_directory(path.parent)
 
 
 def _write_views(descriptor: int, views: list[memoryview], offset: int) -> int:
@@ -101,7 +93,7 @@ def _write_views(descriptor: int, views: list[memoryview], offset: int) -> int:
     view_index = 0
     while view_index < len(views):
         batch = views[view_index : view_index + MAX_BUFFERS_PER_WRITE]
-        written_bytes = os.pwritev(descriptor, batch, offset)
+        written_bytes = system_calls.write_at(descriptor, batch, offset)
         offset += written_bytes
         for view in batch:
             if written_bytes < len(view):
@@ -132,10 +124,10 @@ class _PosixFile:
 
     def read(self, offset: int, size: int) -> bytes:
         with _translate_errors("read", self._path):
-            data = os.pread(self._descriptor, size, offset)
+            data = system_calls.read_at(self._descriptor, size, offset)
             # One system call transfers at most 2 GiB.
             while len(data) < size and (
-                rest := os.pread(self._descriptor, size - len(data), offset + len(data))
+                rest := system_calls.read_at(self._descriptor, size - len(data), offset + len(data))
             ):
                 data += rest
             return data
@@ -144,7 +136,7 @@ class _PosixFile:
         # Linux marks pages clean when their write-back fails, so a second fsync would succeed
         # without writing them. They have to be discarded and written again.
         with self._roll_back_on_failure("sync", self._synced_size):
-            os.fsync(self._descriptor)
+            system_calls.sync_file(self._descriptor)
             if not self._is_name_synced:
                 self._disk.sync_names(self._path.parent)
                 self._is_name_synced = True
@@ -238,7 +230,7 @@ class FileDisk:
         with _translate_errors("open", path):
             if create:
                 path.parent.mkdir(parents=True, exist_ok=True)
-            flags = os.O_RDWR | (os.O_CREAT if create else 0)
+            flags = os.O_RDWR | system_calls.BINARY_FLAG | (os.O_CREAT if create else 0)
             descriptor = os.open(path, flags, 0o644)
             if is_cached or (direct_descriptor := direct_io.open_descriptor(path)) is None:
                 return _PosixFile(self, path, descriptor)
@@ -275,7 +267,7 @@ class FileDisk:
 
     def sync_names(self, directory: Path) -> None:
         """Make the entries of `directory` durable, and the path that leads to it."""
-        _sync_directory(directory)
+        system_calls.sync_directory(directory)
         if directory not in self._durable_directories:
             self.sync_names(directory.parent)
             self._durable_directories.add(directory)
@@ -289,7 +281,7 @@ def lock_directory(directory: Path, *, is_blocking: bool = False) -> Iterator[No
         lock_file = (directory / "lock").open("ab")
     with lock_file:
         try:
-            fcntl.flock(lock_file, fcntl.LOCK_EX | (0 if is_blocking else fcntl.LOCK_NB))
+            system_calls.lock_file(lock_file.fileno(), is_blocking=is_blocking)
         except BlockingIOError as error:
             raise ConfigurationError(f"another process is using {directory}") from error
         yield

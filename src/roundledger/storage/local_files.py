@@ -11,6 +11,7 @@ from roundledger.protocol.encoding import Buffer, decode, encode
 from roundledger.protocol.errors import ConfigurationError, DecodingError
 from roundledger.protocol.versions import check_format_version
 from roundledger.storage.disk import FileDisk
+from roundledger.storage.system_calls import sync_file
 
 FORMAT_VERSION = 1
 MAX_RECORD_FILE_BYTES = 16 * 1024 * 1024
@@ -23,7 +24,8 @@ def read_file(path: Path, max_bytes: int, *, is_secret: bool = False) -> bytes:
     try:
         with path.open("rb") as file:
             status = os.fstat(file.fileno())
-            if is_secret and status.st_mode & 0o077:
+            # Windows has access lists instead, and reports every file as mode 0666.
+            if is_secret and os.name == "posix" and status.st_mode & 0o077:
                 raise ConfigurationError(
                     f"{path} holds a secret but has mode {status.st_mode & 0o777:04o}; "
                     "run chmod 600 on it"
@@ -45,8 +47,8 @@ def replace_file(path: Path, *, is_secret: bool = False) -> Iterator[Path]:
     try:
         temporary_path.touch(0o600 if is_secret else 0o644, exist_ok=False)
         yield temporary_path
-        with temporary_path.open("rb") as file:
-            os.fsync(file.fileno())
+        with temporary_path.open("r+b") as file:
+            sync_file(file.fileno())
         disk.rename_file(temporary_path.name, path.name)
     except OSError as error:
         raise ConfigurationError(f"cannot write {path}: {error.strerror}") from error

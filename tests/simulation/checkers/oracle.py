@@ -22,7 +22,8 @@ class Oracle:
         self.uploads = {}
 
     def observe_upload(self, upload):
-        self.uploads.setdefault((upload.header.body, upload.proof.leaf_index), upload)
+        if upload.payload:
+            self.uploads.setdefault((upload.header.body, upload.proof.leaf_index), upload)
 
     def list_payloads(self, header):
         stripe_indexes = range(self._run.manifest.recipe.stripe_count)

@@ -3,6 +3,7 @@
 from enum import StrEnum
 
 from roundledger.protocol.api.common import Empty, Read, Reply
+from roundledger.protocol.api.health import Problem
 from roundledger.protocol.certificates import Certificate, InclusionProof
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
@@ -41,14 +42,21 @@ class Blocker(Message, frozen=True):
 
     code: str
     message: str
+    # For how long the answering replica has seen this wait.
+    duration_ms: Unsigned = 0
+    # Who or what is missing.
+    causes: tuple[str, ...] = ()
 
 
 class NodeHealth(Message, frozen=True):
     node_name: str
-    # active, rejoining, disk_failing, disk_full, unreachable or suspended.
+    # active, rejoining, suspended, or the code of its first disabling problem.
     state: str
     # The last log index that a replica has made durable, if it is known.
     durable_index: Unsigned | None = None
+    # For how long the answering replica has seen this state.
+    duration_ms: Unsigned = 0
+    problems: tuple[Problem, ...] = ()
 
 
 class Status(Reply, frozen=True):
@@ -76,8 +84,12 @@ class Status(Reply, frozen=True):
     finality_waiting_for: Blocker | None
     # The owner's next order needs a higher sequence number than this.
     last_order_number: Unsigned = 0
-    # Without a leader, only the replicas are listed.
     nodes: tuple[NodeHealth, ...] = ()
+    # None for a few seconds after a change of leader.
+    online_host_count: Unsigned | None = None
+    online_auditor_count: Unsigned | None = None
+    # Problems of the whole run. Those of one node are in `nodes`.
+    problems: tuple[Problem, ...] = ()
 
 
 class RoundSummary(Message, frozen=True):

@@ -9,6 +9,7 @@ from roundledger.protocol.api.participation import Presence
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.replica.cluster import Cluster
 from roundledger.server.replica.peer_api import LEADER_REPORT_LIVENESS, LeaderView, LivenessReport
+from roundledger.server.replica.presence import PresenceTable
 
 # New presences are reported after the shortest interval, and all presences after the longest.
 MIN_REPORT_INTERVAL_MS = 10
@@ -19,6 +20,7 @@ FULL_REPORT_INTERVAL_MS = 750
 class LivenessReporter:
     def __init__(self, cluster: Cluster) -> None:
         self.view = LeaderView()
+        self.presence = PresenceTable()
         self.view_listeners: list[Callable[[], None]] = []
         self._cluster = cluster
         self._poll_counts: Counter[Presence] = Counter()
@@ -67,6 +69,7 @@ class LivenessReporter:
             except UnavailableError:
                 self.view, reported_term = LeaderView(), None
                 self._recent_presences |= dict.fromkeys(presences)
+            self.presence.update_sets(self.view.online, get_monotonic_ms())
             for listener in self.view_listeners:
                 listener()
             await asyncio.sleep(MIN_REPORT_INTERVAL_MS / 1000)

@@ -18,6 +18,14 @@ class LivenessReport(Message, frozen=True):
     node_names: tuple[str, ...]
 
 
+class OnlineSets(Message, frozen=True):
+    """Sets of participant indexes, as the starts and stops of their ranges."""
+
+    participants: tuple[int, ...]
+    # Those that accept audits.
+    auditors: tuple[int, ...]
+
+
 class LeaderView(Message, frozen=True):
     """What only the leader knows."""
 
@@ -25,6 +33,7 @@ class LeaderView(Message, frozen=True):
     finality_blocker: Blocker | None = None
     # Aggregators and referees.
     nodes: tuple[NodeHealth, ...] = ()
+    online: OnlineSets | None = None
 
 
 class CosignReply(Message, frozen=True):

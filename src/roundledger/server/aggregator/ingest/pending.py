@@ -90,12 +90,19 @@ class PendingUpdates:
             pending.log_index = log_index
         return pending
 
+    def has_payload(self, header: SignedHeader) -> bool:
+        """Return whether the write of this update can finish without its host."""
+        pending = self.updates.get((header.body.slot, header.body.executor_index))
+        if pending is None or pending.header.body != header.body:
+            return False
+        return pending.is_durable or pending.write_count > 0 or self._is_stored(pending)
+
     async def replicate(self, pending: PendingUpdate, update: RelayedUpdate, wait_ms: int) -> None:
         """Return once `pending` is durable or its write has failed. Retries share one write.
 
         Within `wait_ms`, a durable update also waits for its resolution.
         """
-        if not (pending.is_durable or pending.write_count):
+        if update.payload and not (pending.is_durable or pending.write_count):
             self._start_write(pending, update)
         if wait_ms:
             await pending.outcome_changes.wait_until(pending.has_outcome, wait_ms)

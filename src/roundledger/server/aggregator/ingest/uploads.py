@@ -2,6 +2,7 @@
 
 import asyncio
 from functools import partial
+from typing import NoReturn
 
 from roundledger.concurrency import compute_by_size
 from roundledger.ledger.admission import Admission, judge_header
@@ -13,6 +14,7 @@ from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.merkle import verify_merkle_proof
 from roundledger.protocol.replies import (
     InvalidRequestError,
+    NotFoundError,
     RequestError,
     RoundClosedError,
     StaleBaseError,
@@ -89,17 +91,30 @@ class UploadHandler:
     async def _process_upload(self, upload: StripeUpload) -> ContributionStatus:
         header, ledger = upload.header.body, self._ledger
         await ledger.require_current(upload.min_log_index)
-        update = await compute_by_size(len(upload.payload), partial(self._verify_payload, upload))
+        update = RelayedUpdate(upload.header)
+        if payload_bytes := len(upload.payload):
+            update = await compute_by_size(payload_bytes, partial(self._verify_payload, upload))
         admission = judge_header(ledger.state, header)
         if admission in _PROVISIONAL_ADMISSIONS:
             await ledger.synchronize()
             admission = judge_header(ledger.state, header)
         if admission is Admission.ADMISSIBLE:
+            if not payload_bytes and not self._pending.has_payload(upload.header):
+                await self._request_payload()
             admission = await self._store_update(update, min(upload.wait_ms, MAX_WAIT_MS))
         if admission is Admission.ROUND_FINAL:
             content = await ledger.fetch_round(header.slot.round_number)
             admission = content.judge_header(header)
         return self._get_status(header, admission)
+
+    async def _request_payload(self) -> NoReturn:
+        """Ask for the bytes only if they would fit, because they may take the host minutes."""
+        stripe = self._stripe
+        if await asyncio.to_thread(stripe.disk.get_free_bytes) < 2 * stripe.payload_bytes:
+            raise UnavailableError(
+                "this aggregator's disk is full", retry_after_ms=stripe.settings.retry_interval_ms
+            )
+        raise NotFoundError(f"send the payload of stripe {stripe.index}")
 
     async def _store_update(self, update: RelayedUpdate, wait_ms: int) -> Admission:
         """Make an admissible update durable, wait for its acceptance, and judge it again."""

@@ -1,5 +1,13 @@
 """The status read, which a replica answers even while it does not serve."""
 
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from roundledger.consensus.status import LogStatus
+from roundledger.protocol.api.health import Problem
+from roundledger.server.node import NodeContext
+from roundledger.server.replica.api.waits import DurationTracker, describe_referee_outage, iterate_causes
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.ledger import conditions
 from roundledger.ledger.audits.hooks import count_backlog_rounds
@@ -12,6 +20,7 @@ from roundledger.server.replica.state.applier import Applier
 
 # How long one reply is shared while no entry is applied.
 STATUS_LIFETIME_MS = 50
+SAMPLE_INTERVAL_MS = 1_000
 
 
 def _find_round_blocker(state: LedgerState, time_ms: int) -> Blocker | None:
@@ -32,26 +41,32 @@ def _find_finality_blocker(state: LedgerState, time_ms: int) -> Blocker | None:
 
 
 class StatusService:
-    def __init__(self, cluster: Cluster, applier: Applier, liveness: LivenessReporter) -> None:
+    def __init__(
+        self, context: NodeContext, cluster: Cluster, applier: Applier, liveness: LivenessReporter
+    ) -> None:
+        self._context = context
         self._cluster = cluster
         self._applier = applier
         self._liveness = liveness
+        self._durations = DurationTracker()
+        self._sample_due_ms = 0
+        liveness.view_listeners.append(self._sample_durations)
 
     async def get_status(self, request: Read) -> Status:
-        is_available = self._cluster.log.is_available
-        if is_available():
-            await self._applier.prepare_read(request)
+        applier, is_available = self._applier, self._cluster.log.is_available
+        if is_available() or applier.state.log_index < request.min_log_index:
+            await applier.wait_for_index(request.min_log_index)
+        applier.check_epoch(request)
         key = ("status", is_available(), get_monotonic_ms() // STATUS_LIFETIME_MS)
-        return self._applier.memoize(key, self.build_status)
+        return applier.memoize(key, self.build_status)
 
     def build_status(self) -> Status:
-        cluster, state, view = self._cluster, self._applier.state, self._liveness.view
-        log_status, time_ms = cluster.log.get_status(), self._applier.estimate_time_ms()
-        stall = Blocker("quorum", log_status.stall_reason) if log_status.stall_reason else None
-        replicas = [
-            NodeHealth(name, health.state, health.durable_index)
-            for name, health in zip(cluster.replica_names, log_status.replicas, strict=True)
-        ]
+        cluster, state, presence = self._cluster, self._applier.state, self._liveness.presence
+        log_status = cluster.log.get_status()
+        nodes = self._assess_nodes(log_status)
+        waiting_for, finality_waiting_for = self._explain_waits(log_status, nodes)
+        online_hosts = presence.online_indexes.intersection(state.active_hosts)
+        online_auditors = presence.auditing_indexes.intersection(state.active_auditors)
         return Status(
             position=state.position,
             run_id=state.run_id,
@@ -73,8 +88,80 @@ class StatusService:
             conviction_count=len(state.convictions),
             advisory_count=len(state.advisories),
             is_run_complete=state.is_run_complete,
-            waiting_for=stall or view.round_blocker or _find_round_blocker(state, time_ms),
-            finality_waiting_for=view.finality_blocker or _find_finality_blocker(state, time_ms),
+            waiting_for=waiting_for,
+            finality_waiting_for=finality_waiting_for,
             last_order_number=state.orders[-1].body.sequence_number if state.orders else 0,
-            nodes=(*replicas, *view.nodes),
+            nodes=nodes,
+            online_host_count=len(online_hosts) if presence.is_known else None,
+            online_auditor_count=len(online_auditors) if presence.is_known else None,
+            problems=self._list_run_problems(nodes),
         )
+
+    def _sample_durations(self) -> None:
+        """A wait starts when it starts, not when somebody first asks."""
+        if (now_ms := get_monotonic_ms()) >= self._sample_due_ms:
+            self._sample_due_ms = now_ms + SAMPLE_INTERVAL_MS
+            log_status = self._cluster.log.get_status()
+            nodes = self._assess_nodes(log_status)
+            self._explain_waits(log_status, nodes)
+            self._list_run_problems(nodes)
+
+    def _assess_nodes(self, log_status: LogStatus) -> tuple[NodeHealth, ...]:
+        """Combine what the log and the leader know with this replica's own probes."""
+        replicas = zip(self._cluster.replica_names, log_status.replicas, strict=True)
+        nodes = {name: NodeHealth(name, item.state, item.durable_index) for name, item in replicas}
+        for name in self._context.observations.list_node_names():
+            nodes.setdefault(name, NodeHealth(name, "active"))
+        nodes |= {node.node_name: node for node in self._liveness.view.nodes}
+        return tuple(map(self._assess_node, nodes.values()))
+
+    def _assess_node(self, node: NodeHealth) -> NodeHealth:
+        context, name, now_ms = self._context, node.node_name, get_monotonic_ms()
+        problems = tuple(context.observations.iterate_problems(name, context.run.manifest, now_ms))
+        state = next((item.code for item in problems if item.is_disabling), node.state)
+        # The log's own states say more than these two.
+        if (node.state, state) in (("suspended", "unreachable"), ("rejoining", "not_ready")):
+            state = node.state
+        duration_ms = self._durations.measure_ms(name, state, now_ms)
+        return NodeHealth(name, state, node.durable_index, duration_ms, problems)
+
+    def _explain_waits(
+        self, log_status: LogStatus, nodes: Sequence[NodeHealth]
+    ) -> tuple[Blocker | None, Blocker | None]:
+        state, liveness, now_ms = self._applier.state, self._liveness, get_monotonic_ms()
+        view, time_ms = liveness.view, self._applier.estimate_time_ms()
+
+        def explain_wait(subject: str, round_number: int, blocker: Blocker | None) -> Blocker | None:
+            value = round_number, blocker.code if blocker else None
+            duration_ms = self._durations.measure_ms(subject, value, now_ms)
+            if blocker is None:
+                return None
+            causes = tuple(iterate_causes(blocker.code, state, liveness.presence, nodes))
+            return replace(blocker, duration_ms=duration_ms, causes=causes)
+
+        stall = Blocker("quorum", log_status.stall_reason) if log_status.stall_reason else None
+        round_blocker = stall or view.round_blocker or _find_round_blocker(state, time_ms)
+        finality_blocker = view.finality_blocker or _find_finality_blocker(state, time_ms)
+        return (
+            explain_wait("round", state.head_round, round_blocker),
+            explain_wait("finality", state.final_round, finality_blocker),
+        )
+
+    def _list_run_problems(self, nodes: Sequence[NodeHealth]) -> tuple[Problem, ...]:
+        state, presence = self._applier.state, self._liveness.presence
+        outage = describe_referee_outage(nodes)
+        messages = {"no_referee": outage and f"{outage}, so its audits and disputes hold finality"}
+        for role, enrolled_indexes, online_indexes in (
+            ("host", state.active_hosts, presence.online_indexes),
+            ("auditor", state.active_auditors, presence.auditing_indexes),
+        ):
+            is_needed = presence.is_known and enrolled_indexes and not state.is_run_complete
+            is_absent = is_needed and online_indexes.isdisjoint(enrolled_indexes)
+            message = f"no {role} is online ({len(enrolled_indexes)} enrolled)"
+            messages[f"no_{role}"] = message if is_absent else None
+        problems = []
+        for code, text in messages.items():
+            duration_ms = self._durations.measure_ms(code, bool(text), get_monotonic_ms())
+            if text:
+                problems.append(Problem(code, text, duration_ms))
+        return tuple(problems)

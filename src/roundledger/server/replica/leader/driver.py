@@ -22,6 +22,7 @@ from roundledger.server.replica.cluster import BRIEF_WAIT_MS, Cluster
 from roundledger.server.replica.leader.clock import CLOCK_INTERVAL_MS
 from roundledger.server.replica.leader.planner import LIVENESS_TIMEOUT_MS, Planner
 from roundledger.server.replica.peer_api import PEER_TIMEOUT_MS, LeaderView, LivenessReport
+from roundledger.server.replica.presence import PresenceCollector
 from roundledger.server.replica.settings import ReplicaSettings
 from roundledger.server.replica.state.applier import Applier
 
@@ -66,6 +67,7 @@ class Leader:
         self._proposals_by_command: dict[bytes, _Proposal] = {}
         self._proposals_by_index: dict[int, _Proposal] = {}
         self._challenge_locks: dict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._presences = PresenceCollector()
         self._has_input = asyncio.Event()
         applier.entry_listeners.append(self._observe_entry)
 
@@ -134,6 +136,7 @@ class Leader:
             planner.round_blocker,
             planner.finality_blocker,
             tuple(NodeHealth(name, get_node_state(name)) for name in self._node_expiry_ms),
+            online=self._presences.merge_presences(report.presences, now_ms),
         )
 
     def _is_leading(self, planner: Planner) -> bool:

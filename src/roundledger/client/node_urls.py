@@ -1,0 +1,72 @@
+"""Follows servers that move, for as long as one known replica still answers."""
+
+import asyncio
+from collections.abc import Mapping
+from contextlib import suppress
+from pathlib import Path
+from random import Random
+from typing import NoReturn
+
+from roundledger.client.context import RunResources
+from roundledger.client.reader import Reader
+from roundledger.client.session import Session
+from roundledger.concurrency import wait_for_event
+from roundledger.network.http_transport import HttpTransport
+from roundledger.protocol.errors import RoundledgerError
+from roundledger.protocol.rpc import NodeRole
+from roundledger.storage.local_files import read_record_file, write_record_file
+
+# While requests fail, and while none does.
+MIN_REFRESH_INTERVAL_MS = 5_000
+MAX_REFRESH_INTERVAL_MS = 300_000
+_FILE_KIND = "node-urls"
+
+
+def read_node_urls(path: Path) -> dict[str, str]:
+    """Return the URLs that an earlier process saved. A missing or damaged file has none."""
+    with suppress(RoundledgerError):
+        return read_record_file(path, _FILE_KIND, dict[str, str])
+    return {}
+
+
+class UrlFollower:
+    """A new URL needs no signature, because its server must present the owner's certificate."""
+
+    def __init__(
+        self,
+        transport: HttpTransport,
+        resources: RunResources,
+        published_urls: Mapping[str, str],
+        path: Path,
+    ) -> None:
+        self.refresh_requested = asyncio.Event()
+        self._transport = transport
+        self._resources = resources
+        self._published_urls = dict(published_urls)
+        self._path = path
+
+    async def run(self) -> NoReturn:
+        run = self._resources.run
+        names = run.manifest.list_replica_names()
+        session = Session(self._transport, names, Random(), retry_timeout_ms=MIN_REFRESH_INTERVAL_MS)
+        while True:
+            await asyncio.to_thread(self._save_urls)
+            await asyncio.sleep(MIN_REFRESH_INTERVAL_MS / 2000)
+            await wait_for_event(self.refresh_requested, MAX_REFRESH_INTERVAL_MS)
+            # A failure hits the whole fleet at once.
+            await asyncio.sleep(session.random.uniform(0, MIN_REFRESH_INTERVAL_MS / 1000))
+            self.refresh_requested.clear()
+            with suppress(RoundledgerError):
+                served_run, node_urls = await Reader(session).fetch_run(run.manifest.owner_key)
+                if served_run.run_id == run.run_id:
+                    self._adopt_urls(node_urls)
+
+    def _adopt_urls(self, node_urls: dict[str, str]) -> None:
+        self._transport.replace_node_urls(dict(node_urls.items() - self._published_urls.items()))
+        self._resources.referee_names[:] = NodeRole.REFEREE.select_names(node_urls)
+        self._published_urls = node_urls
+
+    def _save_urls(self) -> None:
+        if read_node_urls(self._path) != self._published_urls:
+            with suppress(RoundledgerError, OSError):
+                write_record_file(self._path, _FILE_KIND, self._published_urls)
