@@ -10,6 +10,7 @@ from roundledger.protocol.audits import AuditReason, SlotResult
 from roundledger.protocol.contributions import Header
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Message, Positive, Unsigned
+from roundledger.protocol.history import StruckContribution
 from roundledger.protocol.rpc import Endpoint
 
 PageSize = Annotated[int, msgspec.Meta(ge=1, le=500)]
@@ -25,6 +26,8 @@ class PageRead(Read, frozen=True, kw_only=True):
 class ParticipantsReply(Reply, frozen=True):
     total_count: Unsigned
     participants: tuple[ParticipantReply, ...]
+    # For each, as `HostSlotsReply.absence_ms`.
+    absences_ms: tuple[Unsigned | None, ...] = ()
 
 
 class PendingAudit(Message, frozen=True):
@@ -41,6 +44,8 @@ class SlotSummary(Message, frozen=True):
     # Empty for a re-executed slot if the referee did it.
     auditor_indexes: tuple[Unsigned, ...]
     pending_audit: PendingAudit | None
+    # Whether a pass of it stands.
+    is_verified: bool = False
 
 
 class RoundSlotsRead(PageRead, frozen=True):
@@ -50,18 +55,33 @@ class RoundSlotsRead(PageRead, frozen=True):
 class RoundSlotsReply(Reply, frozen=True):
     total_count: Unsigned
     slots: tuple[SlotSummary, ...]
+    # Of all the round's slots.
+    verified_count: Unsigned = 0
+    # The same page of the struck contributions.
+    struck: tuple[StruckContribution, ...] = ()
 
 
 class HostSlotsRead(Read, frozen=True):
     participant_index: Unsigned
-    # None: the latest opened round.
+    # None: `active_round`, or else the latest opened round.
     last_round: Positive | None = None
+
+
+class AuditCounts(Message, frozen=True):
+    round_number: Unsigned
+    passed_count: Unsigned
+    pending_count: Unsigned
 
 
 class HostSlotsReply(Reply, frozen=True):
     first_round: Unsigned
     last_round: Unsigned
     slots: tuple[SlotSummary, ...]
+    audits: tuple[AuditCounts, ...] = ()
+    # The latest round that it contributed to or audited. None if none has been found yet.
+    active_round: Positive | None = None
+    # 0 while it is online. None if it has not been since the replica started.
+    absence_ms: Unsigned | None = None
 
 
 class DisputeSummary(Message, frozen=True):
@@ -75,7 +95,7 @@ class DisputesReply(Reply, frozen=True):
 
 
 class EvidenceRead(Read, frozen=True):
-    # That of a conviction.
+    # That of a conviction, a rollback, an advisory or a variation.
     log_index: Positive
 
 
@@ -98,6 +118,8 @@ class EvidenceSummary(Message, frozen=True):
     false_operations: tuple[FalseOperation, ...] = ()
     reexecution: SlotResult | None = None
     exchange_count: Unsigned = 0
+    # The referee obtained different results for the slot.
+    is_varying: bool = False
 
 
 class EvidenceReply(Reply, frozen=True):
@@ -122,7 +144,7 @@ LIST_HOST_SLOTS = Endpoint(
     "list_host_slots",
     HostSlotsRead,
     HostSlotsReply,
-    "A host's filled slots in one page of rounds.",
+    "A participant's slots and audits in one page of rounds.",
     build_read_route("/v1/participants/{participant_index}/slots"),
 )
 LIST_DISPUTES = Endpoint(

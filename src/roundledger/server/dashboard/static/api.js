@@ -1,6 +1,6 @@
 // Reads from the replica that served the page.
 
-const REQUEST_TIMEOUT_MS = 10_000;
+const REQUEST_TIMEOUT_MS = 5000;
 
 export class RequestError extends Error {
   constructor({ code, message }) {

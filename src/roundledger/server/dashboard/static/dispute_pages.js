@@ -1,7 +1,6 @@
 // Open disputes, convictions and advisories, and the evidence behind one conviction.
 
 import {
-  NO_VALUE,
   PAGE_SIZE,
   createCode,
   createDetails,
@@ -21,21 +20,36 @@ export function createOffenceLink(conviction) {
   return createLink(`disputes/${conviction.log_index}`, formatName(conviction.offence));
 }
 
-function describeRollback(rollback) {
-  if (!rollback) return NO_VALUE;
-  return `from round ${rollback.first_round}, starting epoch ${rollback.epoch}`;
+/** Return the committed rounds that `rollback` summed again, and those that it recomputed. */
+export function findRollbackRanges(rollback, { taints }, policy) {
+  const first = rollback.first_round;
+  const last = first + rollback.abandoned.length - 1;
+  const taint = taints.find(({ epoch }) => epoch === rollback.epoch);
+  const split = policy.rederivation === "selective" ? (taint?.first_round ?? Infinity) : first + 1;
+  return [
+    { first, last: Math.min(last, split - 1), effect: "summed again" },
+    { first: split, last, effect: "recomputed" },
+  ].filter((range) => range.first <= range.last);
+}
+
+function describeRollback(logIndex, incidents, policy) {
+  const rollback = incidents.rollbacks.find((item) => item.log_index === logIndex);
+  if (!rollback) return "none";
+  const ranges = findRollbackRanges(rollback, incidents, policy).map(({ first, last, effect }) =>
+    first === last ? `round ${first} ${effect}` : `rounds ${first} to ${last} ${effect}`,
+  );
+  return `epoch ${rollback.epoch}: ${ranges.join(", ") || "no committed round changed"}`;
 }
 
 /** List the newest conviction first. */
-export function createConvictionTable({ convictions, rollbacks }, offset = 0, maxCount = Infinity) {
-  const rows = convictions.toReversed().slice(offset, offset + maxCount);
+export function createConvictionTable(incidents, policy, offset = 0, maxCount = Infinity) {
+  const rows = incidents.convictions.toReversed().slice(offset, offset + maxCount);
   return createTable(rows, "Nobody has been convicted.", {
     Participant: (conviction) => createParticipantLink(conviction.participant_index),
     Offence: createOffenceLink,
     Round: (conviction) => createRoundLink(conviction.slot.round_number),
     Operation: (conviction) => createCode(conviction.operation_name),
-    Rollback: (conviction) =>
-      describeRollback(rollbacks.find((rollback) => rollback.log_index === conviction.log_index)),
+    Rollback: (conviction) => describeRollback(conviction.log_index, incidents, policy),
     "Log index": (conviction) => formatCount(conviction.log_index),
   });
 }
@@ -50,12 +64,12 @@ export function createAdvisorySection(advisories) {
     createTable(advisories, "", {
       Round: (advisory) => createRoundLink(advisory.slot.round_number),
       Executor: (advisory) => createParticipantLink(advisory.executor_index),
-      "Log index": (advisory) => formatCount(advisory.log_index),
+      Evidence: ({ log_index: index }) => createLink(`disputes/${index}`, `log index ${index}`),
     }),
   );
 }
 
-export async function renderDisputes({ read, offset }) {
+export async function renderDisputes({ read, manifest, offset }) {
   const [{ disputes }, incidents] = await Promise.all([read("disputes"), read("incidents")]);
   const disputeTable = createTable(disputes, "No dispute is open.", {
     Round: (dispute) => createRoundLink(dispute.header.slot.round_number),
@@ -69,7 +83,7 @@ export async function renderDisputes({ read, offset }) {
     createSection(
       "Convictions",
       { aside: createPager("disputes", offset, incidents.convictions.length) },
-      createConvictionTable(incidents, offset, PAGE_SIZE),
+      createConvictionTable(incidents, manifest.policy, offset, PAGE_SIZE),
     ),
   ];
 }
@@ -101,7 +115,33 @@ function createOperationSection(operation, exchangeCount) {
   );
 }
 
-export async function renderEvidence({ read, number }) {
+/** Return the class and the text of the verdict on the header's executor. */
+function judgeExecutor({ header, reexecution, ...evidence }) {
+  const isExecutor = (operation) => operation.party_index === header.executor_index;
+  const isConfirmed = (name) => reexecution[name] === header[name];
+  if (evidence.conflicting_header) return ["failed", "signed two different updates for one slot."];
+  if (evidence.is_varying) return ["delayed", "is not at fault: the referee's own result varies."];
+  if (reexecution && ["update_digest", "trace_commitment"].every(isConfirmed)) {
+    return ["active", "was right: the referee's re-execution gave the same result."];
+  }
+  if (reexecution || evidence.false_operations.some(isExecutor)) {
+    return ["failed", "was wrong: its update is a proved fake."];
+  }
+  return ["active", "won the dispute: its challenger signed a false operation."];
+}
+
+function createVerdictSection(evidence, rollbackText) {
+  const [state, text] = judgeExecutor(evidence);
+  const executor = createParticipantLink(evidence.header.executor_index);
+  return createSection(
+    "Verdict",
+    {},
+    createElement("div", { class: `reason ${state}` }, "Participant ", executor, ` ${text}`),
+    createDetails({ Rollback: rollbackText }),
+  );
+}
+
+export async function renderEvidence({ read, manifest, number }) {
   const [{ evidence }, incidents] = await Promise.all([
     read(`evidence/${number}`),
     read("incidents"),
@@ -110,7 +150,12 @@ export async function renderEvidence({ read, number }) {
   const convictions = incidents.convictions.filter((item) => item.log_index === number);
   return [
     createElement("h1", {}, `Evidence at log index ${formatCount(number)}`),
-    createSection("Convictions", {}, createConvictionTable({ ...incidents, convictions })),
+    createVerdictSection(evidence, describeRollback(number, incidents, manifest.policy)),
+    createSection(
+      "Convictions",
+      {},
+      createConvictionTable({ ...incidents, convictions }, manifest.policy),
+    ),
     evidence.false_operations.map((operation) => createOperationSection(operation, exchangeCount)),
     createSection(
       "Disputed header",

@@ -23,6 +23,22 @@ export const formatName = (identifier) => identifier.replaceAll("_", " ");
 export const formatLoss = (micronats) =>
   micronats === null ? NO_VALUE : (micronats / 1e6).toFixed(3);
 
+export function formatDuration(durationMs) {
+  const units = { d: 86_400_000, h: 3_600_000, min: 60_000 };
+  const isUsable = ([, unitMs]) => durationMs >= 2 * unitMs;
+  const [unit, unitMs] = Object.entries(units).find(isUsable) ?? ["s", 1000];
+  return `${Math.floor(durationMs / unitMs)} ${unit}`;
+}
+
+/** Return the width in pixels of the content of a section that spans the page. */
+export const getContentWidth = () => Math.min(document.documentElement.clientWidth - 70, 1240);
+
+export function createShare(value, max) {
+  if (max === 0) return NO_VALUE;
+  // Rounded down, so that 100% means all.
+  return [createElement("progress", { value, max }), `${Math.floor((100 * value) / max)}%`];
+}
+
 export const createLink = (path, ...label) => createElement("a", { href: `#/${path}` }, label);
 export const createRoundLink = (number) => createLink(`rounds/${number}`, number);
 export const createParticipantLink = (index) => createLink(`participants/${index}`, index);
@@ -30,8 +46,8 @@ export const createNote = (...content) => createElement("span", { class: "muted"
 export const createInlineList = (...items) => createElement("span", { class: "inline" }, items);
 export const createCode = (text) => (text ? createElement("code", {}, text) : NO_VALUE);
 
-export function createBadge(state) {
-  return createElement("span", { class: `badge ${state}` }, formatName(state));
+export function createBadge(state, className = state) {
+  return createElement("span", { class: `badge ${className}` }, formatName(state));
 }
 
 export function createSpread(left, right) {
@@ -43,15 +59,14 @@ export function createSection(title, { aside = null, width = "" }, ...content) {
   return createElement("section", { class: width, "aria-label": title }, heading, content);
 }
 
-/** `columns` maps each heading to a function that returns its cell for one row. */
+/** `columns` maps each heading to a function that returns its cell. The first identifies a row. */
 export function createTable(rows, emptyText, columns) {
   if (rows.length === 0) return createNote(emptyText);
-  const createRow = (tag, cells) =>
-    createElement(
-      "tr",
-      {},
-      cells.map((cell) => createElement(tag, {}, cell)),
-    );
+  const createRow = (tag, contents) => {
+    const cells = contents.map((content) => createElement(tag, {}, content));
+    const firstText = document.createTreeWalker(cells[0], NodeFilter.SHOW_TEXT).nextNode();
+    return createElement("tr", { "data-key": firstText.data }, cells);
+  };
   const createCells = (row) => Object.values(columns).map((createCell) => createCell(row));
   return createElement(
     "table",

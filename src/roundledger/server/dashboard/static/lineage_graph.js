@@ -2,10 +2,12 @@
 
 import {
   createBadge,
+  createElement,
   createInlineList,
   createNote,
   createSection,
   createSvgElement,
+  getContentWidth,
 } from "./elements.js";
 
 export const GRAPH_ROUND_COUNT = 24;
@@ -13,6 +15,12 @@ const MAX_BRANCH_COUNT = 12;
 const COLUMN_WIDTH = 49;
 const ROW_HEIGHT = 42;
 const MARGIN = 28;
+
+/** Return how many rounds fit the window at nearly full size. */
+export function countGraphRounds() {
+  const count = Math.floor((1.25 * getContentWidth() - MARGIN) / COLUMN_WIDTH) - 1;
+  return Math.max(2, Math.min(GRAPH_ROUND_COUNT, count));
+}
 
 function createEdge(from, to, phase) {
   const middle = (from.x + to.x) / 2;
@@ -23,7 +31,7 @@ function createEdge(from, to, phase) {
 function createNode({ x, y }, phase, path, title) {
   return createSvgElement(
     "a",
-    { href: `#/${path}` },
+    { href: `#/${path}`, "data-key": path },
     createSvgElement("title", {}, title),
     createSvgElement("circle", { class: phase, cx: x, cy: y, r: 7 }),
   );
@@ -40,7 +48,7 @@ function describeRollback(rollback, convictions) {
   const offenders = convictions
     .filter((conviction) => conviction.log_index === rollback.log_index)
     .map((conviction) => conviction.participant_index);
-  return `participant ${offenders.join(", ")} convicted`;
+  return offenders.length > 0 ? `participant ${offenders.join(", ")} convicted` : "base tainted";
 }
 
 function createGraph(rounds, { rollbacks, convictions }) {
@@ -77,12 +85,14 @@ function createGraph(rounds, { rollbacks, convictions }) {
     const label = describeRollback(branch, convictions);
     nodes.push(createSvgElement("text", { class: "branch-label", x, y: y + 22 }, label));
   }
-  const width = MARGIN + (GRAPH_ROUND_COUNT + 1) * COLUMN_WIDTH;
+  const width = MARGIN + (countGraphRounds() + 1) * COLUMN_WIDTH;
   const viewBox = `0 0 ${width} ${2 * MARGIN + branches.length * ROW_HEIGHT}`;
-  return createSvgElement("svg", { viewBox }, edges, nodes);
+  const layers = [edges, nodes].map((items) => createSvgElement("g", {}, items));
+  const graph = createSvgElement("svg", { viewBox, "data-key": firstRound }, layers);
+  return createElement("div", { class: "graph" }, graph);
 }
 
-/** `rounds` are at most `GRAPH_ROUND_COUNT` consecutive summaries. */
+/** `rounds` are at most `countGraphRounds()` consecutive summaries. */
 export function createLineageSection(rounds, incidents) {
   const phases = ["open", "sealed", "committed", "final", "abandoned"];
   return createSection(

@@ -1,10 +1,16 @@
 // The held-out loss by round: solid for final rounds, dashed for those that can be rolled back.
 
-import { createNote, createSvgElement, formatCount, formatLoss } from "./elements.js";
+import {
+  createNote,
+  createSvgElement,
+  formatCount,
+  formatLoss,
+  getContentWidth,
+} from "./elements.js";
 
-const WIDTH = 800;
+const MAX_WIDTH = 800;
 const HEIGHT = 230;
-const PLOT = { left: 42, right: WIDTH - 20, top: 8, bottom: HEIGHT - 24 };
+const PLOT = { left: 42, top: 8, bottom: HEIGHT - 24 };
 
 /** Return 1, 2 or 5 times a power of ten, such that `span` has at most `maxCount` steps. */
 function chooseTickStep(span, maxCount) {
@@ -31,18 +37,20 @@ function createSeries(points, phase) {
 /** Each of `rounds` has a loss, and they are in ascending order. */
 export function createLossChart(rounds) {
   if (rounds.length === 0) return createNote("No loss has been measured.");
+  const width = Math.min(MAX_WIDTH, getContentWidth());
+  const right = width - 20;
   const losses = rounds.map((round) => round.loss_micronats);
   const lossStep = chooseTickStep(Math.max(Math.max(...losses) - Math.min(...losses), 50_000), 5);
   const low = Math.floor(Math.min(...losses) / lossStep) * lossStep;
   const high = (Math.floor(Math.max(...losses) / lossStep) + 1) * lossStep;
   const lastRound = rounds.at(-1).round_number;
-  const getX = (number) => PLOT.left + ((PLOT.right - PLOT.left) * number) / lastRound;
+  const getX = (number) => PLOT.left + ((right - PLOT.left) * number) / lastRound;
   const getY = (loss) => PLOT.bottom - ((PLOT.bottom - PLOT.top) * (loss - low)) / (high - low);
 
   const lossTicks = listTicks(low, high, lossStep).map((loss) => [
     createSvgElement("path", {
       class: "grid-line",
-      d: `M${PLOT.left} ${getY(loss)}H${PLOT.right}`,
+      d: `M${PLOT.left} ${getY(loss)}H${right}`,
     }),
     createSvgElement(
       "text",
@@ -50,8 +58,9 @@ export function createLossChart(rounds) {
       (loss / 1e6).toFixed(2),
     ),
   ]);
-  const roundTicks = listTicks(0, lastRound, chooseTickStep(Math.max(lastRound, 10), 10)).map(
-    (number) => createSvgElement("text", { x: getX(number), y: HEIGHT - 6 }, formatCount(number)),
+  const roundStep = chooseTickStep(Math.max(lastRound, 10), width / 80);
+  const roundTicks = listTicks(0, lastRound, roundStep).map((number) =>
+    createSvgElement("text", { x: getX(number), y: HEIGHT - 6 }, formatCount(number)),
   );
   const points = rounds.map((round) => ({
     x: getX(round.round_number),
@@ -62,7 +71,7 @@ export function createLossChart(rounds) {
   const description = `Loss from ${formatLoss(losses[0])} to ${formatLoss(losses.at(-1))}`;
   return createSvgElement(
     "svg",
-    { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": description },
+    { viewBox: `0 0 ${width} ${HEIGHT}`, role: "img", "aria-label": description },
     lossTicks,
     roundTicks,
     createSeries(points.slice(0, finalCount), "final"),

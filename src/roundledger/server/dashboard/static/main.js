@@ -2,12 +2,15 @@
 
 import { RequestError, createPinnedReader, fetchJson } from "./api.js";
 import { renderDisputes, renderEvidence } from "./dispute_pages.js";
-import { createElement, formatCount } from "./elements.js";
-import { createNodeSection, renderOverview } from "./overview_page.js";
+import { createBadge, createElement, formatCount } from "./elements.js";
+import { createNodeSection, createWarningSection } from "./health_sections.js";
+import { renderOverview } from "./overview_page.js";
 import { renderParticipant, renderParticipants } from "./participant_pages.js";
 import { renderRound, renderRounds } from "./round_pages.js";
+import { restoreView, saveView, updateChildren, updateMain } from "./updates.js";
 
 const REFRESH_INTERVAL_MS = 1000;
+const RUN_REFRESH_INTERVAL_MS = 60_000;
 const ROUTE_PATTERN = /^#\/([a-z]*)(?:\/(\d{1,15}))?(?:\?offset=(\d{1,15}))?$/;
 // By section: the page without a number, and the page with one.
 const RENDERERS = new Map([
@@ -17,7 +20,10 @@ const RENDERERS = new Map([
   ["disputes", [renderDisputes, renderEvidence]],
 ]);
 
-const manifestsByRunId = new Map();
+const main = document.querySelector("main");
+let run = null;
+let lastUpdate = null;
+let viewId = null;
 let refreshTimer = null;
 let refreshCount = 0;
 
@@ -34,40 +40,48 @@ async function loadPage() {
   if (!status.is_serving) {
     // Its ledger may be out of date, so only the nodes are shown.
     const errorText = `${status.node_name} is not serving: ${status.waiting_for.message}`;
-    return { section, status, errorText, content: createNodeSection(status) };
+    const content = [createWarningSection(status), createNodeSection(status)];
+    return { section, status, errorText, content };
   }
-  if (!manifestsByRunId.has(status.run_id)) {
-    manifestsByRunId.set(status.run_id, (await fetchJson("run")).manifest.body);
+  if (run?.id !== status.run_id || performance.now() > run.expiryMs) {
+    const expiryMs = performance.now() + RUN_REFRESH_INTERVAL_MS;
+    run = { ...(await fetchJson("run")), id: status.run_id, expiryMs };
   }
-  const manifest = manifestsByRunId.get(status.run_id);
+  const manifest = run.manifest.body;
   const read = createPinnedReader(status.position);
   const content = await render({ read, status, manifest, ...parameters });
   return { section, status, manifest, content };
 }
 
-function showError(errorText) {
-  const element = document.querySelector("#error");
-  element.hidden = !errorText;
-  if (element.textContent !== errorText) element.textContent = errorText;
+function createReplicaLinks() {
+  const links = Object.entries(run?.node_urls ?? {})
+    .filter(([name, url]) => name.startsWith("replica") && url.startsWith("http"))
+    .filter(([name]) => name !== lastUpdate?.nodeName)
+    .map(([, url]) => [" ", createElement("a", { href: `${url}/${location.hash}` }, url)]);
+  return links.length > 0 && [" Other replicas:", links];
 }
 
-/** Replace only the elements that changed, which keeps the selection and focus in the others. */
-function updateChildren(current, next) {
-  const nextChildren = [...next.childNodes];
-  if (current.childNodes.length !== nextChildren.length) {
-    current.replaceChildren(...nextChildren);
-    return;
-  }
-  for (const [index, child] of [...current.childNodes].entries()) {
-    const nextChild = nextChildren[index];
-    if (!child.cloneNode().isEqualNode(nextChild.cloneNode())) child.replaceWith(nextChild);
-    else if (!child.isEqualNode(nextChild)) updateChildren(child, nextChild);
+function showError(...content) {
+  const element = document.querySelector("#error");
+  updateChildren(element, createElement("p", {}, content));
+  element.hidden = !element.hasChildNodes();
+}
+
+function markPageStale(error) {
+  const age = lastUpdate ? `It shows the run at ${lastUpdate.time.toLocaleTimeString()}.` : "";
+  const cause = `reading the replica failed (${error.message})`;
+  showError(`The page is out of date, because ${cause}. ${age}`, createReplicaLinks());
+  main.classList.add("stale");
+  for (const badge of main.querySelectorAll('[aria-label="Nodes"] .badge, .badge.online')) {
+    badge.replaceWith(createBadge("unknown"));
   }
 }
 
 function showPage({ section, status, manifest, content, errorText = "" }) {
-  showError(errorText);
-  updateChildren(document.querySelector("main"), createElement("main", {}, content));
+  lastUpdate = { time: new Date(), nodeName: status.node_name };
+  showError(errorText && [`${errorText}.`, createReplicaLinks()]);
+  main.classList.remove("stale");
+  updateMain(main, createElement("main", {}, content));
   for (const link of document.querySelectorAll("nav a")) {
     link.setAttribute("aria-current", link.hash === `#/${section}`);
   }
@@ -89,8 +103,16 @@ async function refreshPage() {
   if (!document.hidden) refreshTimer = setTimeout(refreshPage, REFRESH_INTERVAL_MS);
   if (page) showPage(page);
   else if (error.code === "epoch_superseded") refreshPage();
-  else if (error instanceof RequestError) showError(error.message);
-  else showError(`The page is out of date, because reading the replica failed: ${error.message}`);
+  else if (["not_found", "invalid"].includes(error.code)) showError(error.message);
+  else markPageStale(error);
+}
+
+function openView() {
+  if (viewId) saveView(viewId, main);
+  if (!history.state) history.replaceState(Math.random().toString(36), "");
+  viewId = history.state;
+  restoreView(viewId, main);
+  refreshPage();
 }
 
 document.querySelector("#search").addEventListener("submit", (event) => {
@@ -98,9 +120,7 @@ document.querySelector("#search").addEventListener("submit", (event) => {
   const { section, number } = event.target.elements;
   location.hash = `#/${section.value}/${number.valueAsNumber}`;
 });
-window.addEventListener("hashchange", () => {
-  document.querySelector("main").replaceChildren();
-  refreshPage();
-});
+window.addEventListener("hashchange", openView);
 document.addEventListener("visibilitychange", refreshPage);
-refreshPage();
+history.scrollRestoration = "manual";
+openView();

@@ -1,31 +1,36 @@
-// The overview: headline figures, loss, delays, lineage, recent rounds, node health and disputes.
+// The overview: warnings, figures, loss, the latest checkpoint, rounds, nodes and convictions.
 
 import { fetchRounds, getLastOpenedRound } from "./api.js";
 import { createAdvisorySection, createConvictionTable } from "./dispute_pages.js";
 import {
-  NO_VALUE,
-  createBadge,
+  createCode,
+  createDetails,
   createElement,
   createInlineList,
   createLink,
   createNote,
+  createRoundLink,
   createSection,
-  createSpread,
-  createTable,
+  createShare,
   formatCount,
   formatLoss,
 } from "./elements.js";
-import { GRAPH_ROUND_COUNT, createLineageSection } from "./lineage_graph.js";
+import {
+  createNodeSection,
+  createProgressSection,
+  createWarningSection,
+} from "./health_sections.js";
+import { GRAPH_ROUND_COUNT, countGraphRounds, createLineageSection } from "./lineage_graph.js";
 import { createLossChart } from "./loss_chart.js";
 import { createRoundTable } from "./round_pages.js";
 
 const MAX_LOSS_SAMPLES = 120;
 const RECENT_ROW_COUNT = 7;
-// The blockers that a healthy run passes through in every round.
-const ROUTINE_CODES = new Set([
-  ...["deadline", "aggregation", "last_round"],
-  ...["commit", "sample", "screens", "audits", "window", "coverage", "repeats"],
-]);
+
+function formatOnline(onlineCount, enrolledCount) {
+  const enrolled = formatCount(enrolledCount);
+  return `${onlineCount === null ? "?" : formatCount(onlineCount)} of ${enrolled}`;
+}
 
 function createFigures(status, measured) {
   const latest = measured.at(-1);
@@ -36,7 +41,11 @@ function createFigures(status, measured) {
       formatLoss(latest?.loss_micronats ?? null),
       latest ? `nats per byte, round ${formatCount(latest.round_number)}` : "not measured",
     ],
-    ["Hosts", formatCount(status.host_count), `auditors: ${formatCount(status.auditor_count)}`],
+    [
+      "Hosts online",
+      formatOnline(status.online_host_count, status.host_count),
+      `auditors: ${formatOnline(status.online_auditor_count, status.auditor_count)}`,
+    ],
     ["Open disputes", status.open_dispute_count, `pending audits: ${status.pending_audit_count}`],
     ["Convictions", status.conviction_count, `lineage epoch ${status.position.epoch}`],
   ];
@@ -51,39 +60,31 @@ function createFigures(status, measured) {
   return createElement("div", { class: "figures" }, figures.map(createFigure));
 }
 
-function createReason(label, blocker) {
-  const state = blocker && !ROUTINE_CODES.has(blocker.code) ? "delayed" : "active";
-  const message = createElement("div", {}, blocker?.message ?? "not waiting");
-  return createElement("div", { class: `reason ${state}` }, createNote(label), message);
-}
-
-function createBoundMeter(label, value, max) {
-  const attributes = { class: value >= max ? "at-bound" : "", "aria-label": label, value, max };
-  return [
-    createSpread(createNote(label), `${value} of ${max} rounds`),
-    createElement("progress", attributes),
-  ];
-}
-
-function createProgressSection(status, policy) {
+/** The figures are those of the certificate, which `fetch` reports too. */
+function createCheckpointSection(status, manifest, finalization) {
+  const title = "Latest checkpoint";
+  if (status.final_round === 0) return createSection(title, {}, createNote("No round is final."));
+  if (!finalization) return createSection(title, {}, createNote("Its certificate is unavailable."));
+  const { lineage_reexecuted_count: value, lineage_contribution_count: max } = finalization;
+  const url = new URL(".", location).href.slice(0, -1);
+  const counts = `${formatCount(value)} of ${formatCount(max)} contributions since round 1`;
+  const hasAdvisory = finalization.advisories.length > 0;
   return createSection(
-    "Progress",
-    { width: "one-third", aside: status.is_run_complete && createNote("The run is complete.") },
-    createReason("Current round", status.waiting_for),
-    createReason("Finality", status.finality_waiting_for),
-    createBoundMeter("Audit backlog bound", status.backlog_round_count, policy.backlog_bound),
-    createBoundMeter("History bound", status.non_final_round_count, policy.history_bound),
+    title,
+    { aside: createNote("Confirm the owner key with the owner: it is all that fetch trusts.") },
+    createDetails({
+      Round: createRoundLink(finalization.round_number),
+      Download: createInlineList(
+        createCode(`roundledger fetch ${url} --owner-key ${manifest.owner_key}`),
+        hasAdvisory && createNote("It holds a proved fake, so fetch needs --allow-advisory."),
+      ),
+      "Owner key": createCode(manifest.owner_key),
+      "Lineage re-executed": createInlineList(
+        createElement("span", {}, createShare(value, max)),
+        createNote(counts, manifest.parent && "; fetch also reports on the parent run"),
+      ),
+    }),
   );
-}
-
-export function createNodeSection(status, width = "") {
-  const table = createTable(status.nodes, "", {
-    Node: ({ node_name: name }) =>
-      createInlineList(name, name === status.leader_name && createNote("leader")),
-    State: (node) => createBadge(node.state),
-    "Log index": ({ durable_index: index }) => (index === null ? NO_VALUE : formatCount(index)),
-  });
-  return createSection("Nodes", { width }, table);
 }
 
 export async function renderOverview({ read, status, manifest }) {
@@ -91,13 +92,15 @@ export async function renderOverview({ read, status, manifest }) {
   const lastOldRound = lastRound - GRAPH_ROUND_COUNT;
   // A stride that rarely changes keeps the curve steady and the replica's cache warm.
   const stride = 2 ** Math.ceil(Math.log2(Math.max(1, lastOldRound / MAX_LOSS_SAMPLES)));
-  const [sampled, recent, incidents] = await Promise.all([
+  const [sampled, recent, incidents, certified] = await Promise.all([
     fetchRounds(read, 1, lastOldRound, stride),
     fetchRounds(read, lastOldRound + 1, lastRound),
     read("incidents"),
+    status.final_round > 0 ? read("certificate").catch(() => null) : null,
   ]);
   const measured = [...sampled, ...recent].filter((round) => round.loss_micronats !== null);
   return [
+    createWarningSection(status),
     createAdvisorySection(incidents.advisories),
     createFigures(status, measured),
     createSection(
@@ -106,7 +109,8 @@ export async function renderOverview({ read, status, manifest }) {
       createLossChart(measured),
     ),
     createProgressSection(status, manifest.policy),
-    createLineageSection(recent, incidents),
+    createCheckpointSection(status, manifest, certified?.certificate.finalization),
+    createLineageSection(recent.slice(-countGraphRounds()), incidents),
     createSection(
       "Recent rounds",
       { width: "two-thirds", aside: createLink("rounds", "All rounds") },
@@ -116,7 +120,7 @@ export async function renderOverview({ read, status, manifest }) {
     createSection(
       "Recent convictions",
       { aside: createLink("disputes", "All disputes") },
-      createConvictionTable(incidents, 0, RECENT_ROW_COUNT),
+      createConvictionTable(incidents, manifest.policy, 0, RECENT_ROW_COUNT),
     ),
   ];
 }

@@ -18,6 +18,7 @@ import {
   createSection,
   createTable,
   formatCount,
+  formatDuration,
 } from "./elements.js";
 import { createSlotTable } from "./round_pages.js";
 
@@ -28,15 +29,26 @@ function formatRoles(participant) {
 
 function createStateBadge(participant) {
   if (participant.conviction) return createBadge("convicted");
-  return createBadge(participant.is_revoked ? "revoked" : "active");
+  if (participant.is_revoked) return createBadge("revoked");
+  return createBadge(participant.absenceMs === 0 ? "online" : "offline");
+}
+
+function formatLastSeen({ absenceMs }) {
+  if (absenceMs === null) return "not since this replica started";
+  return absenceMs === 0 ? "now" : `${formatDuration(absenceMs)} ago`;
 }
 
 export async function renderParticipants({ read, offset }) {
   const page = await read("participants", { offset, max_count: PAGE_SIZE });
-  const table = createTable(page.participants, "Nobody is enrolled.", {
+  const rows = page.participants.map((item, index) => ({
+    ...item,
+    absenceMs: page.absences_ms[index],
+  }));
+  const table = createTable(rows, "Nobody is enrolled.", {
     Participant: (participant) => createParticipantLink(participant.participant_index),
     Roles: formatRoles,
     State: createStateBadge,
+    "Last seen": formatLastSeen,
     "Credited rounds": (participant) => formatCount(participant.credited_round_count),
     "Public key": (participant) => createCode(participant.public_key),
   });
@@ -47,18 +59,26 @@ export async function renderParticipants({ read, offset }) {
 export async function renderParticipant({ read, status, offset, number }) {
   const path = `participants/${number}`;
   const roundCount = getLastOpenedRound(status);
-  const [participant, page] = await Promise.all([
+  const [participant, page, { advisories }] = await Promise.all([
     read(path),
-    read(`${path}/slots`, { last_round: Math.max(1, roundCount - offset) }),
+    read(`${path}/slots`, offset > 0 ? { last_round: Math.max(1, roundCount - offset) } : {}),
+    read("incidents"),
   ]);
+  participant.absenceMs = page.absence_ms;
   const pager = createInlineList(
     offset > 0 && createLink(path, "Latest"),
     page.last_round > 0 && createNote(`rounds ${page.first_round} to ${page.last_round}`),
     page.first_round > 1 &&
       createLink(`${path}?offset=${roundCount - page.first_round + 1}`, "Earlier"),
   );
-  const slotTable = createSlotTable(page.slots.toReversed(), {
+  const emptyText = "None in these rounds.";
+  const slotTable = createSlotTable(page.slots.toReversed(), advisories, emptyText, {
     Round: (slot) => createRoundLink(slot.round_number),
+  });
+  const auditTable = createTable(page.audits.toReversed(), emptyText, {
+    Round: (item) => createRoundLink(item.round_number),
+    Passed: (item) => formatCount(item.passed_count),
+    Pending: (item) => formatCount(item.pending_count),
   });
   return [
     createElement("h1", {}, `Participant ${number}`, createStateBadge(participant)),
@@ -67,6 +87,8 @@ export async function renderParticipant({ read, status, offset, number }) {
       {},
       createDetails({
         Roles: formatRoles(participant),
+        "Last seen": formatLastSeen(participant),
+        "Latest round of its work": page.active_round ? createRoundLink(page.active_round) : NO_VALUE,
         "Credited rounds": formatCount(participant.credited_round_count),
         Conviction: participant.conviction ? createOffenceLink(participant.conviction) : NO_VALUE,
         "Enrolled at log index": formatCount(participant.enroll_index),
@@ -74,5 +96,6 @@ export async function renderParticipant({ read, status, offset, number }) {
       }),
     ),
     participant.is_host && createSection("Contributions", { aside: pager }, slotTable),
+    participant.is_auditor && createSection("Audits", { aside: pager.cloneNode(true) }, auditTable),
   ];
 }

@@ -1,0 +1,85 @@
+// Updates the page in place, without moving what the user points at, has focused or has selected.
+
+const MAX_SAVED_VIEW_COUNT = 20;
+// By the id in `history.state`.
+const savedViews = new Map();
+
+function isInUse(element) {
+  const selection = getSelection();
+  const isSelected = !selection.isCollapsed && selection.containsNode(element, true);
+  return isSelected || element.matches(":hover, :focus-within");
+}
+
+/** Identify each child by its key or label, or else by its position among those of its type. */
+function mapChildrenByKey(parent) {
+  const counts = new Map();
+  return new Map(
+    [...parent.childNodes].map((node) => {
+      const label = node.nodeName === "SECTION" ? node.ariaLabel : node.dataset?.key;
+      const kind = `${node.nodeName} ${label}`;
+      counts.set(kind, (counts.get(kind) ?? 0) + 1);
+      return [`${kind} ${counts.get(kind)}`, node];
+    }),
+  );
+}
+
+function updateNode(current, next) {
+  if (current.isEqualNode(next)) return;
+  if (current.nodeType === Node.TEXT_NODE) {
+    current.data = next.data;
+    return;
+  }
+  for (const name of current.getAttributeNames()) {
+    if (!next.hasAttribute(name)) current.removeAttribute(name);
+  }
+  for (const { name, value } of next.attributes) current.setAttribute(name, value);
+  updateChildren(current, next);
+}
+
+export function updateChildren(current, next) {
+  const [children, nextChildren] = [current, next].map(mapChildrenByKey);
+  const hasOtherKeys = String([...children.keys()]) !== String([...nextChildren.keys()]);
+  const section = current.matches("tbody, .graph") && current.closest("section");
+  if (hasOtherKeys && section && isInUse(section)) {
+    section.classList.add("held");
+    for (const [key, child] of children) updateNode(child, nextChildren.get(key) ?? child);
+    return;
+  }
+  for (const [key, child] of children) if (!nextChildren.has(key)) child.remove();
+  for (const [index, [key, nextChild]] of [...nextChildren].entries()) {
+    const child = children.get(key) ?? nextChild;
+    const occupant = current.childNodes[index] ?? null;
+    if (child !== occupant) current.insertBefore(child, occupant);
+    if (child !== nextChild) updateNode(child, nextChild);
+  }
+}
+
+/** If content above the section in use changes its height, scroll by the difference. */
+export function updateMain(main, next) {
+  const sections = [...main.querySelectorAll("section")];
+  const anchor = main.querySelector("section:hover") ?? sections.find(isInUse);
+  const top = anchor?.getBoundingClientRect().top;
+  updateChildren(main, next);
+  if (anchor?.isConnected) scrollBy(0, anchor.getBoundingClientRect().top - top);
+}
+
+export function saveView(viewId, main) {
+  const { anchorNode, anchorOffset, focusNode, focusOffset } = getSelection();
+  savedViews.delete(viewId);
+  savedViews.set(viewId, {
+    nodes: [...main.childNodes],
+    scrollTop: scrollY,
+    focused: document.activeElement,
+    selection: anchorNode && [anchorNode, anchorOffset, focusNode, focusOffset],
+  });
+  if (savedViews.size > MAX_SAVED_VIEW_COUNT) savedViews.delete(savedViews.keys().next().value);
+}
+
+/** Show a history entry as the user left it, or an empty page if it is new. */
+export function restoreView(viewId, main) {
+  const view = savedViews.get(viewId);
+  main.replaceChildren(...(view?.nodes ?? []));
+  view?.focused?.focus({ preventScroll: true });
+  if (view?.selection) getSelection().setBaseAndExtent(...view.selection);
+  scrollTo(0, view?.scrollTop ?? 0);
+}
