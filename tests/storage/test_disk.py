@@ -110,14 +110,14 @@ def test_first_sync_covers_every_new_directory(tmp_path):
 def test_inaccessible_parent_is_not_synced(tmp_path):
     with patch("os.access", return_value=False):
         disk = FileDisk(tmp_path)
-    with patch("roundledger.storage.disk._sync_directory") as sync_directory:
+    with patch("roundledger.storage.system_calls.sync_directory") as sync_directory:
         disk.delete_file("file")
     sync_directory.assert_called_once_with(tmp_path)
 
 
 def test_lock_syncs_the_ancestors_that_it_creates(tmp_path):
     with (
-        patch("roundledger.storage.disk._sync_directory") as sync_directory,
+        patch("roundledger.storage.system_calls.sync_directory") as sync_directory,
         lock_directory(tmp_path / "parent" / "data"),
     ):
         sync_directory.assert_called_once_with(tmp_path)

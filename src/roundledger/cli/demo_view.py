@@ -76,6 +76,9 @@ class TerminalDemoView:
             Loss=f"{_format_loss(loss)} nats per held-out byte",
         )
 
+    def show_dashboard(self, url: str) -> None:
+        self._print_event("dashboard", "blue", f"{url}/ (until the demo ends)")
+
     def show_entry(self, state: LedgerState, outcome: Outcome) -> None:
         if outcome.rejection is not None:
             return

@@ -12,10 +12,10 @@ from rich.text import Text
 
 from roundledger.cli.output import escape_text
 from roundledger.cli.pace_diagnosis import PaceDiagnosis
-from roundledger.client.volunteer import ResourceLimits
 from roundledger.client import events
 from roundledger.client.events import ParticipantEvent, ProgressChanged, SlotOutcome
 from roundledger.client.participant import Departure
+from roundledger.client.volunteer import ResourceLimits
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.manifest import Manifest
 
@@ -55,7 +55,9 @@ class _OptionalOutput:
 class ParticipantView:
     def __init__(self, participant_index: int) -> None:
         self._participant_index = participant_index
-        self._console = Console(file=cast(TextIO, _OptionalOutput()), highlight=False, soft_wrap=True)
+        self._console = Console(
+            file=cast(TextIO, _OptionalOutput()), highlight=False, soft_wrap=True
+        )
         self._activity = "connecting and running the self-test"
         self._status = self._console.status(self._activity, refresh_per_second=4)
         self._progress = ProgressChanged(0, None, 0, 0, is_revoked=False, waiting_for=None)

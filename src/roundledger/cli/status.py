@@ -67,7 +67,9 @@ def _format_status(status: Status, owner_key: bytes) -> list[str]:
     waits = {"round waits": status.waiting_for, "finality waits": status.finality_waiting_for}
     for label, blocker in waits.items():
         if blocker:
-            lines.append((label, f"{blocker.message} ({_format_duration(blocker.duration_ms)} so far)"))
+            lines.append(
+                (label, f"{blocker.message} ({_format_duration(blocker.duration_ms)} so far)")
+            )
             lines += [("", cause) for cause in blocker.causes]
     lines += [("warning", _format_problem(problem)) for problem in status.problems]
     for node in status.nodes:

@@ -9,10 +9,10 @@ from roundledger.client.session import Session
 from roundledger.network.http_transport import HttpTransport
 from roundledger.network.tls import ServerTrust
 from roundledger.protocol.errors import ConfigurationError
-from roundledger.protocol.manifest import Run, UnsupportedManifestError
+from roundledger.protocol.manifest import Run
 from roundledger.protocol.replies import NotFoundError
 from roundledger.protocol.signatures import PublicKey, parse_public_key
-from roundledger.protocol.versions import FormatVersionError
+from roundledger.protocol.versions import FormatVersionError, UnsupportedManifestError
 
 UPGRADE_ADVICE = "ask the run's owner which release and plug-ins to install"
 DEFAULT_RETRY_TIMEOUT_MS = 15_000
@@ -21,7 +21,9 @@ DEFAULT_RETRY_TIMEOUT_MS = 15_000
 class Connection(Reader):
     """A `Reader` of a verified run. Its transport knows the URL of every node."""
 
-    def __init__(self, session: Session, transport: HttpTransport, run: Run, published_urls: dict[str, str]) -> None:
+    def __init__(
+        self, session: Session, transport: HttpTransport, run: Run, published_urls: dict[str, str]
+    ) -> None:
         super().__init__(session)
         self.transport = transport
         self.run = run

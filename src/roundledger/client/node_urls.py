@@ -48,7 +48,9 @@ class UrlFollower:
     async def run(self) -> NoReturn:
         run = self._resources.run
         names = run.manifest.list_replica_names()
-        session = Session(self._transport, names, Random(), retry_timeout_ms=MIN_REFRESH_INTERVAL_MS)
+        session = Session(
+            self._transport, names, Random(), retry_timeout_ms=MIN_REFRESH_INTERVAL_MS
+        )
         while True:
             await asyncio.to_thread(self._save_urls)
             await asyncio.sleep(MIN_REFRESH_INTERVAL_MS / 2000)

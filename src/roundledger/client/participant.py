@@ -95,8 +95,9 @@ class Participant:
         """Enroll and work until there is nothing more to do. Outages are retried without limit."""
         await self.enroll()
         self._context.emit_event(Enrolled())
-        async with TaskScope() as scope:
-            return await self._poll_duties(scope)
+        with self._context.downloader:
+            async with TaskScope() as scope:
+                return await self._poll_duties(scope)
 
     async def audit_contribution(self, round_number: int, host_index: int) -> bool:
         """Re-execute any contribution, final or not. If it is wrong, challenge it and return False.

@@ -98,7 +98,14 @@ class Session:
         """
         ordered_names = self._order_nodes(node_names, rotation)
         return await _Call(
-            self, ordered_names, endpoint, request, hedge_ms, deadline_ms, verify_reply, transport or self.transport
+            self,
+            ordered_names,
+            endpoint,
+            request,
+            hedge_ms,
+            deadline_ms,
+            verify_reply,
+            transport or self.transport,
         ).run()
 
     def observe_position(self, position: Position | None) -> None:

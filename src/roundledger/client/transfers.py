@@ -93,8 +93,13 @@ class Downloader:
 
     async def fetch_delta(self, stripe_index: int, round_number: int, digest: Digest) -> Buffer:
         request = ObjectRead(stripe_index, round_number, digest)
-        interrupted, total_bytes = self._interrupted_deltas, get_delta_bytes(self._recipe, stripe_index)
-        download = interrupted.pop(digest, None) or Download(stripes.GET_DELTA, request, total_bytes)
+        interrupted, total_bytes = (
+            self._interrupted_deltas,
+            get_delta_bytes(self._recipe, stripe_index),
+        )
+        download = interrupted.pop(digest, None) or Download(
+            stripes.GET_DELTA, request, total_bytes
+        )
         try:
             return await self.complete_download(download)
         except asyncio.CancelledError:

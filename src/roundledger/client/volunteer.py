@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import secrets
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
@@ -14,26 +13,29 @@ from roundledger.client.connection import DEFAULT_RETRY_TIMEOUT_MS, UPGRADE_ADVI
 from roundledger.client.context import ParticipantSettings, RunResources
 from roundledger.client.events import DisputeJoined, ParticipantEvent, RequestFailed
 from roundledger.client.invitation import Invitation, parse_invitation
+from roundledger.client.node_urls import UrlFollower, read_node_urls
 from roundledger.client.participant import Participant
 from roundledger.client.runner import ProgramRunner
+from roundledger.client.state_directory import (
+    create_key,
+    get_key_path,
+    lock_state_directory,
+    read_key,
+)
 from roundledger.client.weights_cache import DEFAULT_CACHE_BYTES, WeightsCache
 from roundledger.client.weights_files import WeightsFiles
-from roundledger.client.node_urls import UrlFollower, read_node_urls
-from roundledger.client.state_directory import create_key, get_key_path, lock_state_directory, read_key
-from roundledger.protocol.replies import InvalidRequestError
-from roundledger.training.registry import load_program
 from roundledger.concurrency import TaskScope
 from roundledger.network.http_transport import HttpTransport
 from roundledger.protocol.enrollment import build_enrollment
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.recipe import CHUNK_PARAMETERS, Recipe
-from roundledger.protocol.signatures import KEY_SEED_BYTES, SigningKey
-from roundledger.storage.disk import FileDisk, lock_directory
-from roundledger.storage.local_files import read_record_file, write_record_file
+from roundledger.protocol.replies import InvalidRequestError
+from roundledger.protocol.rpc import NodeRole
+from roundledger.protocol.signatures import SigningKey
+from roundledger.storage.disk import FileDisk
 from roundledger.training.codecs import create_codec
-from roundledger.training.registry import run_self_test
-
+from roundledger.training.registry import load_program, run_self_test
 
 
 @dataclass(frozen=True)

@@ -86,6 +86,12 @@ class WeightsCache:
         """Drop every version of a stripe, because one of them was damaged in memory."""
         self._stripes[stripe_index].versions.clear()
 
+    def get_partial_snapshot(self, stripe_index: int) -> tuple[Version, Download] | None:
+        return self._stripes[stripe_index].partial_snapshot
+
+    def set_partial_snapshot(self, stripe_index: int, version: Version, download: Download) -> None:
+        self._stripes[stripe_index].partial_snapshot = version, download
+
     def get_newest_stripe(self, stripe_index: int) -> tuple[Version, Int32Array] | None:
         return max(self._stripes[stripe_index].versions.items(), key=itemgetter(0), default=None)
 
@@ -148,8 +154,10 @@ class WeightsCache:
         max_step_count = -(-weights_bytes // get_delta_bytes(self._recipe, stripe.index))
         path = self._lineage.find_path(stripe.versions, target)
         if stripe.partial_snapshot and not (path and len(path[1]) <= max_step_count):
-            with suppress(NotFoundError):
-                await _fetch_snapshot(downloader, stripe, *stripe.partial_snapshot)
+            version, download = stripe.partial_snapshot
+            if target.round_number - version.round_number <= max_step_count:
+                with suppress(NotFoundError):
+                    await _fetch_snapshot(downloader, stripe, version, download)
             path = self._lineage.find_path(stripe.versions, target)
         nearby_rounds = [
             version.round_number
@@ -228,10 +236,12 @@ class WeightsCache:
 async def _fetch_snapshot(
     downloader: Downloader, stripe: _Stripe, version: Version, download: Download
 ) -> None:
-    stripe.partial_snapshot = None
+    stripe.partial_snapshot = version, download
     try:
         data = await downloader.complete_download(download)
-    except asyncio.CancelledError:
-        stripe.partial_snapshot = (version, download) if download.ranges else None
+    except BaseException as error:
+        if not (download.ranges and isinstance(error, asyncio.CancelledError)):
+            stripe.partial_snapshot = None
         raise
+    stripe.partial_snapshot = None
     stripe.store_values(version, deserialize_weights(data))

@@ -12,8 +12,8 @@ from typing import Literal, NoReturn
 
 from roundledger.client.context import RunResources
 from roundledger.client.lineage import Version
-from roundledger.concurrency import get_monotonic_ms, run_concurrently
 from roundledger.client.transfers import Download, plan_weights
+from roundledger.concurrency import get_monotonic_ms, run_concurrently
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Record, Unsigned, decode, encode
 from roundledger.protocol.errors import DecodingError
@@ -130,6 +130,7 @@ class WeightsFiles:
             with SegmentFile(self._disk, name, create=True) as segment:
                 if is_new:
                     segment.truncate(0)
+                segment.sync()  # Then damage to an earlier range costs only that range.
                 segment.append(list(map(encode, records)))
 
         if new_offsets:

@@ -93,6 +93,8 @@ class DemoView(Protocol):
         self, run: Run, auditor_count: int, faults: dict[int, CorruptOperation], loss: float | None
     ) -> None: ...
 
+    def show_dashboard(self, url: str) -> None: ...
+
     def show_entry(self, state: LedgerState, outcome: Outcome) -> None: ...
 
 
@@ -222,6 +224,7 @@ async def _train_model(
             settings=fleet_settings,
         ) as auditor_fleet,
     ):
+        view.show_dashboard(local_run.cluster.node_urls["replica-0"])
         observer = local_run.observer
         observer.listeners.append(lambda outcome: view.show_entry(observer.state, outcome))
         host_specs = _build_host_specs(settings, owner, faults)

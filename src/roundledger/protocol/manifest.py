@@ -149,17 +149,13 @@ class ManifestV2(Manifest, frozen=True, tag=2):
     policy: PolicyV2
 
 
-class UnsupportedManifestError(ValueError):
-    """The cause of the decoding error for the manifest of a later release."""
-
-
 class UnsupportedManifest(
     msgspec.Struct, array_like=True, tag_field="format_version", tag=FORMAT_VERSION + 1
 ):
     """Makes the error for the next release's manifest name its version."""
 
     def __post_init__(self) -> None:
-        raise UnsupportedManifestError(
+        raise ValueError(
             f"the manifest has format version {FORMAT_VERSION + 1}; "
             f"this release reads versions 1 to {FORMAT_VERSION}"
         )

@@ -12,6 +12,10 @@ class FormatVersionError(ConfigurationError):
     """Another release wrote the data. It is not damaged, so nothing may repair or replace it."""
 
 
+class UnsupportedManifestError(ValueError):
+    """The cause of the decoding error for the manifest of a later release."""
+
+
 class _VersionedArray(msgspec.Struct, array_like=True):
     format_version: int
 

@@ -4,7 +4,6 @@ Every call blocks, so asyncio code runs it through `asyncio.to_thread`. File nam
 with `/` between directories. A file has one writer at a time and any number of readers.
 """
 
-import fcntl
 import os
 import shutil
 from collections.abc import Iterator, Sequence

@@ -192,7 +192,9 @@ class ReplyChecker:
         require_equal(status, _find_status(header, view), "P2", f"the status of {header.slot}")
         if status is ContributionStatus.STORED:
             group_names = self._manifest.list_group_names(upload.proof.leaf_index)
-            payload = bytes(upload.payload) or self._oracle.list_payloads(header)[upload.proof.leaf_index]
+            payload = (
+                bytes(upload.payload) or self._oracle.list_payloads(header)[upload.proof.leaf_index]
+            )
             self._durability.check_stored("a stored stripe", payload, group_names)
 
     def _check_error(self, request, error, view):

@@ -4,16 +4,19 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from roundledger.consensus.status import LogStatus
-from roundledger.protocol.api.health import Problem
-from roundledger.server.node import NodeContext
-from roundledger.server.replica.api.waits import DurationTracker, describe_referee_outage, iterate_causes
 from roundledger.concurrency import get_monotonic_ms
+from roundledger.consensus.status import LogStatus
 from roundledger.ledger import conditions
 from roundledger.ledger.audits.hooks import count_backlog_rounds
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.api.common import Read
+from roundledger.protocol.api.health import Problem
 from roundledger.protocol.api.reads import Blocker, NodeHealth, Status
+from roundledger.server.replica.api.waits import (
+    DurationTracker,
+    describe_referee_outage,
+    iterate_causes,
+)
 from roundledger.server.replica.cluster import Cluster
 from roundledger.server.replica.liveness import LivenessReporter
 from roundledger.server.replica.state.applier import Applier
@@ -41,10 +44,8 @@ def _find_finality_blocker(state: LedgerState, time_ms: int) -> Blocker | None:
 
 
 class StatusService:
-    def __init__(
-        self, context: NodeContext, cluster: Cluster, applier: Applier, liveness: LivenessReporter
-    ) -> None:
-        self._context = context
+    def __init__(self, cluster: Cluster, applier: Applier, liveness: LivenessReporter) -> None:
+        self._context = cluster.context
         self._cluster = cluster
         self._applier = applier
         self._liveness = liveness
@@ -131,7 +132,9 @@ class StatusService:
         state, liveness, now_ms = self._applier.state, self._liveness, get_monotonic_ms()
         view, time_ms = liveness.view, self._applier.estimate_time_ms()
 
-        def explain_wait(subject: str, round_number: int, blocker: Blocker | None) -> Blocker | None:
+        def explain_wait(
+            subject: str, round_number: int, blocker: Blocker | None
+        ) -> Blocker | None:
             value = round_number, blocker.code if blocker else None
             duration_ms = self._durations.measure_ms(subject, value, now_ms)
             if blocker is None:

@@ -31,7 +31,9 @@ def iterate_causes(
 ) -> Iterator[str]:
     if code in _HOST_CODES and (round_ := state.current_round):
         expected_hosts = round_.host_indexes if round_.has_roster else state.active_hosts
-        yield from _describe_awaited("hosts", expected_hosts - round_.contributions.keys(), presence)
+        yield from _describe_awaited(
+            "hosts", expected_hosts - round_.contributions.keys(), presence
+        )
         if len(state.active_hosts) < state.policy.min_contributions:
             yield f"the run has only {len(state.active_hosts)} enrolled hosts; invite more"
     if code in _AUDIT_CODES:
@@ -65,10 +67,16 @@ def _describe_auditors(state: LedgerState, presence: PresenceTable) -> Iterator[
     else:
         audits = [audit for audit in state.audits.pending.values() if audit.is_required]
         first_round = min((audit.round_number for audit in audits), default=0)
-        assignees = {audit.latest_auditor for audit in audits if audit.round_number == first_round}
+        assignees = {
+            next(reversed(audit.assignees), None)
+            for audit in audits
+            if audit.round_number == first_round
+        }
         yield from _describe_awaited("auditors", auditors & assignees, presence)
         if None in assignees and presence.is_known:
-            yield from _describe_awaited("other auditors", auditors - presence.online_indexes - assignees, presence)
+            yield from _describe_awaited(
+                "other auditors", auditors - presence.online_indexes - assignees, presence
+            )
 
 
 def _describe_awaited(role: str, indexes: set[int], presence: PresenceTable) -> Iterator[str]:

@@ -1,0 +1,98 @@
+"""A client moves each payload once, through new rounds, restarts and outages."""
+
+import asyncio
+from contextlib import suppress
+
+import pytest
+
+from roundledger.client.context import RunResources
+from roundledger.client.weights_files import WeightsFiles
+from roundledger.ledger.duties import build_assignment
+from roundledger.protocol.api.stripes import UPLOAD_STRIPE
+from roundledger.training.registry import build_recipe
+from tests.client.scenarios import ROUND_MS, create_cluster
+from tests.client.test_transfers import WEIGHTS_BYTES, scenario
+from tests.simulation.disk import MemoryDisk
+from tests.support.runs import TEST_TEXT
+
+__all__ = ["scenario"]
+
+
+def test_delta_that_outlasts_its_caller_is_requested_once(scenario):
+    scenario.wait_for_assignment(2)
+    [digest] = build_assignment(scenario.cluster.observer.state, 0).stripe_deltas
+    scenario.transport.delays_seconds["get_delta"], scenario.session.min_hedge_ms = 2.5, 9000
+
+    async def fetch_with_interruptions():
+        with scenario.downloader:
+            for _ in range(3):
+                with suppress(TimeoutError):
+                    return await asyncio.wait_for(scenario.downloader.fetch_delta(0, 1, digest), 1)
+        return b""
+
+    assert len(scenario.run(fetch_with_interruptions())) == scenario.delta_bytes
+    assert scenario.transport.byte_counts == {"get_delta": scenario.delta_bytes}
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_restart_resumes_a_snapshot(scenario, is_damaged):
+    disk, errors, byte_counts = MemoryDisk(0), [], scenario.transport.byte_counts
+    assignment = scenario.wait_for_assignment(7, epoch=1)
+    scenario.transport.delays_seconds["get_weights"] = 0.5
+
+    async def run_volunteer(timeout_seconds):
+        resources = RunResources(scenario.cluster.run, ())
+        files = WeightsFiles(disk, resources)
+        await files.restore_stripes()
+        load = resources.weights_cache.load_assignment(scenario.downloader, assignment)
+        tasks = [asyncio.create_task(item) for item in (load, files.run(errors.append))]
+        finished_tasks, _ = await asyncio.wait(tasks, timeout=timeout_seconds)
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
+        return [task.result().digest for task in finished_tasks]
+
+    assert scenario.run(run_volunteer(2.2)) == []
+    assert byte_counts["get_weights"] > WEIGHTS_BYTES / 2
+    if is_damaged:
+        disk.flip_bit(offset=WEIGHTS_BYTES // 4)
+    assert scenario.run(run_volunteer(4.7)) == [assignment.base_digest]
+    assert byte_counts["get_weights"] == WEIGHTS_BYTES + is_damaged * WEIGHTS_BYTES // 16
+    assert [name.rpartition(".")[2] for name in disk.copy_image()] == ["stripe"] and not errors
+
+
+@pytest.mark.parametrize("fault", ["full disks", "no leader"])
+def test_update_is_not_resent_during_an_outage(fault):
+    recipe = build_recipe("synthetic", {"parameter_count": 8192}, TEST_TEXT)
+    cluster, payload_sizes = create_cluster(recipe=recipe, start_host_count=1), []
+
+    def start_outage(source, target, endpoint, message_type, data):
+        if endpoint is UPLOAD_STRIPE and message_type is endpoint.request_type:
+            if not payload_sizes:
+                set_outage(True)
+            payload_sizes.append(len(data))
+        return data
+
+    def set_outage(is_active):
+        if fault == "full disks":
+            for name in ("aggregator-0", "aggregator-1"):
+                cluster.disks[name].capacity_bytes = 0 if is_active else 2**40
+        elif is_active:
+            cluster.network.partition(
+                *([name] for name in cluster.run.manifest.list_replica_names())
+            )
+        else:
+            cluster.network.heal()
+
+    async def run_scenario():
+        cluster.start_nodes()
+        cluster.start_participant(0)
+        await asyncio.sleep(10 * ROUND_MS / 1000)
+        assert len(payload_sizes) > 10
+        set_outage(False)
+        await cluster.wait_for_state(lambda state: state.rounds and state.rounds[1].contributions)
+
+    cluster.network.message_editors.append(start_outage)
+    cluster.loop.run(run_scenario())
+    # The second, if any, follows the end of the outage.
+    assert sum(size > 8192 for size in payload_sizes) <= 2
