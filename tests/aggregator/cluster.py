@@ -7,8 +7,10 @@ from collections import Counter, defaultdict
 
 from msgspec.structs import replace
 
+from roundledger.concurrency import get_monotonic_ms
 from roundledger.ledger.admission import Admission, judge_header
 from roundledger.ledger.state import create_state, encode_state
+from roundledger.planning.substitutes import SubstitutePlanner
 from roundledger.protocol import entries
 from roundledger.protocol.api import nodes, reads, stripes
 from roundledger.protocol.api.common import Reply
@@ -20,18 +22,22 @@ from roundledger.protocol.rpc import Service
 from roundledger.server.aggregator.node import Aggregator
 from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.server.node import NodeContext
+from roundledger.server.replica.leader.reports import GroupReports
 from roundledger.server.waiting import ChangeNotifier
 from roundledger.training.aggregation import StripeState, StripeSum, advance_stripe
 from roundledger.training.codecs import create_codec
 from roundledger.training.program import create_initial_stripe
 from roundledger.training.registry import build_recipe, load_program
 from tests.ledger.script import AUDITORS, POLICY, SAMPLE_ONLY, LedgerScript
+from tests.simulation.archive import SYNC_DELAY_MS, SimulatedArchive
 from tests.simulation.disk import MemoryDisk
 from tests.simulation.loop import SimulatedLoop, wait_until
 from tests.simulation.network import SimulatedNetwork
 from tests.support.runs import TEST_TEXT, build_test_run
 
-SETTINGS = AggregatorSettings(min_free_bytes=0, scrub_interval_ms=5_000)
+SETTINGS = AggregatorSettings(
+    min_free_bytes=0, scrub_interval_ms=5_000, archive_durability_ms=2 * SYNC_DELAY_MS
+)
 
 
 def run_simulated(test):
@@ -50,6 +56,7 @@ class ScriptedReplica(LedgerScript):
     def __init__(self, keyed_run, host_count):
         self.keyed_run, self.state = keyed_run, create_state(keyed_run.run)
         self.encoded_entries, self.final_rounds, self.time_ms = [], [], 0
+        self.substitutes = SubstitutePlanner(self.state)
         self.changes = ChangeNotifier()
         self.is_accepting = True
         self.leadership_id = 0
@@ -74,9 +81,11 @@ class ScriptedReplica(LedgerScript):
     def change_leader(self):
         self.leadership_id += 1
         self.reports, self.durable_stripes = {}, defaultdict(set)
+        self.group_reports = GroupReports(self.state.manifest, timeout_ms=1_000)
 
-    def list_stripe_reports(self, stripe_index):
-        reports = (stripe for report in self.reports.values() for stripe in report.stripes)
+    def list_stripe_reports(self, stripe_index, faulty_index=None):
+        correct = (report for index, report in self.reports.items() if index != faulty_index)
+        reports = (stripe for report in correct for stripe in report.stripes)
         return [stripe for stripe in reports if stripe.stripe_index == stripe_index]
 
     def accept_reported_headers(self):
@@ -131,24 +140,15 @@ class ScriptedReplica(LedgerScript):
                 self.durable_stripes[header].add(stripe.stripe_index)
         if self.is_accepting:
             self.accept_reported_headers()
-        return nodes.ReportReply(self.state.position, "replica-0", self.leadership_id)
+        groups = self.group_reports
+        groups.expire_reports(get_monotonic_ms())
+        groups.add_report(report, get_monotonic_ms())
+        hints = groups.sum_neighbor_reservations(report), groups.list_split_stripes(report)
+        return nodes.ReportReply(self.state.position, "replica-0", self.leadership_id, *hints)
 
 
-class MemoryArchive:
-    def __init__(self):
-        self.objects = {}
-        self.read_keys, self.written_keys = [], []
-        self.corrupts_writes = False
-
-    async def read_object(self, key, max_bytes):
-        await asyncio.sleep(0.01)
-        self.read_keys.append(key)
-        return self.objects[key][: max_bytes + 1] if key in self.objects else None
-
-    async def write_object(self, key, data):
-        await asyncio.sleep(0.01)
-        self.written_keys.append(key)
-        self.objects[key] = data[:-1] if self.corrupts_writes else data
+def create_archive():
+    return SimulatedArchive(asyncio.get_running_loop(), SYNC_DELAY_MS)
 
 
 class Cluster:
@@ -173,22 +173,28 @@ class Cluster:
         )
         self.stripe_groups, self.archive = stripe_groups, archive
         self.settings = replace(SETTINGS, **settings)
-        self.replica = ScriptedReplica(self.keyed_run, host_count)
-        self.state = self.replica.state
         self.network = SimulatedNetwork(self.loop)
-        self.network.attach("replica-0", self.replica.service)
+        self.attach_replica(ScriptedReplica(self.keyed_run, host_count))
         referee = Service(lambda: self.state.position)
         referee.bind(nodes.REEXECUTE_STRIPE, self._reexecute_stripe)
         self.network.attach("referee-0", referee)
         self.indexes = range(self.keyed_run.run.manifest.aggregator_count)
         self.disks = [MemoryDisk(self.loop.random.getrandbits(32)) for _ in self.indexes]
-        self.nodes, self.processes = {}, {}
+        self.nodes, self.processes, self.problems = {}, {}, {}
+        self.file_system_id = ""
         # By update digest.
         self.payloads = {}
         # By round number, then by stripe index.
         program = load_program(self.recipe)
         initial = (create_initial_stripe(program, index) for index in range(len(stripe_groups)))
         self.expected_states = {0: [StripeState.from_weights(self.recipe, w) for w in initial]}
+
+    def attach_replica(self, replica):
+        self.replica, self.state = replica, replica.state
+        self.network.attach("replica-0", replica.service)
+
+    def block_referee(self):
+        self.network.block([f"aggregator-{index}" for index in self.indexes], ["referee-0"])
 
     async def start(self):
         for index in self.indexes:
@@ -200,8 +206,15 @@ class Cluster:
         name = f"aggregator-{index}"
         transport, disk = self.network.create_transport(name), self.disks[index]
         context = NodeContext(
-            self.keyed_run.run, index, {"referee-0": ""}, transport, disk, random.Random(index)
+            self.keyed_run.run,
+            index,
+            {"referee-0": ""},
+            transport,
+            disk,
+            random.Random(index),
+            file_system_id=self.file_system_id,
         )
+        self.problems[index] = context.problems
         node = self.nodes[index] = Aggregator(context, self.settings, TEST_TEXT, None, self.archive)
         process = self.processes[index] = self.loop.create_process(name)
         self.network.attach(name, node.service, process)
@@ -213,6 +226,13 @@ class Cluster:
         self.replica.reports.pop(index, None)
         self.disks[index].crash()
 
+    def restart_nodes(self, wiped_indexes=()):
+        for index in self.indexes:
+            self.crash_node(index)
+            if index in wiped_indexes:
+                self.disks[index].wipe()
+            self.start_node(index)
+
     def isolate_node(self, index):
         others = [f"aggregator-{other}" for other in self.indexes if other != index]
         self.network.partition([f"aggregator-{index}"], [*others, "replica-0"])
@@ -222,6 +242,9 @@ class Cluster:
 
     def get_metric(self, index, name):
         return self.nodes[index].collect_metrics()[f"roundledger_aggregator_{name}"]
+
+    def list_problems(self, index):
+        return [problem.code for problem in self.problems[index].list_problems()]
 
     def list_files(self, index, text):
         return sorted(name for name in self.disks[index].copy_image() if text in name)
@@ -268,12 +291,12 @@ class Cluster:
         await asyncio.gather(*(self.submit_uploads(self.build_uploads(host)) for host in unfilled))
         await wait_until(lambda: len(round_.contributions) == len(hosts))
 
-    def _count_votes(self, stripe_index, seal_index):
-        reports = self.replica.list_stripe_reports(stripe_index)
+    def _count_votes(self, stripe_index, seal_index, faulty_index):
+        reports = self.replica.list_stripe_reports(stripe_index, faulty_index)
         results = (item for report in reports for item in report.seal_results)
         return Counter(item.result for item in results if item.seal_index == seal_index)
 
-    async def close_round(self, vote_count=None):
+    async def close_round(self, vote_count=None, faulty_index=None):
         """Seal the round if it is open, and commit it when enough members have reported."""
         if self.state.open_round:
             self.replica.seal_round()
@@ -284,7 +307,9 @@ class Cluster:
             stripe_sum = StripeSum(self.recipe, index)
             stripe_sum.add_payloads([self.payloads[digest][index] for digest in digests])
             state, _, result = advance_stripe(self.recipe, base, stripe_sum)
-            count_votes = functools.partial(self._count_votes, index, round_.seal_index)
+            count_votes = functools.partial(
+                self._count_votes, index, round_.seal_index, faulty_index
+            )
             needed = vote_count or compute_majority(len(self.stripe_groups[index]))
             await wait_until(lambda count=count_votes, needed=needed: count().total() >= needed)
             assert list(count_votes()) == [result]
@@ -315,6 +340,13 @@ class Cluster:
         self.replica.settle_rounds()
         assert self.state.final_round == self.state.head_round
 
+    async def finalize_oldest_round(self):
+        oldest = self.state.oldest_round
+        await wait_until(lambda: oldest.audits.is_screened and self.is_held(oldest.seal_index))
+        self.replica.time_ms += self.state.policy.window_ms
+        self.replica.pass_all_audits()
+        self.replica.apply(entries.Finalize(oldest.seal_index))
+
     async def wait_for_history(self):
         """Wait until every node has given every final round its permanent files."""
 
@@ -326,6 +358,13 @@ class Cluster:
             )
 
         await wait_until(lambda: all(map(is_complete, self.nodes)), interval_ms=50)
+
+    def count_local_rounds(self, index):
+        return sum(name.endswith(("uploads", "compacted")) for name in self.list_files(index, ""))
+
+    async def wait_until_archived(self):
+        await self.wait_for_history()
+        await wait_until(lambda: not any(map(self.count_local_rounds, self.nodes)), interval_ms=100)
 
     async def check_objects(self, index, commit):
         """Check the weights and the delta that one node serves for a commit of any lineage."""

@@ -6,7 +6,7 @@ import os
 import pytest
 
 from roundledger.protocol.replies import UnavailableError
-from tests.aggregator.cluster import Cluster, MemoryArchive, run_simulated
+from tests.aggregator.cluster import Cluster, create_archive, run_simulated
 
 SEED_COUNT = int(os.environ.get("AGGREGATOR_SEED_COUNT", "8"))
 
@@ -71,7 +71,7 @@ async def test_every_member_ends_with_the_whole_history(seed):
         host_count,
         parameter_count,
         screen_count=1,
-        archive=random.choice([None, MemoryArchive()]),
+        archive=random.choice([None, create_archive()]),
         cache_bytes=random.choice([1, 2**24]),
         scrub_interval_ms=1000,
     ).start()

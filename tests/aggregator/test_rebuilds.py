@@ -45,18 +45,45 @@ async def test_rollback_during_a_rebuild_does_not_deny_final_weights():
     cluster = await Cluster(2, stripe_groups=((0,),), cache_bytes=1).start()
     await cluster.run_rounds(6, is_finalized=True)
     await cluster.run_rounds(4)
-    stripe, commit = cluster.nodes[0].members[0].stripe, cluster.state.final_commit
-    load_commit = stripe.load_commit
+    await asyncio.sleep(1)
+    store, commit = cluster.nodes[0].members[0].store, cluster.state.final_commit
+    load_commit = store.load_commit
 
     async def load_commit_after_rollback(round_number):
         if round_number > commit.round_number and not cluster.state.epoch:
             cluster.replica.convict_participant(0)
-            await wait_until(lambda: stripe.ledger.state.epoch)
+            await wait_until(lambda: store.ledger.state.epoch)
         return await load_commit(round_number)
 
     with (
-        patch.object(stripe, "load_commit", load_commit_after_rollback),
+        # Without snapshots, the walk starts at the head.
+        patch.object(cluster.nodes[0].members[0].states, "list_snapshots", list),
+        patch.object(store, "load_commit", load_commit_after_rollback),
         pytest.raises(UnavailableError, match="the lineage changed"),
     ):
         await cluster.check_objects(0, commit)
     await cluster.check_objects(0, commit)
+
+
+@run_simulated
+async def test_old_weights_cost_a_bounded_walk_and_a_bounded_share_of_a_thread():
+    cluster = await Cluster(1, stripe_groups=((0,),), cache_bytes=1).start()
+    interval = cluster.nodes[0].members[0].stripe.weights_interval_rounds
+    await cluster.run_rounds(3 * interval, is_finalized=True)
+    await asyncio.sleep(1)
+    cluster.restart_nodes()
+    await cluster.wait_until_ready()
+
+    async def count_applied_deltas(round_number):
+        start_count = cluster.get_metric(0, "rebuild_deltas_total")
+        digest = cluster.replica.round_replies[round_number][0].commit.results[0].weights
+        await cluster.call(0, GET_WEIGHTS, ObjectRead(0, round_number, digest, max_bytes=1))
+        return cluster.get_metric(0, "rebuild_deltas_total") - start_count
+
+    assert await count_applied_deltas(interval * 3 // 2) == interval // 2
+    cluster.processes[0].thread_delay_ms = (10, 10)
+    start_seconds = cluster.loop.time()  # Virtual time.
+    numbers = [interval // 2, interval * 5 // 2] * 5
+    # Each delta takes at least three jobs on a thread.
+    work_seconds = 0.03 * sum([await count_applied_deltas(number) for number in numbers])
+    assert cluster.loop.time() - start_seconds > 2 * work_seconds

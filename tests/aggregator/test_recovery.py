@@ -8,7 +8,7 @@ from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.replies import InvalidRequestError, UnavailableError
 from roundledger.protocol.rpc import Service
 from roundledger.server.aggregator.store.data_format import check_format
-from roundledger.storage.snapshot import write_snapshot
+from roundledger.storage.snapshot import read_snapshot, write_snapshot
 from roundledger.training.aggregation import StripeSum
 from tests.aggregator.cluster import Cluster, run_simulated
 from tests.simulation.disk import MemoryDisk
@@ -214,18 +214,11 @@ async def test_a_result_that_differs_from_the_commit_is_rebuilt(monkeypatch):
     assert cluster.get_metric(0, "result_mismatches_total") == 1
 
 
-def test_a_directory_of_another_format_version_is_refused():
+def test_a_directory_of_version_1_is_relabelled_and_a_later_one_is_refused():
     disk = MemoryDisk()
-    write_snapshot(disk, "format", encode([2]))
-    with pytest.raises(ConfigurationError, match="format version 2; this release"):
+    write_snapshot(disk, "format", encode([1]))
+    check_format(disk)
+    assert read_snapshot(disk, "format") == encode([2])
+    write_snapshot(disk, "format", encode([3]))
+    with pytest.raises(ConfigurationError, match="format version 3; this release"):
         check_format(disk)
-
-
-@run_simulated
-async def test_a_disk_without_space_for_a_round_and_its_compacted_copy_is_full():
-    cluster = await Cluster(parameter_count=4000).start()
-    round_bytes = len(cluster.state.active_hosts) * cluster.nodes[0].members[0].stripe.payload_bytes
-    for disk, free_round_count in zip(cluster.disks, [0.5, 1.5, 2.5], strict=True):
-        disk.capacity_bytes = disk.get_used_bytes() + int(free_round_count * round_bytes)
-    await asyncio.sleep(1)
-    assert [cluster.replica.reports[i].has_disk_space for i in range(3)] == [False, False, True]

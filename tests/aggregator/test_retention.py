@@ -3,21 +3,12 @@ import asyncio
 import pytest
 
 from roundledger.protocol.replies import UnavailableError
-from roundledger.server.aggregator.store.archive import ARCHIVE_BLOCK_BYTES
-from tests.aggregator.cluster import Cluster, MemoryArchive, run_simulated
-from tests.simulation.loop import wait_until
+from roundledger.server.aggregator.store.archived_rounds import ARCHIVE_BLOCK_BYTES
+from tests.aggregator.cluster import Cluster, create_archive, run_simulated
 
 
 def list_block_keys(keys):
     return [key for key in keys if key.rpartition("/")[2].isdigit()]
-
-
-async def wait_until_archived(cluster):
-    await cluster.wait_for_history()
-    await wait_until(
-        lambda: not any(cluster.list_files(index, ".compacted") for index in cluster.nodes),
-        interval_ms=100,
-    )
 
 
 @pytest.mark.parametrize(("parameter_count", "suffix"), [(254, ".compacted"), (4000, ".uploads")])
@@ -36,15 +27,15 @@ async def test_final_rounds_take_little_more_than_their_payloads(parameter_count
 
 @run_simulated
 async def test_each_round_is_archived_once_and_stays_readable():
-    archive = MemoryArchive()
+    archive = create_archive()
     cluster = await Cluster(archive=archive).start()
     await cluster.run_rounds(5, is_finalized=True)
-    await wait_until_archived(cluster)
+    await cluster.wait_until_archived()
     cluster.crash_node(1)
     cluster.disks[1].wipe()
     archive.read_keys.clear()
     cluster.start_node(1)
-    await wait_until_archived(cluster)
+    await cluster.wait_until_archived()
     assert not archive.read_keys
     assert len(list_block_keys(archive.written_keys)) == len(list_block_keys(archive.objects)) == 5
     for index in cluster.indexes:
@@ -54,9 +45,9 @@ async def test_each_round_is_archived_once_and_stays_readable():
 
 @run_simulated
 async def test_a_lost_state_is_copied_instead_of_replayed_from_the_archive():
-    cluster = await Cluster(archive=MemoryArchive()).start()
+    cluster = await Cluster(archive=create_archive()).start()
     await cluster.run_rounds(3, is_finalized=True)
-    await wait_until_archived(cluster)
+    await cluster.wait_until_archived()
     cluster.crash_node(1)
     for name in cluster.list_files(1, "snapshots/"):
         cluster.disks[1].delete_file(name)
@@ -68,32 +59,32 @@ async def test_a_lost_state_is_copied_instead_of_replayed_from_the_archive():
 
 @run_simulated
 async def test_other_members_upload_for_a_dead_one():
-    cluster = await Cluster(archive=MemoryArchive()).start()
+    cluster = await Cluster(archive=create_archive()).start()
     cluster.crash_node(1)
     await cluster.run_rounds(3, is_finalized=True)
-    await wait_until_archived(cluster)
+    await cluster.wait_until_archived()
     assert len(list_block_keys(cluster.archive.written_keys)) == 3
 
 
 @run_simulated
 async def test_local_copies_stay_until_the_archive_is_verified():
-    archive = MemoryArchive()
+    archive = create_archive()
     archive.corrupts_writes = True
     cluster = await Cluster(archive=archive).start()
     await cluster.run_rounds(2, is_finalized=True)
     await asyncio.sleep(5)
     assert archive.objects
-    assert [len(cluster.list_files(index, ".compacted")) for index in range(3)] == [2, 2, 2]
+    assert [cluster.count_local_rounds(index) for index in range(3)] == [2, 2, 2]
     archive.corrupts_writes = False
-    await wait_until_archived(cluster)
+    await cluster.wait_until_archived()
     await cluster.check_all_rounds(0)
 
 
 @run_simulated
 async def test_a_damaged_archive_object_is_not_served():
-    cluster = await Cluster(archive=MemoryArchive()).start()
+    cluster = await Cluster(archive=create_archive()).start()
     await cluster.run_rounds(1, is_finalized=True)
-    await wait_until_archived(cluster)
+    await cluster.wait_until_archived()
     [key] = list_block_keys(cluster.archive.objects)
     cluster.archive.objects[key] = bytes(len(cluster.archive.objects[key]))
     with pytest.raises(UnavailableError):
@@ -101,11 +92,7 @@ async def test_a_damaged_archive_object_is_not_served():
 
 
 def wipe_group(cluster):
-    for index in cluster.indexes:
-        cluster.crash_node(index)
-        cluster.disks[index].wipe()
-    for index in cluster.indexes:
-        cluster.start_node(index)
+    cluster.restart_nodes(wiped_indexes=cluster.indexes)
 
 
 def damage_result_files(cluster):
@@ -118,14 +105,14 @@ def damage_result_files(cluster):
 @pytest.mark.parametrize("lose_data", [wipe_group, damage_result_files])
 @run_simulated
 async def test_rounds_that_every_member_lost_are_recovered_from_the_archive(lose_data, group):
-    cluster = await Cluster(stripe_groups=(group,), archive=MemoryArchive()).start()
+    cluster = await Cluster(stripe_groups=(group,), archive=create_archive()).start()
     await cluster.run_rounds(3, is_finalized=True)
-    await wait_until_archived(cluster)
+    await cluster.wait_until_archived()
     lose_data(cluster)
     await asyncio.sleep(2 * cluster.settings.scrub_interval_ms / 1000)
     await cluster.wait_until_ready()
     await cluster.run_rounds(1, is_finalized=True)
-    await wait_until_archived(cluster)
+    await cluster.wait_until_archived()
     for index in cluster.indexes:
         await cluster.check_all_rounds(index)
 
@@ -133,10 +120,10 @@ async def test_rounds_that_every_member_lost_are_recovered_from_the_archive(lose
 @run_simulated
 async def test_a_delta_that_is_larger_than_a_block_is_archived_and_recovered():
     cluster = await Cluster(
-        1, ARCHIVE_BLOCK_BYTES + 1, stripe_groups=((0,),), archive=MemoryArchive()
+        1, ARCHIVE_BLOCK_BYTES + 1, stripe_groups=((0,),), archive=create_archive()
     ).start()
     await cluster.run_rounds(1, is_finalized=True)
-    await wait_until_archived(cluster)
+    await cluster.wait_until_archived()
     assert max(map(len, cluster.archive.objects.values())) > ARCHIVE_BLOCK_BYTES + 1
     wipe_group(cluster)
     await cluster.wait_until_ready()
@@ -147,9 +134,9 @@ async def test_a_delta_that_is_larger_than_a_block_is_archived_and_recovered():
 @pytest.mark.parametrize("object_name", ["index", "delta-"])
 @run_simulated
 async def test_a_damaged_archive_object_is_not_recovered(object_name):
-    cluster = await Cluster(archive=MemoryArchive()).start()
+    cluster = await Cluster(archive=create_archive()).start()
     await cluster.run_rounds(1, is_finalized=True)
-    await wait_until_archived(cluster)
+    await cluster.wait_until_archived()
     objects = cluster.archive.objects
     [(key, data)] = [item for item in objects.items() if object_name in item[0]]
     objects[key] = data[:-1] + bytes([data[-1] ^ 1])

@@ -1,7 +1,8 @@
 import asyncio
 
 from roundledger.protocol.contributions import Slot
-from roundledger.server.aggregator.store.round_store import RoundStore, StoredObject
+from roundledger.server.aggregator.store.records import build_object
+from roundledger.server.aggregator.store.round_store import RoundStore
 from roundledger.server.aggregator.tasks import ChangeSignal
 from tests.aggregator.cluster import run_simulated
 from tests.ledger.script import build_header
@@ -13,7 +14,7 @@ def create_store(disk):
 
 
 def build_update(host_index):
-    return StoredObject(1, build_header(Slot(1, bytes(32), host_index), host_index), b"payload")
+    return build_object(1, build_header(Slot(1, bytes(32), host_index), host_index), b"payload")
 
 
 @run_simulated
@@ -33,13 +34,13 @@ async def test_cancelled_write_does_not_let_a_second_thread_open_the_segment():
     await store.store([build_update(1)])
     await asyncio.sleep(1)
     assert len(opened_names) == 1
-    assert await create_store(disk).recover() == [build_update(1).identity]
+    assert await create_store(disk).recover() == [build_update(1).label.identity]
 
 
 @run_simulated
 async def test_retired_round_leaves_no_payload_in_memory():
     store, update = create_store(MemoryDisk()), build_update(0)
     await store.store([update])
-    assert store.is_cached(update.identity.body.update_digest)
+    assert store.is_cached(update.label.identity.body.update_digest)
     await store.retire(1)
-    assert not store.is_cached(update.identity.body.update_digest)
+    assert not store.is_cached(update.label.identity.body.update_digest)

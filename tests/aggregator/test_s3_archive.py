@@ -8,7 +8,7 @@ from urllib3.exceptions import SSLError
 
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.settings import ArchiveSettings
-from roundledger.server.aggregator.store.archive import ARCHIVE_BLOCK_BYTES
+from roundledger.server.aggregator.store.archived_rounds import ARCHIVE_BLOCK_BYTES
 from roundledger.server.aggregator.store.s3_archive import S3Archive
 from roundledger.storage.local_files import write_file
 

@@ -144,14 +144,14 @@ async def test_each_payload_is_read_once_while_its_round_becomes_final():
     for host_index in (3, 0, 2, 1):
         await cluster.send_upload(0, uploads[host_index], wait_ms=1000)
     await cluster.close_round(vote_count=3)
-    stripe = cluster.nodes[0].members[0].stripe
-    await stripe.ledger.synchronize()
-    stripe.batch_count = 2
+    store = cluster.nodes[0].members[0].store
+    await store.ledger.synchronize()
+    store.stripe.batch_count = 2
     pairs = []
-    async for indexes, payloads in stripe.iterate_payloads(await stripe.load_commit(1)):
+    async for indexes, payloads in store.iterate_payloads(await store.load_commit(1)):
         if not pairs:
             await cluster.finalize_rounds()
-            await wait_until(lambda: not stripe.rounds.list_rounds())
+            await wait_until(lambda: not store.rounds.list_rounds())
         pairs += zip(indexes, payloads, strict=True)
     assert pairs == [(index, uploads[index].payload) for index in (3, 0, 1, 2)]
 

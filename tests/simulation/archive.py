@@ -3,7 +3,9 @@
 import asyncio
 from contextlib import contextmanager
 
+from roundledger.protocol.digests import hash_object
 from roundledger.protocol.replies import UnavailableError
+from roundledger.server.aggregator.store.archive import TAIL_BYTES, ObjectInfo, ObjectSummary
 
 # The time after which the store has synced a write.
 SYNC_DELAY_MS = 1_000
@@ -14,33 +16,52 @@ class SimulatedArchive:
     def __init__(self, loop, sync_delay_ms):
         self._loop = loop
         self._sync_delay_ms = sync_delay_ms
-        self._objects = {}
+        self.objects = {}
+        # By key: metadata, which does not change when the content is damaged.
+        self._digests = {}
         # By key: the true time from which the object survives a power loss.
         self._sync_times = {}
+        self.read_keys, self.written_keys = [], []
+        self.corrupts_writes = False
         # One per outage in progress: how long a request takes to fail.
         self._failure_delays_ms = []
 
     async def read_object(self, key, max_bytes):
         await self._wait_for_reply()
-        return self._objects[key][: max_bytes + 1] if key in self._objects else None
+        self.read_keys.append(key)
+        return self.objects[key][: max_bytes + 1] if key in self.objects else None
+
+    async def inspect_object(self, key):
+        await self._wait_for_reply()
+        if not (data := self.objects.get(key)):
+            return None
+        summary = ObjectSummary(self._digests[key], len(data), data[-TAIL_BYTES:])
+        return ObjectInfo(summary, str(self._sync_times[key]))
+
+    async def delete_object(self, key):
+        await self._wait_for_reply()
+        self.objects.pop(key, None)
 
     async def write_object(self, key, data):
         await self._wait_for_reply()
-        if self._objects.get(key) != data:
-            self._objects[key] = bytes(data)
+        self.written_keys.append(key)
+        self._digests[key] = hash_object(data)
+        data = data[:-1] if self.corrupts_writes else data
+        if self.objects.get(key) != data:
+            self.objects[key] = bytes(data)
             self._sync_times[key] = self._loop.get_true_time() + self._sync_delay_ms / 1000
 
     def is_durable(self, data):
         return any(
-            data in content and self._is_synced(key) for key, content in self._objects.items()
+            data in content and self._is_synced(key) for key, content in self.objects.items()
         )
 
     def lose_power(self, random):
         """Keep, drop or truncate each unsynced object."""
-        for key in [key for key in self._objects if not self._is_synced(key)]:
-            content = self._objects.pop(key)
+        for key in [key for key in self.objects if not self._is_synced(key)]:
+            content = self.objects.pop(key)
             if random.random() < 0.4:
-                self._objects[key] = random.choice([content, content[: len(content) // 2]])
+                self.objects[key] = random.choice([content, content[: len(content) // 2]])
 
     @contextmanager
     def fail_requests(self, random):

@@ -32,7 +32,10 @@ REDUCED_LIMITS = {
     "client.uploads:MAX_PARALLEL_UPLOADS": 1,
     "client.weights_cache:MAX_VERSION_COUNT": 1,
     "concurrency:MAX_INLINE_BYTES": 0,
-    "server.aggregator.derive.deriver:MAX_REPLAY_ROUNDS": 2,
+    "server.aggregator.derive.state_transfer:MAX_MISSING_ROUNDS": 2,
+    "server.aggregator.pacing:MAX_ATTACHED_PARAMETER_COUNT": 0,
+    "server.aggregator.sizes:DELTAS_PER_WEIGHTS_RATIO": 1,
+    "server.aggregator.sizes:MIN_UPDATES_PER_SUM_RATIO": 0,
     "server.aggregator.store.header_log:MIN_REWRITE_RECORD_COUNT": 1,
     "server.aggregator.repair.final_rounds:MAX_OVERHEAD_PERCENT": 500,
     "server.aggregator.store.history_store:ROUNDS_PER_DIRECTORY": 3,
@@ -116,6 +119,7 @@ def draw_configuration(random):
             cache_bytes=random.choice([1, AggregatorSettings().cache_bytes]),
             min_free_bytes=random.choice([0, AggregatorSettings().min_free_bytes]),
             scrub_interval_ms=random.choice([1_000, 3_000]),
+            archive_durability_ms=0,
         ),
     )
 

@@ -5,6 +5,8 @@ from collections.abc import Callable
 from random import Random
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from tests.simulation.archive import SYNC_DELAY_MS, cut_archive_power, stop_archive
 from tests.simulation.corruption import corrupt_cached_value, corrupt_message
 
@@ -24,7 +26,15 @@ def _prepare_corruption(configuration, random):
 
 
 def _add_archive(configuration, random):
-    return dataclasses.replace(configuration, has_archive=True, archive_sync_delay_ms=SYNC_DELAY_MS)
+    settings = replace(
+        configuration.aggregator_settings, archive_durability_ms=SYNC_DELAY_MS * 3 // 2
+    )
+    return dataclasses.replace(
+        configuration,
+        has_archive=True,
+        archive_sync_delay_ms=SYNC_DELAY_MS,
+        aggregator_settings=settings,
+    )
 
 
 FEATURES = {

@@ -192,5 +192,5 @@ def forget_late_headers(*_):
 
 @register_bug("repair", "server.aggregator.repair.final_rounds:HistoryKeeper._complete_round")
 def skip_the_repair_of_final_rounds(complete_round, keeper, round_number, *arguments):
-    is_local = round_number in keeper._stripe.rounds.list_rounds()
+    is_local = round_number in keeper._store.rounds.list_rounds()
     return complete_round(keeper, round_number, *arguments) if is_local else asyncio.sleep(0)

@@ -5,7 +5,6 @@ import pytest
 from roundledger.harness.behaviors import CorruptOperation
 from roundledger.protocol.api.stripes import GET_UPDATES, UpdatesRead
 from roundledger.protocol.rpc import NodeRole
-from tests.aggregator.cluster import MemoryArchive
 from tests.client.scenarios import (
     AUDITOR_INDEXES,
     assert_final_lineage,
@@ -14,6 +13,7 @@ from tests.client.scenarios import (
     start_auditors,
     wait_for_completion,
 )
+from tests.simulation.archive import SimulatedArchive
 from tests.simulation.loop import wait_until
 
 HOST_COUNT = 3
@@ -53,7 +53,7 @@ def test_final_rounds_outside_the_archive_are_reexecuted(stripe_count, has_archi
     cluster = create_cluster(
         seed, recipe=build_decoder_recipe(stripe_count), last_round=6, start_host_count=HOST_COUNT
     )
-    cluster.archive = MemoryArchive() if has_archive else None
+    cluster.archive = SimulatedArchive(cluster.loop, 0) if has_archive else None
 
     async def run_scenario():
         cluster.start_nodes()
@@ -81,7 +81,7 @@ def test_non_final_rounds_are_reexecuted_in_order_and_expose_a_fake(seed=0):
         seed, recipe=build_decoder_recipe(2), last_round=5, start_host_count=HOST_COUNT + 1
     )
     # The audits of round 4 need the delta of round 3, which the fake makes irreproducible.
-    cluster.archive = MemoryArchive()
+    cluster.archive = SimulatedArchive(cluster.loop, 0)
 
     async def run_scenario():
         cluster.start_nodes()

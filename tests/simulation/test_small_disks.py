@@ -21,7 +21,7 @@ def create_simulation(coverage, behaviors=()):
         audit=AuditPolicy(screen_count=0, coverage=coverage, coverage_rounds=12),
     )
     participants = (ParticipantPlan(behaviors=behaviors), *[ParticipantPlan()] * (HOST_COUNT - 1))
-    settings = AggregatorSettings()
+    settings = AggregatorSettings(archive_durability_ms=0)
     simulation = Simulation(
         0, Configuration(policy, participants, has_archive=True, aggregator_settings=settings)
     )

@@ -105,6 +105,13 @@ GET_UPDATES = Endpoint(
     "One stripe of every update of a committed round, concatenated in order of host index.",
     _build_route("/v1/stripes/{stripe_index}/rounds/{round_number}/updates/{digest}"),
 )
+GET_STRUCK_UPDATE = Endpoint(
+    "get_struck_update",
+    ObjectRead,
+    ByteRange,
+    "One stripe of an update that was struck from a committed round, by its update digest.",
+    _build_route("/v1/stripes/{stripe_index}/rounds/{round_number}/struck/{digest}"),
+)
 GET_DATASET_CHUNK = Endpoint(
     "get_dataset_chunk",
     DatasetRead,

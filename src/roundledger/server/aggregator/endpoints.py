@@ -6,19 +6,19 @@ from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import BulkMessage, Message, Positive, Unsigned
 from roundledger.protocol.rpc import Endpoint
-from roundledger.server.aggregator.store.history_store import FinalIndex
+from roundledger.server.aggregator.store.final_index import FinalIndex
+from roundledger.server.aggregator.store.records import Siblings
 from roundledger.training.screens import StripeStatistics
 
 
 class RelayRequest(BulkMessage, frozen=True):
-    """One stripe of updates that the sender has verified."""
+    """One stripe of updates. The receiver checks each against its header."""
 
     stripe_index: Unsigned
     # A receiver that is behind this index cannot judge the headers yet.
     log_index: Unsigned
     headers: tuple[SignedHeader, ...]
-    # Of each update's record, where the sender has computed it.
-    checksums: tuple[bytes | None, ...]
+    proofs: tuple[Siblings, ...]
     # None asks only whether the receiver has stored the update already.
     payloads: tuple[memoryview | None, ...]
 
@@ -35,6 +35,7 @@ class FetchRequest(Message, frozen=True):
 
 
 class FetchReply(BulkMessage, frozen=True):
+    proofs: tuple[Siblings, ...]
     # None for each update that the receiver lacks.
     payloads: tuple[memoryview | None, ...]
 

@@ -2,6 +2,7 @@
 
 import math
 from bisect import bisect_left
+from contextlib import suppress
 from typing import NamedTuple, Protocol
 
 from roundledger.concurrency import get_monotonic_ms
@@ -19,9 +20,11 @@ from roundledger.protocol.api.reads import (
 from roundledger.protocol.contributions import Header, SignedHeader
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.entries import Commit, Seal
+from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.replies import Assignment, NotFoundError, UnavailableError
 from roundledger.protocol.rpc import NodeRole
+from roundledger.protocol.signatures import verify_signature
 from roundledger.server.caching import LruCache, SingleFlight
 from roundledger.server.follower import LedgerFollower
 from roundledger.server.node import NodeContext
@@ -44,6 +47,10 @@ class RoundContent(NamedTuple):
     commit: CommittedRound
     # In order of host index.
     headers: tuple[SignedHeader, ...]
+    base_digest: Digest
+    # None if the base is the round's parent or the initial weights.
+    base_commit: CommittedRound | None
+    struck_headers: tuple[SignedHeader, ...]
 
     def list_update_digests(self) -> list[Digest]:
         return [header.body.update_digest for header in self.headers]
@@ -55,7 +62,7 @@ class RoundContent(NamedTuple):
         return None
 
     def judge_header(self, header: Header) -> Admission:
-        if self.headers and header.slot.base_digest != self.headers[0].body.slot.base_digest:
+        if header.slot.base_digest != self.base_digest:
             return Admission.STALE_BASE
         if (accepted := self.find_header(header.slot.host_index)) is None:
             return Admission.ROUND_CLOSED
@@ -64,9 +71,9 @@ class RoundContent(NamedTuple):
         return Admission.ACCEPTED if accepted.body == header else Admission.EQUIVOCATION
 
 
-def _require_commit(summary: RoundSummary) -> CommittedRound:
-    if summary.commit is None:
-        raise UnavailableError(f"a replica has no commit for final round {summary.round_number}")
+def _require_commit(summary: RoundSummary, round_number: int) -> CommittedRound:
+    if summary.commit is None or summary.commit.round_number != round_number:
+        raise UnavailableError(f"a replica has no commit for final round {round_number}")
     return summary.commit
 
 
@@ -92,6 +99,19 @@ class LedgerView(LedgerFollower):
 
     def get_assignment(self) -> Assignment | None:
         return build_assignment(self.state, self.state.time_ms)
+
+    def has_wrong_signature(self, header: SignedHeader) -> bool:
+        """Return whether no enrolled executor signed `header`."""
+        if executor := self.state.participants.get(header.body.executor_index):
+            with suppress(VerificationError):
+                verify_signature(self.state.run_id, header, executor.public_key)
+                return False
+        return True
+
+    def forget_round(self, round_number: int) -> None:
+        """Drop the cached content of a round, in case a wrong value in it caused a failure."""
+        self._final_rounds.discard(round_number)
+        self._non_final_rounds.pop(round_number, None)
 
     def is_abandoned(self, seal: SealIdentity) -> bool:
         return any(
@@ -120,8 +140,28 @@ class LedgerView(LedgerFollower):
             return commit
         if round_number > self.state.final_round or self._final_rounds.get(round_number):
             return (await self.fetch_round(round_number)).commit
+        return _require_commit(await self.fetch_summary(round_number), round_number)
+
+    async def fetch_summary(self, round_number: int) -> RoundSummary:
         request = RoundsRead(round_number, max_count=1, min_log_index=self.state.log_index)
-        return _require_commit((await self.call_replica(LIST_ROUNDS, request)).rounds[0])
+        for summary in (await self.call_replica(LIST_ROUNDS, request)).rounds:
+            if summary.round_number == round_number:
+                return summary
+        raise UnavailableError(f"a replica did not list round {round_number}")
+
+    async def fetch_struck_headers(self, round_number: int) -> tuple[SignedHeader, ...]:
+        """Return those of a committed round. Only rounds near a rollback can have any."""
+        bound = self.state.policy.history_bound
+        if any(abs(round_number - item.first_round) <= bound for item in self.state.rollbacks):
+            return (await self.fetch_round(round_number)).struck_headers
+        return ()
+
+    async def fetch_base_weights(self, content: RoundContent) -> tuple[Digest, ...]:
+        """Return the per-stripe digests of the weights on which a round's hosts computed."""
+        base, parent_round = content.base_commit, content.commit.round_number - 1
+        if base is None and parent_round:
+            base = await self.fetch_commit(parent_round)
+        return self.state.build_checkpoint(base).stripe_weights
 
     async def fetch_round(self, round_number: int) -> RoundContent:
         """Return a committed round of the current lineage, or raise `NotFoundError`."""
@@ -136,9 +176,19 @@ class LedgerView(LedgerFollower):
 
     def _capture_round(self, round_: Round, commit: CommittedRound) -> RoundContent:
         content = self._non_final_rounds.get(round_.round_number)
-        if content is None or content.commit is not commit:
+        if (
+            content is None
+            or content.commit is not commit
+            or len(content.struck_headers) != len(round_.struck)
+        ):
             items = round_.contributions
-            content = RoundContent(commit, tuple(items[i].signed_header for i in sorted(items)))
+            content = RoundContent(
+                commit,
+                tuple(items[i].signed_header for i in sorted(items)),
+                round_.base_digest,
+                round_.base.commit,
+                tuple(item.signed_header for item in round_.struck.values()),
+            )
             self._non_final_rounds[round_.round_number] = content
         return content
 
@@ -151,12 +201,18 @@ class LedgerView(LedgerFollower):
             self._capture_round(head, head.commit)
         if outcome.final_round:
             round_number = outcome.final_round.commit.round_number
-            if content := self._non_final_rounds.pop(round_number, None):
+            content = self._non_final_rounds.pop(round_number, None)
+            if content and len(content.struck_headers) == len(outcome.final_round.struck):
                 self._final_rounds.put(round_number, content)
 
     async def _read_final_round(self, round_number: int) -> RoundContent:
         request = RoundRead(round_number, min_log_index=self.state.log_index)
         reply = await self.call_replica(GET_ROUND, request)
-        return self._final_rounds.put(
-            round_number, RoundContent(_require_commit(reply.summary), reply.headers)
+        content = RoundContent(
+            _require_commit(reply.summary, round_number),
+            reply.headers,
+            reply.summary.base_digest,
+            reply.base_commit,
+            tuple(item.header for item in reply.struck),
         )
+        return self._final_rounds.put(round_number, content)

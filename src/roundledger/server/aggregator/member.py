@@ -7,19 +7,34 @@ from dataclasses import dataclass, field
 from roundledger.protocol.api.nodes import StripeReport
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.server.aggregator.derive.deriver import Deriver
+from roundledger.server.aggregator.derive.round_sums import RoundSums
 from roundledger.server.aggregator.derive.screening import StatisticsProvider
+from roundledger.server.aggregator.derive.state_transfer import StateTransfer
 from roundledger.server.aggregator.ingest.backpressure import WriteBacklog
 from roundledger.server.aggregator.ingest.equivocation import EquivocationDetector
 from roundledger.server.aggregator.ingest.pending import PendingUpdates
+from roundledger.server.aggregator.ingest.replication import Replicator
 from roundledger.server.aggregator.ingest.uploads import UploadHandler
+from roundledger.server.aggregator.ledger_view import LedgerView
+from roundledger.server.aggregator.pacing import BulkPacer
+from roundledger.server.aggregator.peers import PeerGroup
+from roundledger.server.aggregator.repair.archive_scrubber import ArchiveScrubber
 from roundledger.server.aggregator.repair.archiver import Archiver
 from roundledger.server.aggregator.repair.final_rounds import HistoryKeeper
-from roundledger.server.aggregator.repair.open_rounds import Repairer
-from roundledger.server.aggregator.repair.reexecution import Reexecutor
+from roundledger.server.aggregator.repair.ledger_guard import LedgerGuard
+from roundledger.server.aggregator.repair.lost_rounds import LostRoundRepairer
+from roundledger.server.aggregator.repair.open_rounds import OpenRoundRepairer
+from roundledger.server.aggregator.repair.pruner import Pruner
 from roundledger.server.aggregator.repair.scrubber import Scrubber
+from roundledger.server.aggregator.repair.updates import UpdateRestorer
 from roundledger.server.aggregator.serve.downloads import DownloadHandler
+from roundledger.server.aggregator.serve.group import GroupHandler
 from roundledger.server.aggregator.serve.weights import RebuildPermits, WeightsBuilder
+from roundledger.server.aggregator.store.archive import ArchiveClient
+from roundledger.server.aggregator.store.space import DiskSpace
 from roundledger.server.aggregator.store.states import StateStore
+from roundledger.server.aggregator.store.stripe_store import StripeStore
+from roundledger.server.aggregator.store.weights_store import WeightsStore
 from roundledger.server.aggregator.stripe import Stripe
 from roundledger.server.aggregator.tasks import ChangeSignal
 from roundledger.server.node import NodeContext
@@ -28,6 +43,8 @@ from roundledger.training.codecs.base import Int32Array
 # These limits apply to the whole process, and leave worker threads free for the open round.
 MAX_CONCURRENT_READS = 3
 MAX_CONCURRENT_MEASUREMENTS = 2
+# Work that is off a round's critical path does not run at each of its thousands of changes.
+BACKGROUND_PAUSE_MS = 20
 
 
 @dataclass(frozen=True)
@@ -35,12 +52,20 @@ class SharedComponents:
     """What the stripes of one process share."""
 
     context: NodeContext
+    ledger: LedgerView
     detector: EquivocationDetector
-    # Notified when there may be something new to report to the leader.
-    reportable: ChangeSignal
     backlog: WriteBacklog
+    pacer: BulkPacer
+    space: DiskSpace
+    archive: ArchiveClient | None
     load_initial_weights: Callable[[int], Int32Array]
+    # Notified when there may be something new to report to the leader.
+    reportable: ChangeSignal = field(default_factory=ChangeSignal)
     read_permits: asyncio.Semaphore = field(
+        default_factory=lambda: asyncio.Semaphore(MAX_CONCURRENT_READS)
+    )
+    # Anyone can read old updates, and a slow archive prolongs that, so deltas have their own.
+    delta_permits: asyncio.Semaphore = field(
         default_factory=lambda: asyncio.Semaphore(MAX_CONCURRENT_READS)
     )
     rebuild_permits: RebuildPermits = field(default_factory=RebuildPermits)
@@ -51,72 +76,110 @@ class SharedComponents:
 
 class GroupMember:
     def __init__(self, stripe: Stripe, shared: SharedComponents) -> None:
+        context, ledger, pacer = shared.context, shared.ledger, shared.pacer
         self.stripe = stripe
         self._shared = shared
-        self.states = states = StateStore(stripe, shared.load_initial_weights)
-        self.deriver = deriver = Deriver(stripe, states)
-        self.pending = PendingUpdates(stripe, shared.detector, shared.reportable, shared.backlog)
-        self.uploads = UploadHandler(stripe, self.pending, shared.detector)
-        self._keeper, self._reexecutor = HistoryKeeper(stripe), Reexecutor(shared.context, stripe)
-        self.repairer = Repairer(stripe, deriver, self._keeper, self._reexecutor)
-        weights = WeightsBuilder(stripe, states, deriver, shared.rebuild_permits)
-        self.downloads = DownloadHandler(stripe, deriver, weights, shared.read_permits)
-        self.statistics = StatisticsProvider(stripe, deriver, shared.measurement_permits)
+        self.peers = peers = PeerGroup(context, stripe.index, stripe.settings.peer_timeout_ms)
+
+        self.store = store = StripeStore(stripe, ledger, context.disk, shared.space, shared.archive)
+        self.states = states = StateStore(store, pacer, shared.load_initial_weights)
+        self._weights_store = WeightsStore(store)
+
+        self.pending = pending = PendingUpdates(ledger, shared.detector)
+        self.replicator = Replicator(store, peers, pending, shared.reportable, shared.backlog)
+        self.uploads = UploadHandler(store, pending, self.replicator, shared.detector)
+
+        self._sums = sums = RoundSums(store, states, peers, pacer)
+        transfer = StateTransfer(store, states, peers, pacer)
+        self.deriver = deriver = Deriver(store, states, sums, transfer, context.problems)
+        self.statistics = StatisticsProvider(store, deriver, sums, shared.measurement_permits)
+
+        self.guard = guard = LedgerGuard(store, context.problems)
+        self._keeper = HistoryKeeper(store, peers, pacer, guard, deriver.get_derived_round)
+        self._restorer = UpdateRestorer(context, store, peers)
+        self._repairer = OpenRoundRepairer(store, peers, pacer, deriver, self._restorer)
+
+        self._weights = weights = WeightsBuilder(
+            store, states, self._weights_store, deriver, shared.rebuild_permits
+        )
+        self.downloads = DownloadHandler(
+            store, peers, deriver, weights, shared.read_permits, shared.delta_permits
+        )
+        self.group = GroupHandler(store, weights)
 
     async def recover(self) -> None:
+        """Index the disk. Raise `LedgerContradictionError` if it belongs to another history."""
         await self.states.recover()
-        self.pending.restore(await self.stripe.rounds.recover())
+        await self._weights_store.recover()
+        headers = await self.store.rounds.recover()
+        recent_rounds = self.states.get_snapshot_round(), *self.store.rounds.list_rounds()[:1]
+        await self.guard.check_history(max(recent_rounds))
+        await self._keeper.recover()
+        for header in headers:
+            self.pending.register(header, log_index=0)
 
     async def run(self) -> None:
-        stripe, keeper = self.stripe, self._keeper
+        store, states, context = self.store, self.states, self._shared.context
+        scrubber = Scrubber(store, states, self._weights_store, context.random)
+        lost_rounds = LostRoundRepairer(
+            store, self._keeper, self.deriver, self._restorer, context.problems
+        )
         reconcilers = [
-            self.pending.reconcile,
-            self.deriver.reconcile,
-            self._notify_reporter,
-            self.states.reconcile_snapshots,
-            self.repairer.reconcile,
-            keeper.reconcile,
+            states.reconcile_snapshots,
+            self._sums.reconcile_files,
+            self._weights.reconcile_files,
+            self._repairer.reconcile,
+            self._keeper.reconcile,
+            lost_rounds.reconcile,
         ]
-        if archive := stripe.history.archive:
-            archiver = Archiver(stripe, self.states, keeper, archive)
-            reconcilers += archiver.reconcile, archiver.reconcile_deltas
+        if retention_rounds := self.stripe.settings.retention_rounds:
+            reconcilers.append(Pruner(store, states, retention_rounds).reconcile)
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(stripe.rounds.run())
-            tasks.create_task(self.pending.relay.run())
-            tasks.create_task(self.pending.run_adoption())
-            tasks.create_task(Scrubber(stripe, self.states, self._shared.context.random).run())
+            if archive := store.archive:
+                pacer = self._shared.pacer
+                archiver = Archiver(store, archive, states, self.peers, pacer, self.guard)
+                reconcilers += archiver.reconcile, archiver.reconcile_open_rounds
+                tasks.create_task(ArchiveScrubber(store, archive, context.random).run())
+            tasks.create_task(store.rounds.run())
+            tasks.create_task(self.replicator.relay.run())
+            tasks.create_task(self.replicator.run_adoption())
+            tasks.create_task(scrubber.scrub_files())
+            tasks.create_task(scrubber.scrub_caches())
+            retry_ms = self.stripe.settings.retry_interval_ms
+            for reconcile in self.pending.reconcile, self.deriver.reconcile, self._notify_reporter:
+                tasks.create_task(store.changes.run_reconciler(reconcile, retry_ms))
             for reconcile in reconcilers:
                 tasks.create_task(
-                    stripe.changes.run_reconciler(reconcile, stripe.settings.retry_interval_ms)
+                    store.changes.run_reconciler(reconcile, retry_ms, pause_ms=BACKGROUND_PAUSE_MS)
                 )
 
     def is_ready(self) -> bool:
         """The slowest member of a healthy group is often one round behind."""
-        return self.deriver.get_derived_round() >= max(0, self.stripe.ledger.state.head_round - 1)
+        return self.deriver.get_derived_round() >= max(0, self.store.ledger.state.head_round - 1)
 
     def build_report(self, durable_headers: tuple[SignedHeader, ...]) -> StripeReport:
-        stripe = self.stripe
+        if self.guard.is_contradicted:
+            return StripeReport(self.stripe.index, (), (), ())
         held_seal_indexes = tuple(
-            commit.seal_index
-            for round_ in stripe.ledger.state.rounds.values()
-            if (commit := round_.commit)
-            and stripe.rounds.holds(commit.round_number, commit.results[stripe.index].delta)
-            and stripe.holds_updates(round_)
+            round_.seal_index
+            for round_ in self.store.ledger.state.rounds.values()
+            if round_.seal_index is not None and self._repairer.holds_round(round_)
         )
-        seal_result = self.deriver.get_seal_result()
-        return StripeReport(
-            stripe.index, durable_headers, (seal_result,) if seal_result else (), held_seal_indexes
-        )
+        seal_results = tuple(self.deriver.list_seal_results())
+        return StripeReport(self.stripe.index, durable_headers, seal_results, held_seal_indexes)
 
     def collect_metrics(self) -> dict[str, int]:
         return {
             "pending_updates": len(self.pending.updates),
-            "relay_queue_updates": self.pending.relay.count_queued(),
-            "incomplete_final_rounds": len(self.stripe.incomplete_rounds),
-            "damaged_files_total": self.stripe.damage_count,
+            "relay_queue_updates": self.replicator.relay.count_queued(),
+            "incomplete_final_rounds": len(self.store.incomplete_rounds),
+            "unarchived_final_rounds": len(self.store.unarchived_rounds),
+            "damaged_files_total": self.store.damage_count,
+            "wrong_values_total": self.store.wrong_value_count,
             "result_mismatches_total": self.deriver.mismatch_count,
-            "fetched_updates_total": self.repairer.fetched_count,
-            "reexecuted_updates_total": self._reexecutor.reexecuted_count,
+            "fetched_updates_total": self._restorer.fetched_count,
+            "reexecuted_updates_total": self._restorer.reexecuted_count,
+            "rebuild_deltas_total": self._weights.applied_delta_count,
         }
 
     async def _notify_reporter(self) -> None:

@@ -20,13 +20,18 @@ from roundledger.server.aggregator.ingest.equivocation import EquivocationDetect
 from roundledger.server.aggregator.ingest.header_spool import HeaderSpool
 from roundledger.server.aggregator.ledger_view import LedgerView
 from roundledger.server.aggregator.member import GroupMember, SharedComponents
+from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.reporter import Reporter
 from roundledger.server.aggregator.serve.downloads import select_range
 from roundledger.server.aggregator.settings import AggregatorSettings
-from roundledger.server.aggregator.store.archive import Archive
+from roundledger.server.aggregator.store.archive import Archive, ArchiveClient
 from roundledger.server.aggregator.store.data_format import check_format
+from roundledger.server.aggregator.store.space import DiskSpace
 from roundledger.server.aggregator.stripe import Stripe
-from roundledger.server.aggregator.tasks import LOGGED_FAILURE_COUNT, ChangeSignal
+from roundledger.server.aggregator.tasks import (
+    LOGGED_FAILURE_COUNT,
+    RECOVERABLE_ERRORS,
+)
 from roundledger.server.node import NodeContext
 from roundledger.storage.disk import StorageError
 from roundledger.training.codecs.base import Int32Array
@@ -62,20 +67,23 @@ class Aggregator:
             for index, group in enumerate(manifest.stripe_groups)
             if context.node_index in group
         ]
+        held_stripes = [
+            Stripe(manifest, settings, index, len(stripe_indexes)) for index in stripe_indexes
+        ]
         self._shared = shared = SharedComponents(
             context,
+            ledger,
             EquivocationDetector(context, settings, ledger),
-            ChangeSignal(),
-            WriteBacklog(len(stripe_indexes)),
+            WriteBacklog(len(held_stripes)),
+            BulkPacer(ledger, held_stripes),
+            DiskSpace(context, ledger, held_stripes, settings.min_free_bytes),
+            ArchiveClient(context, archive) if archive else None,
             load_initial_weights or partial(create_initial_stripe, load_program(manifest.recipe)),
         )
         self._spool = HeaderSpool(context.disk, ledger, shared.detector)
         # By stripe index.
-        self.members = {
-            index: GroupMember(Stripe(context, settings, ledger, archive, index), shared)
-            for index in stripe_indexes
-        }
-        self._reporter = Reporter(shared, settings, ledger, list(self.members.values()))
+        self.members = {stripe.index: GroupMember(stripe, shared) for stripe in held_stripes}
+        self._reporter = Reporter(shared, settings, list(self.members.values()))
         self.service = Service(lambda: ledger.state.position)
         self._bind_endpoints()
 
@@ -95,13 +103,15 @@ class Aggregator:
             for member in self.members.values():
                 tasks.create_task(member.run())
             if first := self.members.get(0):
-                screener = Screener(self._context, first.stripe, self._get_statistics)
+                screener = Screener(
+                    self._context, first.store, self._shared.pacer, self._get_statistics
+                )
                 retry_ms = self._settings.retry_interval_ms
-                tasks.create_task(first.stripe.changes.run_reconciler(screener.reconcile, retry_ms))
+                tasks.create_task(first.store.changes.run_reconciler(screener.reconcile, retry_ms))
             while True:
                 await self.ledger.wait_for_change()
                 for member in self.members.values():
-                    member.stripe.changes.notify()
+                    member.store.changes.notify()
 
     def is_ready(self) -> bool:
         is_following = self._is_started and self.ledger.is_current
@@ -110,11 +120,14 @@ class Aggregator:
     def collect_metrics(self) -> dict[str, float]:
         totals = Counter(
             log_index=self.ledger.state.log_index,
-            disk_free_bytes=self._reporter.free_bytes,
+            disk_free_bytes=self._shared.space.free_bytes,
+            disk_required_bytes=self._shared.space.count_required_bytes(),
             witnessed_headers=self._shared.detector.count_headers(),
         )
         for member in self.members.values():
             totals.update(member.collect_metrics())
+        if archive := self._shared.archive:
+            totals.update({f"archive_{name}_total": n for name, n in archive.counters.items()})
         return {f"roundledger_aggregator_{name}": value for name, value in totals.items()}
 
     async def _recover(self) -> None:
@@ -127,8 +140,9 @@ class Aggregator:
                 await self.ledger.synchronize()
                 await run_concurrently(member.recover() for member in self.members.values())
                 await self._shared.detector.recover()
+                await self._shared.space.measure_disk()
                 return
-            except (StorageError, UnavailableError) as error:
+            except RECOVERABLE_ERRORS as error:
                 failure_count += 1
                 if failure_count == LOGGED_FAILURE_COUNT:
                     logger.warning("the aggregator cannot start yet: %s", error)
@@ -140,11 +154,15 @@ class Aggregator:
         bind(stripes.GET_WEIGHTS, lambda r: member(r.stripe_index).downloads.get_weights(r))
         bind(stripes.GET_DELTA, lambda r: member(r.stripe_index).downloads.get_delta(r))
         bind(stripes.GET_UPDATES, lambda r: member(r.stripe_index).downloads.get_updates(r))
+        bind(
+            stripes.GET_STRUCK_UPDATE,
+            lambda r: member(r.stripe_index).downloads.get_struck_update(r),
+        )
         bind(stripes.GET_DATASET_CHUNK, self._get_dataset_chunk)
-        bind(endpoints.RELAY_UPDATES, lambda r: member(r.stripe_index).pending.store_updates(r))
-        bind(endpoints.FETCH_UPDATES, lambda r: member(r.stripe_index).repairer.handle_fetch(r))
-        bind(endpoints.FETCH_OBJECT, lambda r: member(r.stripe_index).downloads.get_held_object(r))
-        bind(endpoints.FETCH_INDEX, lambda r: member(r.stripe_index).downloads.get_index(r))
+        bind(endpoints.RELAY_UPDATES, lambda r: member(r.stripe_index).replicator.handle_relay(r))
+        bind(endpoints.FETCH_UPDATES, lambda r: member(r.stripe_index).group.get_updates(r))
+        bind(endpoints.FETCH_OBJECT, lambda r: member(r.stripe_index).group.get_object(r))
+        bind(endpoints.FETCH_INDEX, lambda r: member(r.stripe_index).group.get_index(r))
         bind(endpoints.FORWARD_HEADERS, self._shared.detector.handle_forwarded)
         bind(endpoints.GET_STATISTICS, self._get_statistics)
 

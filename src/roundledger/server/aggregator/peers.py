@@ -1,22 +1,26 @@
 """Calls to the other members of a stripe's group."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from typing import TypeVar
 
 from roundledger.protocol.api.stripes import ObjectRead
+from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest, hash_object
-from roundledger.protocol.encoding import MEBIBYTE
 from roundledger.protocol.manifest import compute_majority
 from roundledger.protocol.replies import NotFoundError, RequestError, UnavailableError
 from roundledger.protocol.rpc import Endpoint, NodeRole, ReplyT, RequestT
-from roundledger.server.aggregator.endpoints import FETCH_OBJECT
+from roundledger.server.aggregator.endpoints import FETCH_OBJECT, FETCH_UPDATES, FetchRequest
+from roundledger.server.aggregator.store.records import StoredObject
+from roundledger.server.aggregator.store.verified import select_verified_updates
+from roundledger.server.aggregator.stripe import MAX_TRANSFER_BYTES, Stripe
 from roundledger.server.node import NodeContext
 
 ValueT = TypeVar("ValueT")
 
-MAX_TRANSFER_BYTES = 8 * MEBIBYTE
+# A download that has made progress survives this many failed requests.
+MAX_RANGE_RETRIES = 3
 # A member that failed to answer is asked last for this long.
 SUSPICION_MS = 30_000
 
@@ -36,6 +40,16 @@ class PeerGroup:
         """Return the members in an order that all nodes agree on, to spread a duty over them."""
         offset %= len(self.member_names)
         return self.member_names[offset:] + self.member_names[:offset]
+
+    def rotate_peers(self, offset: int) -> list[str]:
+        offset %= max(1, len(self.peer_names))
+        return self.peer_names[offset:] + self.peer_names[:offset]
+
+    def get_rank(self, offset: int) -> int:
+        return self.rotate_members(offset).index(self.own_name)
+
+    def is_suspected(self, name: str) -> bool:
+        return self._suspected_until.get(name, 0) > asyncio.get_running_loop().time()
 
     def sort_by_health(self, names: list[str]) -> list[str]:
         now = asyncio.get_running_loop().time()
@@ -75,15 +89,29 @@ class PeerGroup:
                     error_type = UnavailableError
         raise error_type(f"no member of stripe {self._stripe_index} has the data: {failures}")
 
+    async def fetch_updates(
+        self, name: str, stripe: Stripe, headers: Sequence[SignedHeader]
+    ) -> list[StoredObject]:
+        """Return the updates of one round's `headers` that a member has, verified against them."""
+        digests = tuple(header.body.update_digest for header in headers)
+        request = FetchRequest(stripe.index, headers[0].body.slot.round_number, digests)
+        reply = await self.call(name, FETCH_UPDATES, request)
+        rows = zip(headers, reply.proofs, reply.payloads, strict=False)
+        updates = [(header, proof, payload) for header, proof, payload in rows if payload]
+        verified = await select_verified_updates(stripe, updates)
+        if len(verified) < len(updates):
+            raise UnavailableError(f"{name} sent an update that does not match its header")
+        return verified
+
     async def fetch_object(self, round_number: int, digest: Digest) -> bytes:
         """Return a delta, weights or optimizer state from any peer, verified against `digest`."""
         return await self.try_members(
-            self.peer_names, partial(self._download_object, round_number, digest)
+            self.peer_names, partial(self.download_object, round_number, digest)
         )
 
-    async def _download_object(self, round_number: int, digest: Digest, name: str) -> bytes:
+    async def download_object(self, round_number: int, digest: Digest, name: str) -> bytes:
         parts: list[memoryview] = []
-        offset, total_bytes = 0, 1
+        offset, total_bytes, failure_count = 0, 1, 0
         while offset < total_bytes:
             request = ObjectRead(
                 self._stripe_index,
@@ -92,7 +120,13 @@ class PeerGroup:
                 offset=offset,
                 max_bytes=MAX_TRANSFER_BYTES,
             )
-            reply = await self.call(name, FETCH_OBJECT, request)
+            try:
+                reply = await self.call(name, FETCH_OBJECT, request)
+            except UnavailableError:
+                failure_count += 1
+                if not parts or failure_count > MAX_RANGE_RETRIES:
+                    raise
+                continue
             parts.append(reply.data)
             offset, total_bytes = offset + MAX_TRANSFER_BYTES, reply.total_bytes
         data = await asyncio.to_thread(b"".join, parts)

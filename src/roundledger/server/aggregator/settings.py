@@ -28,7 +28,7 @@ class AggregatorSettings(Struct, frozen=True, forbid_unknown_fields=True):
     retry_interval_ms: Positive = 200
     # The memory for weights and deltas that are kept ready to serve, besides those of the head.
     cache_bytes: Positive = 1024 * MEBIBYTE
-    # With less free space than this plus two rounds, the aggregator reports a full disk.
+    # The free space to keep beyond what the aggregators of a file system reserve.
     min_free_bytes: Unsigned = 64 * MEBIBYTE
     # The rate at which stored files are read again to find damage.
     scrub_bytes_per_second: Positive = 16 * MEBIBYTE
@@ -36,3 +36,12 @@ class AggregatorSettings(Struct, frozen=True, forbid_unknown_fields=True):
     scrub_interval_ms: Positive = 60_000
     # Without an archive, every accepted update stays on this disk.
     archive: ArchiveSettings | None = None
+    # Local copies stay until the archive has kept theirs for this long. A store can acknowledge and
+    # serve unsynced bytes, which Linux writes back within 35 s.
+    archive_durability_ms: Unsigned = 60_000
+    # The rate at which archived objects are checked for loss.
+    archive_scrub_requests_per_second: Positive = 4
+    # Fully re-executed rounds lose their updates once this many later rounds are final. That stops
+    # nearly all growth of storage, but their replay then takes a re-execution, so it is off by
+    # default. Set it if storage costs more than that. See journal/aggregator-retention.md.
+    retention_rounds: Positive | None = None

@@ -40,11 +40,16 @@ class ChangeSignal(ChangeNotifier):
         self._version += 1
         super().notify()
 
+    async def wait_for_next_change(self, timeout_ms: int) -> None:
+        version = self._version
+        await self.wait_until(lambda: self._version != version, timeout_ms)
+
     async def run_reconciler(
         self,
         reconcile: Callable[[], Awaitable[None]],
         retry_interval_ms: int,
         max_idle_ms: int | None = None,
+        pause_ms: int = 0,
     ) -> NoReturn:
         """Call `reconcile` now, after every change, and `retry_interval_ms` after a failure."""
         failure_count = 0
@@ -63,4 +68,6 @@ class ChangeSignal(ChangeNotifier):
                 await asyncio.sleep(retry_interval_ms / 1000)
             else:
                 failure_count = 0
+                if pause_ms:
+                    await asyncio.sleep(pause_ms / 1000)
                 await self.wait_until(has_changed, max_idle_ms)

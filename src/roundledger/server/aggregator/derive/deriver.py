@@ -1,224 +1,270 @@
-"""Keeps one stripe's checkpoint at the ledger's head, and computes the sealed round's result.
+"""Keeps one stripe's checkpoint at the ledger's head, and computes the sealed rounds' results.
 
 A commit, a restart and a rollback all leave the newest state in memory behind the head or
 absent, and `reconcile` closes that gap in the same way each time.
 """
 
 import asyncio
-import logging
 from contextlib import suppress
 
 from roundledger.ledger.state import Round
 from roundledger.protocol.api.nodes import SealResult
 from roundledger.protocol.errors import VerificationError
-from roundledger.protocol.replies import RequestError
-from roundledger.server.aggregator.derive.running_sum import RunningSum
-from roundledger.server.aggregator.store.history_store import StripeCommit
-from roundledger.server.aggregator.store.round_store import StoredObject
-from roundledger.server.aggregator.store.states import (
-    SNAPSHOT_INTERVAL_ROUNDS,
-    HeldState,
-    StateStore,
-)
-from roundledger.server.aggregator.stripe import Stripe
+from roundledger.protocol.replies import NotFoundError, RequestError, UnavailableError
+from roundledger.server.aggregator.derive.round_sums import RoundSums
+from roundledger.server.aggregator.derive.state_transfer import StateTransfer
+from roundledger.server.aggregator.store.states import HeldState, StateStore
+from roundledger.server.aggregator.store.stripe_store import StripeStore
+from roundledger.server.aggregator.stripe import StripeCommit
+from roundledger.server.problems import ProblemRegistry
 from roundledger.storage.disk import DamagedRecordError
-from roundledger.training.aggregation import StateMemory, StripeState, StripeSum, advance_stripe
+from roundledger.training.aggregation import StateMemory, StripeSum, advance_stripe
 
-logger = logging.getLogger(__name__)
-
-# A member that is further behind than this copies the head's state from a peer.
-MAX_REPLAY_ROUNDS = 2 * SNAPSHOT_INTERVAL_ROUNDS
-# The same limit for a member that has to wait for the repair of updates before it can replay.
-MAX_REPAIR_WAIT_ROUNDS = 1
 # How long a read waits for this member to compute a round that a majority has committed.
 DERIVATION_WAIT_MS = 500
 
 
 class Deriver:
-    def __init__(self, stripe: Stripe, states: StateStore) -> None:
-        self._stripe = stripe
+    def __init__(
+        self,
+        store: StripeStore,
+        states: StateStore,
+        sums: RoundSums,
+        transfer: StateTransfer,
+        problems: ProblemRegistry,
+    ) -> None:
+        self._store = store
+        self._stripe = store.stripe
+        self._ledger = store.ledger
         self._states = states
-        self._running_sum: RunningSum | None = None
+        self._sums = sums
+        self._transfer = transfer
+        self._problems = problems
         # Allocated while a round is open, which takes page faults off the path to its commit.
         self._next_memory: StateMemory | None = None
-        # The result of the sealed round, until its commit confirms it.
-        self.candidate: HeldState | None = None
-        # The latest sealed set's sum, which the screens reuse.
-        self.latest_sum: tuple[StripeCommit, StripeSum] | None = None
+        # The results of consecutive sealed rounds, until their commits confirm them.
+        self._unconfirmed: list[StripeCommit] = []
+        # The states of the last of those, as far as the cache has room.
+        self.candidates: list[HeldState] = []
+        self._needs_recomputation = False
         self.mismatch_count = 0
 
     def get_derived_round(self) -> int:
-        """Return the round of the newest committed state in memory, or -1."""
+        """Return the latest committed round that this member has reproduced, or -1."""
+        if self._unconfirmed and not self._ledger.is_abandoned(self._unconfirmed[-1]):
+            return self._unconfirmed[0].round_number - 1
         newest = self._states.get_newest()
         return newest.round_number if newest else -1
 
     async def wait_for_commit(self, commit: StripeCommit) -> None:
         """Wait briefly for the state of `commit`, if this member has yet to compute it."""
-        ledger = self._stripe.ledger
-        await self._stripe.changes.wait_until(
+        ledger = self._ledger
+        await self._store.changes.wait_until(
             lambda: self.get_derived_round() >= commit.round_number or ledger.is_abandoned(commit),
             DERIVATION_WAIT_MS,
         )
 
-    def get_seal_result(self) -> SealResult | None:
-        """Return the sealed round's result, if it can be rebuilt from this disk."""
-        stripe, round_ = self._stripe, self._stripe.ledger.state.current_round
-        if not (round_ and self.candidate):
-            return None
-        commit = self.candidate.commit
-        is_durable = (
-            commit.seal_index == round_.seal_index
-            and stripe.holds_updates(round_)
-            and stripe.rounds.holds(commit.round_number, commit.result.delta)
-            and self._states.can_rebuild(commit.round_number - 1)
-        )
-        return SealResult(commit.seal_index, commit.result) if is_durable else None
+    def list_seal_results(self) -> list[SealResult]:
+        """Return the results of the sealed rounds, as far as this disk can rebuild them."""
+        store, results = self._store, []
+        for commit in self._unconfirmed:
+            round_ = self._ledger.state.rounds.get(commit.round_number)
+            if not (
+                round_
+                and commit.seal_index == round_.seal_index
+                and store.holds_updates(round_)
+                and store.rounds.holds(commit.round_number, commit.result.delta)
+                and self._states.can_rebuild(self._unconfirmed[0].round_number - 1)
+            ):
+                break
+            results.append(SealResult(commit.seal_index, commit.result))
+        return results
+
+    def request_recomputation(self) -> None:
+        """The members' results differ and none has a majority, so this one may be wrong."""
+        self._needs_recomputation = True
+        self._store.changes.notify()
 
     async def reconcile(self) -> None:
-        """Take one step. A step that makes progress notifies the stripe, which causes the next."""
-        state, newest = self._stripe.ledger.state, self._states.get_newest()
-        if self.candidate and self._stripe.ledger.is_abandoned(self.candidate.commit):
-            self.candidate = None
-        if newest is None:
-            self._states.add_newest(await self._states.load_nearest(state.head_round))
-        elif newest.round_number < state.head_round:
+        """Take one step. A step that makes progress notifies the store, which causes the next."""
+        await self._confirm_results()
+        state = self._ledger.state
+        newest = self.candidates[-1] if self.candidates else self._states.get_newest()
+        self._sums.release_running_sums(min(self.get_derived_round(), state.head_round))
+        if newest is None or newest.round_number < state.head_round:
             await self._catch_up(newest)
-        elif round_ := state.current_round:
-            if round_.seal_index is None:
-                if round_.contributions and not self._next_memory:
-                    sizes = self._stripe.recipe, self._stripe.parameter_count
-                    self._next_memory = await asyncio.to_thread(StateMemory, *sizes)
-                await self._get_running_sum(round_).add_arrivals()
-            else:
-                await self._prepare_candidate(newest, round_, round_.seal_index)
+            return
+        self._transfer.record_progress()
+        round_ = state.rounds.get(newest.round_number + 1)
+        if round_ and round_.seal_index is not None:
+            await self._prepare_candidate(newest, round_, round_.seal_index)
+            return
+        for round_ in state.open_rounds:
+            if round_.contributions and not self._next_memory:
+                sizes = self._stripe.recipe, self._stripe.parameter_count
+                self._next_memory = await asyncio.to_thread(StateMemory, *sizes)
+            # A round that a rollback left nearly complete takes no memory until its turn.
+            if not round_.has_roster or round_ is state.current_round:
+                await self._sums.add_arrivals(round_)
 
     async def rederive_delta(self, round_number: int) -> None:
         """Recompute and store the delta of a committed round, when no member has it."""
         held = await self._states.load_nearest(round_number - 1)
-        while held.round_number < round_number:
-            commit = await self._stripe.load_commit(held.round_number + 1)
-            held = await self._advance(
-                held, commit.seal_index, await self._stripe.sum_round(commit)
-            )
+        for number in range(held.round_number + 1, round_number + 1):
+            commit = await self._store.load_commit(number)
+            held = await self._advance(held, commit.seal_index, await self._sums.load_sum(commit))
             if held.commit != commit:
-                raise VerificationError(f"round {commit.round_number} differs from its commit")
+                await self._discard_inputs(held.commit, commit)
+                raise VerificationError(f"round {number} differs from its commit")
         await self._store_delta(held.commit)
 
-    def _get_running_sum(self, round_: Round) -> RunningSum:
-        running, key = self._running_sum, (round_.round_number, round_.base_digest)
-        if running is None or (running.round_number, running.base_digest) != key:
-            running = self._running_sum = RunningSum(self._stripe, *key)
-        return running
+    async def _confirm_results(self) -> None:
+        """Make each candidate that the ledger has committed the newest state."""
+        store = self._store
+        if self._needs_recomputation:
+            self._needs_recomputation = False
+            await self._discard_candidates(is_suspect=True)
+        while self._unconfirmed:
+            own = self._unconfirmed[0]
+            is_committed = own.round_number <= self._ledger.state.head_round
+            commit = await store.load_commit(own.round_number) if is_committed else None
+            if self._ledger.is_abandoned(self._unconfirmed[-1]):
+                await self._discard_candidates(is_suspect=False)
+            elif commit is None:
+                if not await self._make_reportable():
+                    await self._discard_candidates(is_suspect=False)
+                elif own.round_number > self._ledger.state.head_round:
+                    return
+            elif commit != own:
+                self._record_mismatch(commit)
+                await self._discard_candidates(is_suspect=True)
+            else:
+                del self._unconfirmed[0]
+                if len(self.candidates) > len(self._unconfirmed):
+                    self._add_newest(self.candidates.pop(0))
+                store.changes.notify()
+                await self._store_committed_delta(commit)
 
-    async def _finish_sum(self, round_: Round) -> StripeSum | None:
-        """Return the sum of a sealed, non-final round, or None while updates are missing."""
-        if round_.contributions and not self._stripe.holds_updates(round_):
-            await self._get_running_sum(round_).add_arrivals()
-            return None
-        digests = [item.header.update_digest for item in round_.contributions.values()]
-        stripe_sum = await self._get_running_sum(round_).correct(digests)
-        self._running_sum = None
-        return stripe_sum
+    async def _make_reportable(self) -> bool:
+        """Store the candidates' deltas. Return False if they must be derived again for a report."""
+        for commit in self._unconfirmed:
+            if not await self._store_delta(commit):
+                return False
+        # The snapshot that closes a gap on this disk can be taken only of the newest state.
+        parent_round, newest = self._unconfirmed[0].round_number - 1, self._states.get_newest()
+        has_parent = newest is not None and newest.round_number == parent_round
+        is_current = not self._ledger.is_abandoned(self._unconfirmed[-1])
+        return is_current and (has_parent or self._states.can_rebuild(parent_round))
 
-    async def _prepare_candidate(self, base: HeldState, round_: Round, seal_index: int) -> None:
-        candidate = self.candidate
-        if (
-            candidate is None
-            or candidate.commit.seal_index != seal_index
-            or not await self._store_delta(candidate.commit)
-        ) and (stripe_sum := await self._finish_sum(round_)):
-            self.candidate = await self._advance(base, seal_index, stripe_sum)
-            self._stripe.changes.notify()
+    async def _discard_candidates(self, *, is_suspect: bool) -> None:
+        commits, self._unconfirmed, self.candidates = self._unconfirmed, [], []
+        if is_suspect:
+            for commit in commits:
+                await self._sums.discard_sum(commit.round_number)
+            await self._states.verify_cached_states()
 
-    async def _advance(self, base: HeldState, seal_index: int, stripe_sum: StripeSum) -> HeldState:
-        stripe, memory, self._next_memory = self._stripe, self._next_memory, None
+    async def _prepare_candidate(self, parent: HeldState, round_: Round, seal_index: int) -> None:
+        if stripe_sum := await self._sums.finish_sum(round_):
+            held = await self._advance(parent, seal_index, stripe_sum)
+            max_count = self._stripe.count_cacheable(self._stripe.state_bytes)
+            self.candidates = [*self.candidates, held][-max_count:]
+            self._unconfirmed.append(held.commit)
+            self._store.changes.notify()
+
+    async def _advance(
+        self, parent: HeldState, seal_index: int, stripe_sum: StripeSum
+    ) -> HeldState:
+        memory, self._next_memory = self._next_memory, None
         state, delta, result = await asyncio.to_thread(
-            advance_stripe, stripe.recipe, base.state, stripe_sum, memory
+            advance_stripe, self._stripe.recipe, parent.state, stripe_sum, memory
         )
-        commit = StripeCommit(base.round_number + 1, seal_index, stripe_sum.update_count, result)
-        stripe.deltas.put(result.delta, delta)
-        self.latest_sum = commit, stripe_sum
+        commit = StripeCommit(parent.round_number + 1, seal_index, stripe_sum.update_count, result)
+        self._store.deltas.put(result.delta, delta)
+        self._sums.latest = commit, stripe_sum
         return HeldState(commit, state)
 
     async def _store_delta(self, commit: StripeCommit) -> bool:
         """Make a delta durable. Return False if it is neither on the disk nor in the cache."""
-        stripe, digest = self._stripe, commit.result.delta
-        if not stripe.rounds.holds(commit.round_number, digest):
-            if (delta := stripe.deltas.get(digest)) is None:
+        store, digest = self._store, commit.result.delta
+        if not store.rounds.holds(commit.round_number, digest):
+            if (delta := store.deltas.get(digest)) is None:
                 return False
-            await stripe.rounds.store([StoredObject(commit.round_number, digest, delta)])
+            await store.store_delta(commit.round_number, digest, delta)
         return True
 
-    async def _catch_up(self, newest: HeldState) -> None:
-        state = self._stripe.ledger.state
-        lag_rounds = state.head_round - newest.round_number
-        # Each round that is replayed from the archive can transfer more bytes than the state has.
-        may_read_archive = self._stripe.history.archive and newest.round_number < state.final_round
-        if lag_rounds > (MAX_REPAIR_WAIT_ROUNDS if may_read_archive else MAX_REPLAY_ROUNDS):
+    async def _store_committed_delta(self, commit: StripeCommit) -> None:
+        # A final round that was re-executed has no other source of its delta.
+        has_uploads = commit.round_number in self._store.rounds.list_rounds()
+        if commit.round_number > self._ledger.state.final_round or has_uploads:
+            with suppress(RequestError, VerificationError):  # Repair copies it instead.
+                await self._store_delta(commit)
+
+    async def _catch_up(self, newest: HeldState | None) -> None:
+        """Copy the head's state, or else replay one round and consider the copy again."""
+        head_round = self._ledger.state.head_round
+        start_round = newest.round_number if newest else self._states.get_snapshot_round()
+        if await self._transfer.is_preferable(start_round):
             with suppress(RequestError):
-                await self._copy_head_state()
+                self._add_newest(await self._transfer.copy_head_state())
                 return
-        for _ in range(min(lag_rounds, MAX_REPLAY_ROUNDS)):
-            if (held := await self._replay_round(newest)) is None:
-                break
-            self._states.add_newest(newest := held)
-            lag_rounds -= 1
-        if held is None and lag_rounds > MAX_REPAIR_WAIT_ROUNDS:
-            await self._copy_head_state()
+        if newest is None:
+            self._states.add_newest(await self._states.load_nearest(head_round))
+        else:
+            await self._replay_round(newest)
 
-    async def _copy_head_state(self) -> None:
-        stripe = self._stripe
-        commit = stripe.extract_commit(stripe.ledger.state.head_commit)
-        if commit.round_number > self.get_derived_round():
-            weights = await stripe.peers.fetch_object(commit.round_number, commit.result.weights)
-            moments = await stripe.peers.fetch_object(commit.round_number, commit.result.optimizer)
-            state = await asyncio.to_thread(StripeState.from_buffers, weights, moments)
-            stripe.record_gap(commit.round_number)
-            self._states.add_newest(HeldState(commit, state))
-
-    async def _replay_round(self, base: HeldState) -> HeldState | None:
-        """Return the verified state of the round after `base`, or None if that is not possible."""
-        stripe = self._stripe
-        commit = await stripe.load_commit(base.round_number + 1)
-        held, self.candidate = self.candidate, None
-        if held and held.commit.seal_index == commit.seal_index and held.commit != commit:
-            self._record_mismatch(commit)
-        if held is None or held.commit != commit:
-            if (stripe_sum := await self._sum_committed_round(commit)) is None:
-                return None
-            held = await self._advance(base, commit.seal_index, stripe_sum)
-        if stripe.ledger.is_abandoned(commit) or stripe.ledger.is_abandoned(base.commit):
-            return None
+    async def _replay_round(self, parent: HeldState) -> None:
+        commit = await self._store.load_commit(parent.round_number + 1)
+        if (stripe_sum := await self._sum_committed_round(commit)) is None:
+            await self._transfer.wait_for_repair(commit.round_number)
+            return
+        held = await self._advance(parent, commit.seal_index, stripe_sum)
+        if self._ledger.is_abandoned(commit) or self._ledger.is_abandoned(parent.commit):
+            return
         if held.commit != commit:
-            self._record_mismatch(commit)
             await self._discard_inputs(held.commit, commit)
             raise VerificationError(f"round {commit.round_number} differs from its commit")
-        # A final round that was re-executed has no other source of its delta.
-        has_uploads = commit.round_number in stripe.rounds.list_rounds()
-        if commit.round_number > stripe.ledger.state.final_round or has_uploads:
-            with suppress(RequestError):  # Repair stores it when the disk has space again.
-                await self._store_delta(commit)
-        return held
+        await self._store_committed_delta(commit)
+        self._add_newest(held)
 
     async def _sum_committed_round(self, commit: StripeCommit) -> StripeSum | None:
-        if round_ := self._stripe.ledger.state.rounds.get(commit.round_number):
-            return await self._finish_sum(round_)
-        with suppress(DamagedRecordError):
-            return await self._stripe.sum_round(commit)
-        return None
+        round_ = self._ledger.state.rounds.get(commit.round_number)
+        if round_ and not self._states.sums.holds(commit):
+            return await self._sums.finish_sum(round_)
+        try:
+            return await self._sums.load_sum(commit)
+        except (DamagedRecordError, UnavailableError):
+            return None
+        except NotFoundError:
+            if self._ledger.is_abandoned(commit):
+                raise
+            self._store.record_damage(commit.round_number)  # It is pruned.
+            return None
+
+    def _add_newest(self, held: HeldState) -> None:
+        self._states.add_newest(held)
+        self._transfer.record_progress()
+        if held.round_number >= self._ledger.state.head_round:
+            self._problems.clear_problem("result_mismatch", subject=self._stripe.directory)
 
     def _record_mismatch(self, commit: StripeCommit) -> None:
         self.mismatch_count += 1
-        logger.error(
-            "the result of stripe %d in round %d differs from the commit and will be rebuilt",
-            self._stripe.index,
-            commit.round_number,
+        self._problems.report_problem(
+            "result_mismatch",
+            f"this node's result for stripe {self._stripe.index} of round {commit.round_number} "
+            "differs from the commit, and it reports no other until it has rebuilt that one; "
+            "test the machine's memory",
+            subject=self._stripe.directory,
         )
 
     async def _discard_inputs(self, actual: StripeCommit, expected: StripeCommit) -> None:
         """Discard whichever input made a replay from the disk differ from the commit."""
+        number, sums = expected.round_number, self._states.sums
+        self._record_mismatch(expected)
+        self._ledger.forget_round(number)
+        used_updates = number not in sums.seal_indexes
+        await self._sums.discard_sum(number)
         if actual.result.aggregate == expected.result.aggregate:
             self._states.clear_cache()
-        else:
-            content = await self._stripe.ledger.fetch_round(expected.round_number)
-            self._stripe.rounds.discard(expected.round_number, content.list_update_digests())
+            self._store.record_damage(number)
+        elif used_updates:
+            await self._store.verify_updates(number)

@@ -5,8 +5,10 @@ from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
 
+from roundledger.ledger.state import Round
 from roundledger.protocol.digests import Digest
-from roundledger.server.aggregator.stripe import Stripe
+from roundledger.server.aggregator.store.stripe_store import StripeStore
+from roundledger.server.aggregator.store.sums import RoundSum
 from roundledger.storage.disk import DamagedRecordError
 from roundledger.training.aggregation import StripeSum
 
@@ -16,20 +18,24 @@ MAX_PARAMETERS_PER_BATCH_BYTE = 4
 
 
 class RunningSum:
-    def __init__(self, stripe: Stripe, round_number: int, base_digest: Digest) -> None:
-        self._stripe = stripe
-        self.round_number = round_number
-        self.base_digest = base_digest
-        self._sum = StripeSum(stripe.recipe, stripe.index)
-        # A multiset, because two hosts can submit the same bytes.
-        self._digests: Counter[Digest] = Counter()
-        self._arrival_count = 0
+    def __init__(
+        self, store: StripeStore, round_: Round, start: RoundSum | None, *, keeps_payloads: bool
+    ) -> None:
+        """Take over the totals of `start`, the sum of an earlier seal of the round."""
+        self._store = store
+        self._stripe = stripe = store.stripe
+        self._keeps_payloads = keeps_payloads
+        self.round_number = round_.round_number
+        self.base_digest = round_.base_digest
+        self._sum = start.stripe_sum if start else StripeSum(stripe.recipe, stripe.index)
+        self._digests = start.update_digests if start else Counter()
+        self._arrival_count = len(self._list_arrivals()) if start else 0
         min_batch_bytes = stripe.parameter_count // MAX_PARAMETERS_PER_BATCH_BYTE
         self._min_batch_count = min(stripe.batch_count, min_batch_bytes // stripe.payload_bytes)
 
     async def add_arrivals(self) -> None:
         """Add stored updates, on the assumption that the ledger will accept them."""
-        arrivals = self._stripe.rounds.list_arrivals(self.round_number, self.base_digest)
+        arrivals = self._list_arrivals()
         if len(arrivals) - self._arrival_count < self._min_batch_count:
             return
         digests, self._arrival_count = arrivals[self._arrival_count :], len(arrivals)
@@ -43,7 +49,7 @@ class RunningSum:
             return self._sum
         try:
             for batch in stripe.split_batches(list((self._digests - sealed).elements())):
-                payloads = await stripe.rounds.read(self.round_number, batch)
+                payloads = await self._store.rounds.read(self.round_number, batch)
                 await asyncio.to_thread(self._sum.subtract_payloads, payloads)
                 self._digests.subtract(batch)
         except DamagedRecordError:
@@ -52,12 +58,13 @@ class RunningSum:
         await self._add_updates(list((sealed - self._digests).elements()))
         return self._sum
 
+    def _list_arrivals(self) -> Sequence[Digest]:
+        return self._store.rounds.list_arrivals(self.round_number, self.base_digest)
+
     async def _add_updates(self, digests: Sequence[Digest]) -> None:
-        stripe, number = self._stripe, self.round_number
-        # The first member of the round's rotation needs every update again, for the screens.
-        is_screener = stripe.peers.rotate_members(number)[0] == stripe.peers.own_name
-        is_last_use = not (is_screener and stripe.count_cacheable_updates())
-        for batch in stripe.split_cached_first(digests, lambda digest: digest):
-            payloads = await stripe.rounds.load_payloads(number, batch, is_last_use=is_last_use)
+        store, number = self._store, self.round_number
+        is_last_use = not (self._keeps_payloads and store.count_cacheable_updates())
+        for batch in store.split_cached_first(digests, lambda digest: digest):
+            payloads = await store.rounds.load_payloads(number, batch, is_last_use=is_last_use)
             await asyncio.to_thread(self._sum.add_payloads, payloads)
             self._digests.update(batch)

@@ -11,13 +11,15 @@ from roundledger.protocol.entries import RecordScreens
 from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.replies import NotFoundError, RequestError
 from roundledger.server.aggregator.derive.deriver import Deriver
+from roundledger.server.aggregator.derive.round_sums import RoundSums
 from roundledger.server.aggregator.endpoints import (
     GET_STATISTICS,
     StatisticsReply,
     StatisticsRequest,
 )
+from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.peers import PeerGroup
-from roundledger.server.aggregator.stripe import Stripe
+from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS
 from roundledger.server.caching import LruCache, SingleFlight
 from roundledger.server.node import NodeContext
@@ -36,8 +38,11 @@ TAKEOVER_DELAY_MS = 500
 class StatisticsProvider:
     """Measures one stripe of a round when a screener asks for it."""
 
-    def __init__(self, stripe: Stripe, deriver: Deriver, permits: asyncio.Semaphore) -> None:
-        self._stripe = stripe
+    def __init__(
+        self, store: StripeStore, deriver: Deriver, sums: RoundSums, permits: asyncio.Semaphore
+    ) -> None:
+        self._store = store
+        self._sums = sums
         self._deriver = deriver
         self._permits = permits
         # By seal index.
@@ -50,20 +55,19 @@ class StatisticsProvider:
         )
 
     async def _measure_round(self, request: StatisticsRequest) -> StatisticsReply:
-        stripe = self._stripe
-        await stripe.ledger.require_current(request.commit_index)
-        content = await stripe.ledger.fetch_round(request.round_number)
+        store, stripe = self._store, self._store.stripe
+        await store.ledger.require_current(request.commit_index)
+        content = await store.ledger.fetch_round(request.round_number)
         commit = stripe.extract_commit(content.commit)
         if commit.seal_index != request.seal_index:
             raise NotFoundError(f"seal_index={request.seal_index} was abandoned")
         read = Read(min_log_index=request.commit_index)
-        seed = (await stripe.ledger.call_replica(GET_SKETCH_SEED, read)).seed
+        seed = (await store.ledger.call_replica(GET_SKETCH_SEED, read)).seed
         await self._deriver.wait_for_commit(commit)
         async with self._permits:
-            latest = self._deriver.latest_sum
-            total = latest[1] if latest and latest[0] == commit else await stripe.sum_round(commit)
+            total = await self._sums.load_sum(commit)
             collector = StatisticsCollector(stripe.recipe, stripe.index, total, sketch_seed=seed)
-            async for indexes, payloads in stripe.iterate_payloads(commit):
+            async for indexes, payloads in store.iterate_payloads(commit):
                 headers = [content.headers[index].body for index in indexes]
                 host_indexes = [header.slot.host_index for header in headers]
                 await asyncio.to_thread(collector.add_payloads, host_indexes, payloads)
@@ -76,18 +80,19 @@ class Screener:
     def __init__(
         self,
         context: NodeContext,
-        first_stripe: Stripe,
+        first_store: StripeStore,
+        pacer: BulkPacer,
         get_local_statistics: Callable[[StatisticsRequest], Awaitable[StatisticsReply]],
     ) -> None:
-        self._first_stripe = first_stripe
-        self._ledger = first_stripe.ledger
+        first_stripe = first_store.stripe
+        self._ledger = first_store.ledger
+        self._pacer = pacer
         self._get_local_statistics = get_local_statistics
         self._groups = [
             PeerGroup(context, index, first_stripe.settings.peer_timeout_ms)
-            for index in range(1, first_stripe.recipe.stripe_count)
+            for index in range(first_stripe.recipe.stripe_count)
         ]
-        self._groups.insert(0, first_stripe.peers)
-        self._rank = first_stripe.peers.member_names.index(first_stripe.peers.own_name)
+        self._rank = self._groups[0].get_rank(0)
         self._bytes_per_update = first_stripe.payload_bytes * first_stripe.held_stripe_count
         # Both by seal index.
         self._due_times: dict[int, float] = {}
@@ -96,7 +101,7 @@ class Screener:
     async def reconcile(self) -> None:
         loop = asyncio.get_running_loop()
         while commits := self._list_unscreened():
-            delay_ms = self._first_stripe.estimate_distribution_ms()
+            delay_ms = self._pacer.estimate_distribution_ms()
             due_time = loop.time() + (delay_ms + self._rank * TAKEOVER_DELAY_MS) / 1000
             self._due_times = {
                 commit.seal_index: self._due_times.get(commit.seal_index, due_time)

@@ -184,6 +184,17 @@ class EquivocationDetector:
 
     async def _propose_proofs(self) -> None:
         for executor_index, proof in list(self._proofs.items()):
+            if executor_index not in self._ledger.state.participants:
+                await self._ledger.synchronize()
+            # Relayed, forwarded and cached headers can have changed since they were verified.
+            pair = proof.first, proof.second
+            if damaged := list(filter(self._ledger.has_wrong_signature, pair)):
+                del self._proofs[executor_index]
+                kept = self._headers.get(executor_index, {})
+                for slot in [slot for slot, signed in kept.items() if signed in damaged]:
+                    del kept[slot]
+                self.add_headers(signed for signed in pair if signed not in damaged)
+                continue
             if executor_index not in self._ledger.state.convictions:
                 await self._ledger.propose(RecordEquivocation(proof))
             del self._proofs[executor_index]

@@ -4,15 +4,18 @@ import asyncio
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
+from itertools import chain, repeat
 from typing import NamedTuple, NoReturn
 
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.encoding import MEBIBYTE
 from roundledger.server.aggregator.endpoints import (
     RELAY_UPDATES,
-    RelayReply,
     RelayRequest,
 )
+from roundledger.server.aggregator.ledger_view import LedgerView
+from roundledger.server.aggregator.peers import PeerGroup
+from roundledger.server.aggregator.store.records import StoredObject
 from roundledger.server.aggregator.stripe import Stripe
 from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS
 
@@ -22,15 +25,15 @@ MAX_QUEUE_COUNT = 16_384
 # A batch takes about ten iterations of two busy event loops, during which the next ones must leave.
 MAX_CONCURRENT_BATCHES = 4
 
-StoreBatch = Callable[[RelayRequest], Awaitable[RelayReply]]
-
 
 class RelayedUpdate(NamedTuple):
-    """One entry of a `RelayRequest`."""
-
     header: SignedHeader
-    checksum: bytes | None = None
-    payload: memoryview | None = None
+    # None asks only whether a member has stored the update already.
+    stored: StoredObject | None = None
+
+
+# Returns for each update whether it is durable on one member's disk.
+StoreBatch = Callable[[Sequence[RelayedUpdate]], Awaitable[Sequence[bool]]]
 
 
 class _QuorumWrite:
@@ -92,14 +95,11 @@ class _MemberQueue:
     async def _send_batch(self) -> bool:
         stripe = self._stripe
         batch = [self.writes.popleft() for _ in range(min(len(self.writes), stripe.batch_count))]
-        headers, checksums, payloads = zip(*(write.update for write in batch), strict=True)
-        log_index = stripe.ledger.state.log_index
         try:
-            request = RelayRequest(stripe.index, log_index, headers, checksums, payloads)
-            votes: Sequence[bool] = (await self._store_batch(request)).is_stored
+            votes = await self._store_batch([write.update for write in batch])
         except RECOVERABLE_ERRORS:
             votes = ()
-        for write, is_stored in zip(batch, votes or [False] * len(batch), strict=True):
+        for write, is_stored in zip(batch, chain(votes, repeat(False)), strict=False):
             write.record_vote(is_stored)
         return bool(votes)
 
@@ -107,12 +107,22 @@ class _MemberQueue:
 class Relay:
     """This node's disk is one member among the others, so a slow or full one delays nothing."""
 
-    def __init__(self, stripe: Stripe, store_locally: StoreBatch) -> None:
-        peers = stripe.peers
+    def __init__(
+        self, stripe: Stripe, ledger: LedgerView, peers: PeerGroup, store_locally: StoreBatch
+    ) -> None:
+        async def send_batch(name: str, updates: Sequence[RelayedUpdate]) -> Sequence[bool]:
+            request = RelayRequest(
+                stripe.index,
+                ledger.state.log_index,
+                tuple(header for header, _ in updates),
+                tuple(stored.label.siblings if stored else None for _, stored in updates),
+                tuple(memoryview(stored.data) if stored else None for _, stored in updates),
+            )
+            return (await peers.call(name, RELAY_UPDATES, request)).is_stored
+
         self._majority = peers.majority
         self._queues = [_MemberQueue(stripe, store_locally)] + [
-            _MemberQueue(stripe, partial(peers.call, name, RELAY_UPDATES))
-            for name in peers.peer_names
+            _MemberQueue(stripe, partial(send_batch, name)) for name in peers.peer_names
         ]
 
     async def run(self) -> None:

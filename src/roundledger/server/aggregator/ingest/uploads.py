@@ -9,9 +9,7 @@ from roundledger.ledger.admission import Admission, judge_header
 from roundledger.protocol.api.common import MAX_WAIT_MS
 from roundledger.protocol.api.stripes import ContributionStatus, StripeUpload, UploadReply
 from roundledger.protocol.contributions import Header, SignedHeader
-from roundledger.protocol.digests import hash_object
 from roundledger.protocol.errors import VerificationError
-from roundledger.protocol.merkle import verify_merkle_proof
 from roundledger.protocol.replies import (
     InvalidRequestError,
     NotFoundError,
@@ -22,10 +20,11 @@ from roundledger.protocol.replies import (
 )
 from roundledger.protocol.signatures import verify_signature
 from roundledger.server.aggregator.ingest.equivocation import EquivocationDetector
-from roundledger.server.aggregator.ingest.pending import PendingUpdates
-from roundledger.server.aggregator.ingest.relay import RelayedUpdate
-from roundledger.server.aggregator.store.round_store import compute_record_checksum
-from roundledger.server.aggregator.stripe import Stripe
+from roundledger.server.aggregator.ingest.pending import PendingUpdates, Stage
+from roundledger.server.aggregator.ingest.replication import Replicator
+from roundledger.server.aggregator.store.records import StoredObject
+from roundledger.server.aggregator.store.stripe_store import StripeStore
+from roundledger.server.aggregator.store.verified import verify_update
 
 # A node that is behind the ledger can reach these wrongly.
 _PROVISIONAL_ADMISSIONS = (Admission.ROUND_NOT_OPEN, Admission.STALE_BASE, Admission.NOT_ELIGIBLE)
@@ -42,10 +41,16 @@ _REFUSALS: dict[Admission, tuple[type[RequestError], str]] = {
 
 class UploadHandler:
     def __init__(
-        self, stripe: Stripe, pending: PendingUpdates, detector: EquivocationDetector
+        self,
+        store: StripeStore,
+        pending: PendingUpdates,
+        replicator: Replicator,
+        detector: EquivocationDetector,
     ) -> None:
-        self._stripe = stripe
-        self._ledger = stripe.ledger
+        self._store = store
+        self._stripe = store.stripe
+        self._ledger = store.ledger
+        self._replicator = replicator
         self._pending = pending
         self._detector = detector
 
@@ -75,7 +80,7 @@ class UploadHandler:
         if accepted is None or accepted.signed_header != signed_header:
             verify_signature(ledger.state.run_id, signed_header, executor.public_key)
 
-    def _verify_payload(self, upload: StripeUpload) -> RelayedUpdate:
+    def _verify_payload(self, upload: StripeUpload) -> StoredObject:
         stripe = self._stripe
         if upload.proof.leaf_count != stripe.recipe.stripe_count:
             raise VerificationError(
@@ -83,15 +88,12 @@ class UploadHandler:
                 f"expected {stripe.recipe.stripe_count}"
             )
         stripe.update_codec.validate(upload.payload, stripe.parameter_count, stripe.recipe.norm_cap)
-        update_digest = upload.header.body.update_digest
-        verify_merkle_proof(update_digest, hash_object(upload.payload), upload.proof)
-        checksum = compute_record_checksum(upload.header, upload.payload)
-        return RelayedUpdate(upload.header, checksum, upload.payload)
+        return verify_update(stripe, upload.header, upload.proof.siblings, upload.payload)
 
     async def _process_upload(self, upload: StripeUpload) -> ContributionStatus:
         header, ledger = upload.header.body, self._ledger
         await ledger.require_current(upload.min_log_index)
-        update = RelayedUpdate(upload.header)
+        update = None
         if payload_bytes := len(upload.payload):
             update = await compute_by_size(payload_bytes, partial(self._verify_payload, upload))
         admission = judge_header(ledger.state, header)
@@ -99,32 +101,40 @@ class UploadHandler:
             await ledger.synchronize()
             admission = judge_header(ledger.state, header)
         if admission is Admission.ADMISSIBLE:
-            if not payload_bytes and not self._pending.has_payload(upload.header):
-                await self._request_payload()
-            admission = await self._store_update(update, min(upload.wait_ms, MAX_WAIT_MS))
+            if not update and not self._replicator.has_payload(header):
+                self._request_payload(header)
+            admission = await self._store_update(
+                upload.header, update, min(upload.wait_ms, MAX_WAIT_MS)
+            )
         if admission is Admission.ROUND_FINAL:
             content = await ledger.fetch_round(header.slot.round_number)
             admission = content.judge_header(header)
+            accepted = content.find_header(header.slot.host_index)
+            if accepted and accepted != upload.header and ledger.has_wrong_signature(accepted):
+                ledger.forget_round(header.slot.round_number)
+                raise UnavailableError("this node's copy of the accepted header was damaged")
         return self._get_status(header, admission)
 
-    async def _request_payload(self) -> NoReturn:
+    def _request_payload(self, header: Header) -> NoReturn:
         """Ask for the bytes only if they would fit, because they may take the host minutes."""
         stripe = self._stripe
-        if await asyncio.to_thread(stripe.disk.get_free_bytes) < 2 * stripe.payload_bytes:
+        if not self._store.has_room_for_update(header.slot.round_number):
             raise UnavailableError(
                 "this aggregator's disk is full", retry_after_ms=stripe.settings.retry_interval_ms
             )
         raise NotFoundError(f"send the payload of stripe {stripe.index}")
 
-    async def _store_update(self, update: RelayedUpdate, wait_ms: int) -> Admission:
+    async def _store_update(
+        self, header: SignedHeader, update: StoredObject | None, wait_ms: int
+    ) -> Admission:
         """Make an admissible update durable, wait for its acceptance, and judge it again."""
-        pending = self._pending.register(update.header, self._ledger.state.log_index)
+        pending = self._pending.register(header, self._ledger.state.log_index)
         if pending is None:
             return Admission.EQUIVOCATION
-        await self._pending.replicate(pending, update, wait_ms)
-        admission = judge_header(self._ledger.state, update.header.body)
+        await self._replicator.replicate(pending, update, wait_ms)
+        admission = judge_header(self._ledger.state, header.body)
         # A resolved header is admissible again only if a rollback has reopened its round.
-        if admission is Admission.ADMISSIBLE and (not pending.is_durable or pending.is_resolved):
+        if admission is Admission.ADMISSIBLE and pending.stage is not Stage.DURABLE:
             raise UnavailableError(
                 f"stripe {self._stripe.index} is not stored on a majority of its group",
                 retry_after_ms=self._stripe.settings.retry_interval_ms,

@@ -1,143 +1,215 @@
 """Moves the updates of final rounds to the archive, with a copy of their result files.
 
-Every member compares the archive's bytes with its own before it deletes them. One member, chosen
-by round number, uploads; the others do so only if an object stays missing or wrong.
+One member, chosen by round number, uploads; the others do so only if an object stays missing or
+wrong. Every member compares each object's digest with that of its own copy. It deletes that copy
+once it has seen the same writes again after `archive_durability_ms`, because a store can lose what
+it has acknowledged and served. See journal/archive-durability.md.
 
-A delta is copied at its commit. Audits need it even if a rollback abandons it, and no re-execution
-reproduces the delta of a round with a false update.
+Deltas and struck updates are copied before finality. Audits and replay need them after a rollback,
+and no re-execution reproduces a false update or the delta of its round.
 """
 
 import asyncio
+from dataclasses import dataclass, field
 
-from roundledger.protocol.digests import Digest, hash_object
+from roundledger.concurrency import get_monotonic_ms
+from roundledger.protocol.digests import Digest
 from roundledger.protocol.replies import UnavailableError
-from roundledger.server.aggregator.repair.final_rounds import HistoryKeeper
-from roundledger.server.aggregator.store.archive import (
+from roundledger.server.aggregator.pacing import BulkPacer
+from roundledger.server.aggregator.peers import PeerGroup
+from roundledger.server.aggregator.repair.ledger_guard import LedgerGuard
+from roundledger.server.aggregator.store.archive import ObjectInfo, summarize_object
+from roundledger.server.aggregator.store.archived_rounds import (
     ARCHIVE_BLOCK_BYTES,
-    Archive,
+    ArchivedRounds,
+    build_result_objects,
     format_block_name,
     format_delta_name,
+    format_struck_name,
 )
-from roundledger.server.aggregator.store.history_store import (
-    FinalIndex,
-    Location,
-    build_result_objects,
-)
+from roundledger.server.aggregator.store.final_index import LOCAL_LOCATIONS, FinalIndex, Location
 from roundledger.server.aggregator.store.states import StateStore
-from roundledger.server.aggregator.stripe import Stripe
+from roundledger.server.aggregator.store.stripe_store import StripeStore
+from roundledger.training.aggregation import StripeSum
 
 # A member waits this long, times its rank, without progress before it uploads a round itself.
 TAKEOVER_DELAY_MS = 15_000
 POLL_INTERVAL_MS = 1_000
+# After an outage, a member polls for this many of the rounds that others have yet to upload.
+MAX_AWAITED_ROUNDS = 32
+
+
+@dataclass
+class _RoundCopy:
+    progress_ms: int
+    is_owner_checked: bool = False
+    # By key: the objects that matched this disk's bytes.
+    objects: dict[str, ObjectInfo] = field(default_factory=dict)
+    block_digests: list[Digest] = field(default_factory=list)
+    is_complete: bool = False
 
 
 class Archiver:
     def __init__(
-        self, stripe: Stripe, states: StateStore, keeper: HistoryKeeper, archive: Archive
+        self,
+        store: StripeStore,
+        archive: ArchivedRounds,
+        states: StateStore,
+        peers: PeerGroup,
+        pacer: BulkPacer,
+        guard: LedgerGuard,
     ) -> None:
-        self._stripe = stripe
-        self._states = states
-        self._unarchived_rounds = keeper.unarchived_rounds
+        self._store = store
         self._archive = archive
-        # By round number: the digests of the verified objects, and when the last was verified.
-        self._block_digests: dict[int, list[Digest]] = {}
-        self._progress_times: dict[int, float] = {}
-        # The round number and digest of each non-final delta that the archive has.
-        self._copied_deltas: set[tuple[int, Digest]] = set()
+        self._states = states
+        self._peers = peers
+        self._pacer = pacer
+        self._guard = guard
+        # By round number.
+        self._copies: dict[int, _RoundCopy] = {}
+        # The round number and digest of each non-final delta or struck update that was copied.
+        self._early_copies: set[tuple[int, Digest]] = set()
 
-    async def reconcile_deltas(self) -> None:
-        stripe = self._stripe
-        held_deltas = [
-            (number, digest)
-            for number, round_ in stripe.ledger.state.rounds.items()
-            for commit in (round_.commit, *stripe.ledger.list_abandoned_commits(number))
-            if commit and stripe.rounds.holds(number, digest := commit.results[stripe.index].delta)
+    async def reconcile_open_rounds(self) -> None:
+        store, ledger, index = self._store, self._store.ledger, self._store.stripe.index
+        deltas = [
+            (number, commit.results[index].delta)
+            for number, round_ in ledger.state.rounds.items()
+            for commit in filter(None, (round_.commit, *ledger.list_abandoned_commits(number)))
         ]
-        self._copied_deltas.intersection_update(held_deltas)
-        for number, digest in held_deltas:
-            if (number, digest) not in self._copied_deltas:
-                await stripe.wait_for_distribution()
-                delta = bytes(await stripe.read_delta(number, digest))
-                await self._copy_object(number, format_delta_name(digest), delta)
-                self._copied_deltas.add((number, digest))
+        struck = [
+            (number, item.header.update_digest)
+            for number, round_ in ledger.state.rounds.items()
+            for item in round_.struck.values()
+        ]
+        self._early_copies.intersection_update(deltas + struck)
+        for number, digest in deltas + struck:
+            if (number, digest) in self._early_copies or not store.rounds.holds(number, digest):
+                continue
+            await self._pacer.wait_for_distribution()
+            if (number, digest) in deltas:
+                name, data = format_delta_name(digest), await store.read_delta(number, digest)
+            else:
+                name, data = format_struck_name(digest), await store.read_struck(number, digest)
+            key = self._archive.format_key(number, name)
+            await self._copy_object(key, bytes(data), may_upload=True)
+            self._early_copies.add((number, digest))
 
     async def reconcile(self) -> None:
-        while round_numbers := self._list_due_rounds():
-            for round_number in round_numbers:
-                await self._archive_round(round_number)
-            if not self._unarchived_rounds.isdisjoint(round_numbers):
+        store = self._store
+        while round_numbers := sorted(store.unarchived_rounds - store.incomplete_rounds):
+            for number in self._copies.keys() - round_numbers:
+                del self._copies[number]
+            awaited_count = 0
+            for number in round_numbers:
+                is_own = self._peers.get_rank(number) == 0
+                is_due = is_own or awaited_count < MAX_AWAITED_ROUNDS
+                if is_due and number not in store.incomplete_rounds:
+                    copy = self._copies.setdefault(number, _RoundCopy(get_monotonic_ms()))
+                    async with store.history.lock_round(number):
+                        if number in store.unarchived_rounds:
+                            await self._archive_round(number, copy)
+                    awaited_count += not copy.is_complete
+            if not store.unarchived_rounds.isdisjoint(round_numbers):
                 await asyncio.sleep(POLL_INTERVAL_MS / 1000)
 
-    def _list_due_rounds(self) -> list[int]:
-        """A restart replays the rounds after the newest snapshot, so those stay on the disk."""
-        last_round = self._states.get_snapshot_round()
-        complete_rounds = self._unarchived_rounds - self._stripe.incomplete_rounds
-        return sorted(number for number in complete_rounds if number <= last_round)
+    async def _archive_round(self, round_number: int, copy: _RoundCopy) -> None:
+        store = self._store
+        if not copy.is_complete:
+            await self._copy_round(await store.history.read_index(round_number), copy)
+        age_ms = get_monotonic_ms() - copy.progress_ms
+        if (
+            copy.is_complete
+            and age_ms >= store.stripe.settings.archive_durability_ms
+            and not self._states.needs_updates(round_number)
+        ):
+            is_durable = await self._has_kept_objects(copy)
+            if is_durable:
+                await self._delete_local_copy(round_number, tuple(copy.block_digests))
+            del self._copies[round_number]
 
-    async def _archive_round(self, round_number: int) -> None:
-        history = self._stripe.history
-        index = await history.read_index(round_number)
-        if index.location is not Location.ARCHIVED:
-            if not await self._copy_blocks(index):
+    async def _copy_round(self, index: FinalIndex, copy: _RoundCopy) -> None:
+        """Extend `copy` until it is complete, or an object awaits another member's upload."""
+        store, archive, number = self._store, self._archive, index.commit.round_number
+        if not copy.is_owner_checked:
+            if archived := await archive.find_index(number):
+                self._guard.require_agreement(archived.commit, index.commit, "the archive")
+            copy.is_owner_checked = True
+        stalled_ms = get_monotonic_ms() - copy.progress_ms
+        may_upload = stalled_ms >= self._peers.get_rank(number) * TAKEOVER_DELAY_MS
+        is_verified = index.location not in LOCAL_LOCATIONS
+
+        async def copy_object(name: str, data: bytes) -> ObjectInfo | None:
+            nonlocal is_verified
+            key = archive.format_key(number, name)
+            info = await self._copy_object(
+                key, data, may_upload=may_upload, may_replace=is_verified
+            )
+            if info is None and may_upload:
+                # The other members may have deleted their copies, so this one must be proved right.
+                await self._verify_local_copy(index)
+                is_verified = True
+                info = await self._copy_object(key, data, may_upload=True)
+            if info:
+                copy.objects[key], copy.progress_ms = info, get_monotonic_ms()
+            return info
+
+        archived_index = index
+        if index.location in LOCAL_LOCATIONS:
+            for block_index in range(len(copy.block_digests), archive.count_blocks(index)):
+                await self._pacer.wait_for_distribution()
+                start = block_index * ARCHIVE_BLOCK_BYTES
+                block = await store.history.read_updates(index, start, start + ARCHIVE_BLOCK_BYTES)
+                if not (info := await copy_object(format_block_name(block_index), block)):
+                    return
+                copy.block_digests.append(info.summary.digest)
+            digests = tuple(copy.block_digests)
+            archived_index = FinalIndex(index.commit, Location.ARCHIVED, block_digests=digests)
+        result = await store.history.read_result(number)
+        for name, data in build_result_objects(archived_index, result).items():
+            if not await copy_object(name, data):
                 return
-            digests = tuple(self._block_digests[round_number])
-            index = FinalIndex(index.commit, Location.ARCHIVED, block_digests=digests)
-            await self._copy_result(index)
-            del self._progress_times[round_number], self._block_digests[round_number]
-        async with history.write_lock:
-            await history.write_result(index, await history.read_deltas(round_number))
-            await history.delete_other_copies(index)
-            self._unarchived_rounds.discard(round_number)
+        copy.is_complete = True
 
-    async def _copy_blocks(self, index: FinalIndex) -> bool:
-        """Return whether the archive has every block, or False to wait for another member."""
-        stripe, round_number = self._stripe, index.commit.round_number
-        loop = asyncio.get_running_loop()
-        rank = stripe.peers.rotate_members(round_number).index(stripe.peers.own_name)
-        stalled_seconds = loop.time() - self._progress_times.setdefault(round_number, loop.time())
-        is_uploader = rank == 0 or stalled_seconds >= rank * TAKEOVER_DELAY_MS / 1000
-        digests = self._block_digests.setdefault(round_number, [])
-        total_bytes = index.commit.update_count * stripe.payload_bytes
-        for start in range(len(digests) * ARCHIVE_BLOCK_BYTES, total_bytes, ARCHIVE_BLOCK_BYTES):
-            key = stripe.history.format_archive_key(round_number, format_block_name(len(digests)))
-            await stripe.wait_for_distribution()
-            archived = await self._archive.read_object(key, ARCHIVE_BLOCK_BYTES)
-            if archived is None and not is_uploader:
+    async def _copy_object(
+        self, key: str, data: bytes, *, may_upload: bool, may_replace: bool = True
+    ) -> ObjectInfo | None:
+        """Return the object's description if the archive has `data` under `key` afterwards."""
+        client, summary = self._archive.client, await summarize_object(data)
+        info = await client.inspect_object(key)
+        if info and info.summary == summary:
+            return info
+        if not may_upload or (info and not may_replace):
+            return None
+        await client.write_object(key, data)
+        if (info := await client.inspect_object(key)) is None or info.summary != summary:
+            raise client.reject_write(key)
+        return info
+
+    async def _verify_local_copy(self, index: FinalIndex) -> None:
+        store, commit = self._store, index.commit
+        stripe_sum = StripeSum(store.stripe.recipe, store.stripe.index)
+        async for _, payloads in store.iterate_payloads(commit):
+            await asyncio.to_thread(stripe_sum.add_payloads, payloads)
+        if await asyncio.to_thread(stripe_sum.compute_digest) != commit.result.aggregate:
+            store.record_damage(commit.round_number)
+            raise UnavailableError(f"this copy of round {commit.round_number} differs from its sum")
+
+    async def _has_kept_objects(self, copy: _RoundCopy) -> bool:
+        for key, info in copy.objects.items():
+            if (current := await self._archive.client.inspect_object(key)) != info:
+                if current is None:
+                    self._archive.client.record_loss(key, is_damaged=False)
                 return False
-            block = await stripe.history.read_updates(index, start, start + ARCHIVE_BLOCK_BYTES)
-            if archived != block:
-                if not is_uploader:
-                    return False
-                await self._upload_block(index, key, block, is_replacement=archived is not None)
-            digests.append(await asyncio.to_thread(hash_object, block))
-            self._progress_times[round_number] = loop.time()
         return True
 
-    async def _upload_block(
-        self, index: FinalIndex, key: str, block: bytes, *, is_replacement: bool
-    ) -> None:
-        stripe, commit = self._stripe, index.commit
-        if is_replacement:
-            # The other members may have deleted their copies, so this one must be proved right.
-            stripe_sum = await stripe.sum_round(commit)
-            if await asyncio.to_thread(stripe_sum.compute_digest) != commit.result.aggregate:
-                stripe.record_damage(commit.round_number)
-                raise UnavailableError(f"the local copy of {key} differs from its commit")
-        await self._write_verified(key, block)
-
-    async def _copy_result(self, index: FinalIndex) -> None:
-        """Any member uploads these few objects, from which a whole group can be restored."""
-        history, round_number = self._stripe.history, index.commit.round_number
-        objects = build_result_objects(index, await history.read_deltas(round_number))
-        for name, data in objects.items():
-            await self._copy_object(round_number, name, data)
-
-    async def _copy_object(self, round_number: int, name: str, data: bytes) -> None:
-        key = self._stripe.history.format_archive_key(round_number, name)
-        if await self._archive.read_object(key, len(data)) != data:
-            await self._write_verified(key, data)
-
-    async def _write_verified(self, key: str, data: bytes) -> None:
-        await self._archive.write_object(key, data)
-        if await self._archive.read_object(key, len(data)) != data:
-            raise UnavailableError(f"archive object {key} differs from what was just written")
+    async def _delete_local_copy(self, round_number: int, digests: tuple[Digest, ...]) -> None:
+        history = self._store.history
+        index = await history.read_index(round_number)
+        if index.location in LOCAL_LOCATIONS:
+            if len(digests) != self._archive.count_blocks(index):
+                return  # Repair has brought the updates back since the comparison.
+            index = FinalIndex(index.commit, Location.ARCHIVED, block_digests=digests)
+            await history.write_result(index, await history.read_result(round_number))
+        await history.delete_other_copies(index)
+        self._store.unarchived_rounds.discard(round_number)

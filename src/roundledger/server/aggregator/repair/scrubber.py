@@ -1,70 +1,111 @@
-"""Reads stored files again at a limited rate. The stores report what is damaged for repair."""
+"""Checks files and caches again at a limited rate. The stores report what is damaged for repair."""
 
 import asyncio
+from collections.abc import Iterator
 from contextlib import suppress
 from random import Random
 from typing import NoReturn
 
-from roundledger.server.aggregator.store.history_store import Location
+from roundledger.server.aggregator.store.final_index import LOCAL_LOCATIONS
 from roundledger.server.aggregator.store.states import StateStore
-from roundledger.server.aggregator.stripe import Stripe
+from roundledger.server.aggregator.store.stripe_store import StripeStore
+from roundledger.server.aggregator.store.weights_store import WeightsStore
+from roundledger.server.aggregator.stripe import StripeCommit
+from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS
 from roundledger.storage.disk import StorageError
 
 # Each read is charged this much on top of its size, which paces the scrubbing of small files.
 READ_OVERHEAD_BYTES = 256 * 1024
 
 
-class Scrubber:
-    def __init__(self, stripe: Stripe, states: StateStore, random: Random) -> None:
-        self._stripe = stripe
-        self._states = states
-        self._random = random
+def iterate_complete_rounds(store: StripeStore, random: Random) -> Iterator[int]:
+    """A random start covers all final rounds even if no process lives for a whole pass."""
+    round_count = store.ledger.state.final_round
+    start = random.randrange(round_count + 1)
+    for offset in range(round_count):
+        number = (start + offset) % round_count + 1
+        if number not in store.incomplete_rounds and number not in store.rounds.list_rounds():
+            yield number
 
-    async def run(self) -> NoReturn:
-        stripe = self._stripe
+
+class Scrubber:
+    def __init__(
+        self, store: StripeStore, states: StateStore, weights: WeightsStore, random: Random
+    ) -> None:
+        self._store = store
+        self._stripe = store.stripe
+        self._states = states
+        self._weights = weights
+        self._random = random
+        # Bit n is set once this process has compared the index of round n with the ledger.
+        self._compared_rounds = 0
+
+    async def scrub_caches(self) -> NoReturn:
+        """Clients check what they download, so a wrong cached value only costs them a retry."""
+        store = self._store
         while True:
-            await asyncio.sleep(stripe.settings.scrub_interval_ms / 1000)
-            for round_number in stripe.rounds.list_rounds():
+            await asyncio.sleep(self._stripe.settings.scrub_interval_ms / 1000)
+            await self._states.verify_cached_states()
+            await self._weights.verify_cached_weights()
+            for digest in store.deltas.list_keys():
+                await store.verify_cached_delta(digest)
+            if store.archive:
+                store.archive.clear_cache()
+
+    async def scrub_files(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(self._stripe.settings.scrub_interval_ms / 1000)
+            for round_number in self._store.rounds.list_rounds():
                 await self._scrub_open_round(round_number)
             with suppress(StorageError):
                 await self._scrub_snapshots()
-            # A random start covers the whole history even if no process lives for a whole pass.
-            round_count = stripe.ledger.state.final_round
-            start = self._random.randrange(round_count + 1)
-            for offset in range(round_count):
-                with suppress(StorageError):
-                    await self._scrub_final_round((start + offset) % round_count + 1)
+            for round_number in iterate_complete_rounds(self._store, self._random):
+                with suppress(*RECOVERABLE_ERRORS):
+                    await self._scrub_final_round(round_number)
 
     async def _wait_for_rate_limit(self, byte_count: int) -> None:
-        stripe = self._stripe
-        rate = stripe.settings.scrub_bytes_per_second / stripe.held_stripe_count
+        rate = self._stripe.settings.scrub_bytes_per_second / self._stripe.held_stripe_count
         await asyncio.sleep((byte_count + READ_OVERHEAD_BYTES) / rate)
 
     async def _scrub_open_round(self, round_number: int) -> None:
-        stripe = self._stripe
-        for digests in stripe.split_batches(stripe.rounds.list_digests(round_number)):
+        rounds = self._store.rounds
+        for digests in self._stripe.split_batches(rounds.list_digests(round_number)):
+            if round_number not in rounds.list_rounds():
+                return
             with suppress(StorageError):
-                await stripe.rounds.read(round_number, digests)
-            await self._wait_for_rate_limit(len(digests) * stripe.payload_bytes)
+                await rounds.read(round_number, digests)
+            await self._wait_for_rate_limit(len(digests) * self._stripe.payload_bytes)
 
     async def _scrub_snapshots(self) -> None:
         for key in self._states.list_snapshots():
-            held = await self._states.load_snapshot(key)
-            byte_count = held.count_bytes() if held else 0
-            del held
-            await self._wait_for_rate_limit(byte_count)
+            await self._states.load_snapshot(key)
+            await self._wait_for_rate_limit(self._stripe.state_bytes)
+        for round_number in list(self._states.sums.seal_indexes):
+            if await self._states.sums.load_sum(round_number):
+                await self._wait_for_rate_limit(self._stripe.weights_bytes)
 
     async def _scrub_final_round(self, round_number: int) -> None:
-        stripe, history = self._stripe, self._stripe.history
-        if round_number in stripe.incomplete_rounds or round_number in stripe.rounds.list_rounds():
-            return
-        delta_bytes = sum(map(len, (await history.read_deltas(round_number)).values()))
-        await self._wait_for_rate_limit(delta_bytes)
+        history = self._store.history
+        delta_count = len((await history.read_result(round_number)).deltas)
+        await self._wait_for_rate_limit(delta_count * self._stripe.delta_bytes)
         index = await history.read_index(round_number)
-        for start, stop in stripe.list_batch_ranges(index.commit):
-            if start:  # The round may have been archived during the wait.
-                index = await history.read_index(round_number)
-            if index.location is Location.ARCHIVED:
-                return
+        if await self._weights.load_file(index.commit) is not None:
+            await self._wait_for_rate_limit(self._stripe.weights_bytes)
+        for start, stop in self._stripe.list_batch_ranges(index.commit):
+            # The round may have been archived during a wait.
+            index = await history.read_index(round_number)
+            if index.location not in LOCAL_LOCATIONS:
+                break
             await history.read_updates(index, start, stop)
             await self._wait_for_rate_limit(stop - start)
+        await self._compare_with_ledger(round_number, index.commit)
+
+    async def _compare_with_ledger(self, round_number: int, stored: StripeCommit) -> None:
+        """A checksum does not show that the commit was right when it was written."""
+        if not self._compared_rounds >> round_number & 1:
+            store = self._store
+            store.ledger.forget_round(round_number)
+            if stored == self._stripe.extract_commit(await store.ledger.fetch_commit(round_number)):
+                self._compared_rounds |= 1 << round_number
+            else:
+                store.record_damage(round_number)

@@ -11,16 +11,12 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.replies import NotFoundError, RequestError
 from roundledger.server.aggregator.derive.deriver import Deriver
-from roundledger.server.aggregator.endpoints import IndexRequest
+from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.serve.weights import WeightsBuilder
-from roundledger.server.aggregator.store.history_store import (
-    RESULT_SUFFIX,
-    FinalIndex,
-    StripeCommit,
-)
-from roundledger.server.aggregator.stripe import Stripe
+from roundledger.server.aggregator.store.records import parse_record
+from roundledger.server.aggregator.store.stripe_store import StripeStore
+from roundledger.server.aggregator.stripe import StripeCommit
 from roundledger.server.caching import SingleFlight
-from roundledger.storage.disk import DamagedRecordError
 from roundledger.training.aggregation import serialize_weights
 
 
@@ -36,12 +32,20 @@ def select_range(request: RangeRead, data: Buffer) -> ByteRange:
 
 class DownloadHandler:
     def __init__(
-        self, stripe: Stripe, deriver: Deriver, weights: WeightsBuilder, permits: asyncio.Semaphore
+        self,
+        store: StripeStore,
+        peers: PeerGroup,
+        deriver: Deriver,
+        weights: WeightsBuilder,
+        update_permits: asyncio.Semaphore,
+        delta_permits: asyncio.Semaphore,
     ) -> None:
-        self._stripe = stripe
+        self._store = store
+        self._peers = peers
         self._deriver = deriver
         self._weights = weights
-        self._permits = permits
+        self._update_permits = update_permits
+        self._delta_permits = delta_permits
         self._delta_reads: SingleFlight[Digest, Buffer] = SingleFlight()
 
     async def get_weights(self, request: ObjectRead) -> ByteRange:
@@ -53,8 +57,8 @@ class DownloadHandler:
         return select_range(request, serialize_weights(values))
 
     async def get_delta(self, request: ObjectRead) -> ByteRange:
-        stripe, digest = self._stripe, request.digest
-        if (delta := stripe.deltas.get(digest)) is None:
+        store, digest = self._store, request.digest
+        if (delta := store.deltas.get(digest)) is None:
             if request.round_number == 0:
                 raise NotFoundError("round 0 has no delta")
             commit = await self._resolve_commit(request, lambda result: result.delta)
@@ -63,54 +67,45 @@ class DownloadHandler:
 
     async def get_updates(self, request: UpdatesRead) -> ByteRange:
         """Only a commit names an aggregate digest, so updates are unreadable before the seal."""
-        stripe = self._stripe
+        store = self._store
         commit = await self._resolve_commit(request, lambda result: result.aggregate)
-        if stripe.ledger.is_abandoned(commit):
+        if store.ledger.is_abandoned(commit):
             raise NotFoundError(f"that commit of round {request.round_number} was abandoned")
-        total_bytes = commit.update_count * stripe.payload_bytes
+        total_bytes = commit.update_count * store.stripe.payload_bytes
         start, stop = resolve_range(request, total_bytes)
-        async with self._permits:
-            data = await stripe.read_updates(commit, start, stop)
+        async with self._update_permits:
+            data = await store.read_updates(commit, start, stop)
         return ByteRange(memoryview(data), total_bytes)
 
-    async def get_held_object(self, request: ObjectRead) -> ByteRange:
-        stripe, digest = self._stripe, request.digest
-        for held in self._weights.list_states():
-            digests = held.state.weights_digest, held.state.optimizer_digest
-            if digest in digests:
-                return select_range(request, held.state.to_buffers()[digests.index(digest)])
-        try:
-            delta = stripe.deltas.get(digest) or await stripe.read_delta(
-                request.round_number, digest
-            )
-        except DamagedRecordError as error:
-            raise NotFoundError(f"object {digest.hex()} is not held") from error
-        return select_range(request, delta)
-
-    async def get_index(self, request: IndexRequest) -> FinalIndex:
-        history, number = self._stripe.history, request.round_number
-        # Reading a result file that has yet to be written would count as damage.
-        if history.format_name(number, RESULT_SUFFIX) not in await history.list_names(number):
-            raise NotFoundError(f"round {number} has no result file")
-        return await history.read_index(number)
+    async def get_struck_update(self, request: ObjectRead) -> ByteRange:
+        store, number, digest = self._store, request.round_number, request.digest
+        for needs_barrier in (False, True):
+            if needs_barrier:
+                await store.ledger.synchronize()
+            headers = await store.ledger.fetch_struck_headers(number)
+            if any(header.body.update_digest == digest for header in headers):
+                async with self._update_permits:
+                    _, payload = parse_record(await store.read_struck(number, digest))
+                return select_range(request, payload)
+        raise NotFoundError(f"committed round {number} has no struck update {digest.hex()}")
 
     async def _load_delta(self, commit: StripeCommit) -> Buffer:
-        stripe, digest = self._stripe, commit.result.delta
+        store, digest = self._store, commit.result.delta
         if commit.round_number > self._deriver.get_derived_round():
             # A majority has computed it, so this member's hosts need not wait for this member.
             async with TaskScope() as scope:
                 sources = (self._deriver.wait_for_commit(commit), self._copy_delta(commit))
                 tasks = [scope.create_task(source) for source in sources]
                 await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-        if delta := stripe.deltas.get(digest):
+        if delta := store.deltas.get(digest):
             return delta
-        async with self._permits:
-            return stripe.deltas.put(digest, await stripe.read_delta(commit.round_number, digest))
+        async with self._delta_permits:
+            return store.deltas.put(digest, await store.read_delta(commit.round_number, digest))
 
     async def _copy_delta(self, commit: StripeCommit) -> None:
-        stripe, digest = self._stripe, commit.result.delta
+        store, digest = self._store, commit.result.delta
         try:
-            stripe.deltas.put(digest, await stripe.peers.fetch_object(commit.round_number, digest))
+            store.deltas.put(digest, await self._peers.fetch_object(commit.round_number, digest))
         except RequestError:
             await self._deriver.wait_for_commit(commit)
 
@@ -118,19 +113,20 @@ class DownloadHandler:
         self, request: ObjectRead | UpdatesRead, get_digest: Callable[[StripeResult], Digest]
     ) -> StripeCommit:
         """Return the commit, of any lineage, that produced the requested object."""
-        stripe, round_number = self._stripe, request.round_number
+        store, round_number = self._store, request.round_number
         for needs_barrier in (False, True):
             if needs_barrier:
-                await stripe.ledger.synchronize()
+                await store.ledger.synchronize()
             commits = []
             with suppress(NotFoundError):
-                commits.append(await stripe.load_commit(round_number))
+                commits.append(await store.load_commit(round_number))
             commits += map(
-                stripe.extract_commit, stripe.ledger.list_abandoned_commits(round_number)
+                store.stripe.extract_commit, store.ledger.list_abandoned_commits(round_number)
             )
             for commit in commits:
                 if get_digest(commit.result) == request.digest:
                     return commit
         raise NotFoundError(
-            f"round {round_number} of stripe {stripe.index} has no object {request.digest.hex()}"
+            f"round {round_number} of stripe {store.stripe.index} has no object "
+            f"{request.digest.hex()}"
         )

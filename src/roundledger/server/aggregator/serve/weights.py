@@ -1,35 +1,38 @@
 """Rebuilds the weights of any round, of the current lineage or an abandoned one, from deltas.
 
 Applying a delta is an exact integer addition, so it can be undone. A rebuild therefore walks
-forwards or backwards from the nearest weights in memory, and old rounds need no snapshots.
+forwards or backwards from the nearest weights in memory or on the disk.
 """
 
 import asyncio
-from contextlib import suppress
-from typing import NamedTuple
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
 
+from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.checkpoints import build_checkpoint
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.history import CommittedRound
-from roundledger.protocol.recipe import WEIGHT_BYTES
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.aggregator.derive.deriver import Deriver
-from roundledger.server.aggregator.store.history_store import StripeCommit
+from roundledger.server.aggregator.store.space import SpaceUse
 from roundledger.server.aggregator.store.states import HeldState, StateStore
-from roundledger.server.aggregator.stripe import Stripe
-from roundledger.server.caching import LruCache, SingleFlight
+from roundledger.server.aggregator.store.stripe_store import StripeStore
+from roundledger.server.aggregator.store.weights_store import RoundWeights, WeightsStore
+from roundledger.server.aggregator.stripe import StripeCommit
+from roundledger.server.caching import SingleFlight
 from roundledger.training.aggregation import hash_weights
 from roundledger.training.codecs.base import Int32Array
 
-# These two apply to the whole process, and leave worker threads free for the open round.
+# This applies to the whole process, and leaves worker threads free for the open round.
 MAX_CONCURRENT_AUDIT_REBUILDS = 2
-MAX_CONCURRENT_HISTORY_REBUILDS = 1
 MAX_QUEUED_HISTORY_REBUILDS = 32
-
-
-class _RoundWeights(NamedTuple):
-    commit: StripeCommit
-    values: Int32Array
+# After a burst of this length, other rebuilds take at most this share of one thread.
+HISTORY_BURST_MS = 2_000
+HISTORY_DUTY_CYCLE = 0.2
+# Weights that were read this lately are being downloaded. Evicting them would cause a rebuild for
+# each further range, so the next rebuild waits, up to the second limit.
+DOWNLOAD_IDLE_MS = 500
+MAX_EVICTION_DELAY_MS = 3_000
 
 
 class RebuildPermits:
@@ -37,73 +40,119 @@ class RebuildPermits:
 
     def __init__(self) -> None:
         self.audits = asyncio.Semaphore(MAX_CONCURRENT_AUDIT_REBUILDS)
-        self.history = asyncio.Semaphore(MAX_CONCURRENT_HISTORY_REBUILDS)
+        self.history = asyncio.Lock()
+        # When all earlier rebuilds would have ended if they had run at the duty cycle.
+        self._budget_end_ms = 0.0
+
+    @asynccontextmanager
+    async def limit_duty_cycle(self) -> AsyncIterator[None]:
+        debt_ms = self._budget_end_ms - get_monotonic_ms()
+        await asyncio.sleep((debt_ms - HISTORY_BURST_MS / HISTORY_DUTY_CYCLE) / 1000)
+        start_ms = get_monotonic_ms()
+        try:
+            yield
+        finally:
+            cost_ms = (get_monotonic_ms() - start_ms) / HISTORY_DUTY_CYCLE
+            self._budget_end_ms = max(self._budget_end_ms, start_ms) + cost_ms
 
 
 class WeightsBuilder:
     def __init__(
-        self, stripe: Stripe, states: StateStore, deriver: Deriver, permits: RebuildPermits
+        self,
+        store: StripeStore,
+        states: StateStore,
+        weights: WeightsStore,
+        deriver: Deriver,
+        permits: RebuildPermits,
     ) -> None:
-        self._stripe = stripe
+        self._store = store
         self._states = states
+        self._weights = weights
         self._deriver = deriver
         self._permits = permits
-        self._rebuilt: LruCache[Digest, _RoundWeights] = LruCache(
-            stripe.count_cacheable(WEIGHT_BYTES * stripe.parameter_count)
-        )
         # The ledger bounds the number of these.
         self._audit_rebuilds: SingleFlight[Digest, Int32Array] = SingleFlight()
         self._history_rebuilds: SingleFlight[Digest, Int32Array] = SingleFlight(
             MAX_QUEUED_HISTORY_REBUILDS
         )
+        self.applied_delta_count = 0
 
     def list_states(self) -> list[HeldState]:
-        """Return the states in memory, newest first, including the one that awaits its commit."""
-        candidate = self._deriver.candidate
-        return [*([candidate] if candidate else []), *reversed(self._states.list_cached())]
+        """Return the states in memory, newest first, including those that await their commits."""
+        return [*self._states.list_cached(), *self._deriver.candidates][::-1]
 
     def find_weights(self, digest: Digest) -> Int32Array | None:
         for held in self.list_states():
             if held.state.weights_digest == digest:
                 return held.state.weights
-        rebuilt = self._rebuilt.get(digest)
-        return rebuilt.values if rebuilt else None
+        return self._weights.find_cached(digest)
 
     async def obtain_weights(self, commit: StripeCommit) -> Int32Array:
         digest = commit.result.weights
         if (values := self.find_weights(digest)) is not None:
             return values
-        rebuilds, permits = self._history_rebuilds, self._permits.history
         if self._is_needed_for_audits(commit):
-            rebuilds, permits = self._audit_rebuilds, self._permits.audits
-        return await rebuilds.compute(digest, lambda: self._rebuild_weights(commit, permits))
+            return await self._audit_rebuilds.compute(digest, lambda: self._rebuild_base(commit))
+        return await self._history_rebuilds.compute(digest, lambda: self._rebuild_old(commit))
+
+    async def reconcile_files(self) -> None:
+        """Store the weights of regularly spaced final rounds, which bounds every walk."""
+        store, stored = self._store, self._weights.stored_rounds
+        interval = store.stripe.weights_interval_rounds
+        due_rounds = range(interval, store.ledger.state.final_round + 1, interval)
+        if (
+            len(stored) < len(due_rounds)
+            and not store.incomplete_rounds
+            and store.space.has_room(store.stripe.weights_bytes, SpaceUse.OPTIONAL)
+        ):
+            commit = await store.load_commit(max(set(due_rounds) - stored))
+            async with self._permits.history, self._permits.limit_duty_cycle():
+                values = await self._rebuild_weights(commit)
+            await self._weights.write_file(commit.round_number, values)
 
     def _is_needed_for_audits(self, commit: StripeCommit) -> bool:
         """Return whether `commit` may be the base of a non-final or a disputed contribution."""
-        stripe, state = self._stripe, self._stripe.ledger.state
+        state = self._store.ledger.state
         return commit.round_number >= state.final_round or any(
-            dispute.stripe_weights[stripe.index] == commit.result.weights
+            dispute.stripe_weights[self._store.stripe.index] == commit.result.weights
             for dispute in state.disputes
         )
 
-    async def _rebuild_weights(
-        self, commit: StripeCommit, permits: asyncio.Semaphore
-    ) -> Int32Array:
-        stripe, digest = self._stripe, commit.result.weights
-        async with permits:
-            branch = self._list_abandoned_branch(commit)
-            # A rollback may remove a round of the walk, although `commit` still exists.
-            with suppress(NotFoundError):
-                values = await self._walk_lineage(commit.round_number - len(branch))
-                for abandoned in branch:
-                    await self._apply_delta(values, stripe.extract_commit(abandoned), sign=1)
-                if await asyncio.to_thread(hash_weights, values) == digest:
-                    return self._rebuilt.put(digest, _RoundWeights(commit, values)).values
+    async def _rebuild_base(self, commit: StripeCommit) -> Int32Array:
+        async with self._permits.audits:
+            self._weights.add_cached(commit, values := await self._rebuild_weights(commit))
+        return values
+
+    async def _rebuild_old(self, commit: StripeCommit) -> Int32Array:
+        async with self._permits.history:
+            end_ms = get_monotonic_ms() + MAX_EVICTION_DELAY_MS
+            while evicted := self._weights.find_next_evicted():
+                delay_ms = min(end_ms, evicted.last_read_ms + DOWNLOAD_IDLE_MS) - get_monotonic_ms()
+                if delay_ms <= 0:
+                    break
+                await asyncio.sleep(delay_ms / 1000)
+            async with self._permits.limit_duty_cycle():
+                self._weights.add_cached(commit, values := await self._rebuild_weights(commit))
+        return values
+
+    async def _rebuild_weights(self, commit: StripeCommit) -> Int32Array:
+        store, branch = self._store, self._list_abandoned_branch(commit)
+        epoch = store.ledger.state.epoch
+        # A rollback may remove a round of the walk, although `commit` still exists.
+        with suppress(NotFoundError):
+            values = await self._walk_lineage(commit.round_number - len(branch))
+            for abandoned in branch:
+                await self._apply_delta(values, store.stripe.extract_commit(abandoned), sign=1)
+            if await asyncio.to_thread(hash_weights, values) == commit.result.weights:
+                return values
+        if epoch == store.ledger.state.epoch:  # Then the walk may have started from wrong weights.
+            await self._states.verify_cached_states()
+            await self._weights.verify_cached_weights()
         raise UnavailableError(f"the lineage changed while round {commit.round_number} was rebuilt")
 
     def _list_abandoned_branch(self, commit: StripeCommit) -> list[CommittedRound]:
         """Return the abandoned commits that lead from the current lineage to `commit`."""
-        ledger = self._stripe.ledger
+        ledger = self._store.ledger
         branch: list[CommittedRound] = []
         candidates = ledger.list_abandoned_commits(commit.round_number)
         matches = [item for item in candidates if item.seal_index == commit.seal_index]
@@ -118,27 +167,40 @@ class WeightsBuilder:
 
     async def _walk_lineage(self, round_number: int) -> Int32Array:
         """Return a new array with the weights of a round of the current lineage."""
-        stripe = self._stripe
-        starts = [
-            _RoundWeights(held.commit, held.state.weights) for held in self._states.list_cached()
-        ] + [
-            rebuilt
-            for rebuilt in self._rebuilt.list_values()
-            if not stripe.ledger.is_abandoned(rebuilt.commit)
-        ]
-        starts.sort(key=lambda start: abs(start.commit.round_number - round_number))
-        if not starts or abs(starts[0].commit.round_number - round_number) > round_number:
-            initial = await self._states.load_nearest(0)
-            starts = [_RoundWeights(initial.commit, initial.state.weights)]
-        start_round = starts[0].commit.round_number
-        values = await asyncio.to_thread(starts[0].values.copy)
+        store, start = self._store, await self._load_nearest(round_number)
+        start_round = start.commit.round_number
+        values = await asyncio.to_thread(start.values.copy)
         for number in range(start_round + 1, round_number + 1):
-            await self._apply_delta(values, await stripe.load_commit(number), sign=1)
+            await self._apply_delta(values, await store.load_commit(number), sign=1)
         for number in range(start_round, round_number, -1):
-            await self._apply_delta(values, await stripe.load_commit(number), sign=-1)
+            await self._apply_delta(values, await store.load_commit(number), sign=-1)
         return values
 
+    async def _load_nearest(self, round_number: int) -> RoundWeights:
+        store = self._store
+        cached = {
+            start.commit.round_number: start
+            for start in (
+                *self._weights.list_cached(),
+                *(
+                    RoundWeights(held.commit, held.state.weights)
+                    for held in self._states.list_cached()
+                ),
+            )
+            if not store.ledger.is_abandoned(start.commit)
+        }
+        snapshot_rounds = (key.round_number for key in self._states.list_snapshots())
+        candidates = *cached, *self._weights.stored_rounds, *snapshot_rounds, 0
+        nearest = min(candidates, key=lambda number: abs(number - round_number))
+        if nearest in cached:
+            return cached[nearest]
+        commit = await store.load_commit(nearest)
+        if (values := await self._weights.load_file(commit)) is not None:
+            return RoundWeights(commit, values)
+        held = await self._states.load_nearest(nearest)
+        return RoundWeights(held.commit, held.state.weights)
+
     async def _apply_delta(self, values: Int32Array, commit: StripeCommit, sign: int) -> None:
-        stripe, digest = self._stripe, commit.result.delta
-        delta = stripe.deltas.get(digest) or await stripe.read_delta(commit.round_number, digest)
-        await asyncio.to_thread(stripe.delta_codec.accumulate, [delta], values, sign)
+        delta = await self._store.load_delta(commit.round_number, commit.result.delta)
+        await asyncio.to_thread(self._store.stripe.delta_codec.accumulate, [delta], values, sign)
+        self.applied_delta_count += 1

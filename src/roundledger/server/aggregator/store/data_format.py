@@ -1,5 +1,6 @@
 """The format version of an aggregator's data directory."""
 
+from contextlib import suppress
 from typing import Literal
 
 from roundledger.protocol.encoding import Record, encode
@@ -12,12 +13,16 @@ FORMAT_FILE_NAME = "format"
 
 class _Format(Record, frozen=True):
     # The version of every file in an aggregator's directory. docs/storage.md describes them.
-    format_version: Literal[1]
+    format_version: Literal[2]
 
 
 def check_format(disk: Disk) -> None:
-    """Label a new directory, or raise `FormatVersionError` if it has another format version."""
-    try:
-        check_encoded_version("the data directory", read_snapshot(disk, FORMAT_FILE_NAME), _Format)
-    except DamagedRecordError:
-        write_snapshot(disk, FORMAT_FILE_NAME, encode(_Format(1)))
+    """Label the directory, or raise `FormatVersionError` if a later release wrote it.
+
+    Every file of version 1 is valid in version 2, so the migration changes only the label.
+    """
+    with suppress(DamagedRecordError):
+        if (label := read_snapshot(disk, FORMAT_FILE_NAME)) != encode([1]):
+            check_encoded_version("the data directory", label, _Format)
+            return
+    write_snapshot(disk, FORMAT_FILE_NAME, encode(_Format(2)))

@@ -1,7 +1,6 @@
 """The updates and deltas of one stripe's non-final rounds: one append-only segment per round.
 
-A record is a two-byte label size, a label and the object's bytes. The label of an update is its
-signed header. A segment spans rollbacks, so it can hold updates on several bases.
+A segment spans rollbacks, so it can hold updates on several bases.
 """
 
 import asyncio
@@ -11,43 +10,26 @@ from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from contextlib import asynccontextmanager
 from functools import partial
 from itertools import islice
-from typing import NamedTuple
 
-from roundledger.protocol.contributions import SignedHeader
+from roundledger.protocol.contributions import Header, SignedHeader
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.encoding import Buffer, Record, decode, encode
+from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.store.group_commit import GroupCommit
+from roundledger.server.aggregator.store.records import (
+    Extent,
+    Label,
+    StoredObject,
+    append_objects,
+    parse_record,
+    read_records,
+)
 from roundledger.server.aggregator.tasks import ChangeSignal, convert_storage_errors
 from roundledger.server.waiting import ChangeNotifier
 from roundledger.storage.disk import DamagedRecordError, Disk, MissingFileError, StorageError
-from roundledger.storage.framing import HEADER_BYTES, compute_checksum
 from roundledger.storage.segment import SegmentFile
 
-_LABEL_SIZE_BYTES = 2
-# With its size. The longest signed header has 199 bytes.
-_MAX_LABEL_BYTES = 256
 _SEGMENT_NAME = re.compile(r"([0-9]{10})\.uploads")
-
-
-class Extent(NamedTuple):
-    """The last `byte_count` bytes of the record at `offset`."""
-
-    offset: int
-    byte_count: int
-
-
-class _Label(Record, frozen=True):
-    # The header of an update, or the digest of a delta.
-    identity: SignedHeader | Digest
-
-
-class StoredObject(NamedTuple):
-    round_number: int
-    identity: SignedHeader | Digest
-    data: Buffer
-    # From `compute_record_checksum`. None leaves it to the writing thread.
-    checksum: bytes | None = None
 
 
 class _RoundFile:
@@ -55,45 +37,27 @@ class _RoundFile:
         self, segment: SegmentFile, on_stored: Callable[[list[StoredObject]], None]
     ) -> None:
         self.segment = segment
-        self.writer = GroupCommit(partial(_append_objects, segment), self._add_objects)
+        self.writer = GroupCommit(partial(append_objects, segment), self._add_objects)
         # By update digest or delta digest. It lists durable records only.
         self.extents: dict[Digest, Extent] = {}
         # By base digest: the update digests in the order of their arrival.
         self.arrivals: dict[Digest, list[Digest]] = {}
+        self.headers: set[Header] = set()
         # A seal whose updates are known to be in `extents`.
         self.held_seal_index: int | None = None
         self._on_stored = on_stored
 
-    def add_record(self, identity: SignedHeader | Digest, extent: Extent) -> None:
-        if isinstance(identity, bytes):
-            self.extents[identity] = extent
-        else:
-            header = identity.body
-            self.extents[header.update_digest] = extent
+    def add_record(self, label: Label, extent: Extent) -> None:
+        self.extents[label.digest] = extent
+        if not isinstance(label.identity, bytes):
+            header = label.identity.body
+            self.headers.add(header)
             self.arrivals.setdefault(header.slot.base_digest, []).append(header.update_digest)
 
     def _add_objects(self, objects: list[StoredObject], offsets: list[int]) -> None:
         for stored, offset in zip(objects, offsets, strict=True):
-            self.add_record(stored.identity, Extent(offset, len(stored.data)))
+            self.add_record(stored.label, Extent(offset, len(stored.data)))
         self._on_stored(objects)
-
-
-def _build_record(identity: SignedHeader | Digest, data: Buffer) -> tuple[bytes, Buffer]:
-    label = encode(_Label(identity))
-    return len(label).to_bytes(_LABEL_SIZE_BYTES, "little") + label, data
-
-
-def compute_record_checksum(header: SignedHeader, payload: Buffer) -> bytes:
-    """It is equal on every member, so the one that verifies `payload` computes it for all."""
-    return compute_checksum(_build_record(header, payload))
-
-
-def read_extents(segment: SegmentFile, extents: Sequence[Extent]) -> list[memoryview | None]:
-    """Return the bytes of each extent, or None if its record is damaged."""
-    overhead_bytes = HEADER_BYTES + _MAX_LABEL_BYTES
-    ranges = [range(offset, offset + overhead_bytes + size) for offset, size in extents]
-    pairs = zip(segment.read_records(ranges), extents, strict=True)
-    return [record and record[-extent.byte_count :] for record, extent in pairs]
 
 
 class RoundStore:
@@ -148,6 +112,14 @@ class RoundStore:
         file = self._files.get(round_number)
         return file is not None and digest in file.extents
 
+    def count_headers(self, round_number: int) -> int:
+        file = self._files.get(round_number)
+        return len(file.headers) if file else 0
+
+    def holds_header(self, header: Header) -> bool:
+        file = self._files.get(header.slot.round_number)
+        return file is not None and header in file.headers
+
     def holds_seal(self, round_number: int, seal_index: int, digests: Iterable[Digest]) -> bool:
         """Return whether all `digests` of a seal are stored. A positive answer is cached."""
         file = self._files.get(round_number)
@@ -187,23 +159,27 @@ class RoundStore:
 
     async def read(self, round_number: int, digests: Sequence[Digest]) -> list[memoryview]:
         """Read verified objects from the disk. Any that are damaged stop counting as held."""
+        return [data for _, data in await self.read_labelled(round_number, digests)]
+
+    async def read_labelled(
+        self, round_number: int, digests: Sequence[Digest]
+    ) -> list[tuple[Label, memoryview]]:
         if not (extents := self.get_extents(round_number, digests)):
             return []
         file = self._files[round_number]
         try:
-            objects = await asyncio.to_thread(self._read_extents, file.segment.name, extents)
+            objects = await asyncio.to_thread(self._read_objects, file.segment.name, extents)
         except MissingFileError:
             async with self._lock_round(round_number):
                 if self._files.get(round_number) is file:  # Otherwise `retire` removed it.
                     self._close_file(round_number)
                     self._on_damage(round_number)
             raise
-        intact = [data for data in objects if data is not None]
-        if len(intact) < len(objects):
-            pairs = zip(digests, objects, strict=True)
-            self.discard(round_number, [digest for digest, data in pairs if data is None])
+        pairs = zip(digests, objects, strict=True)
+        if damaged := [digest for digest, item in pairs if not item or item[0].digest != digest]:
+            self.discard(round_number, damaged)
             raise DamagedRecordError(f"{file.segment.name} has damaged records")
-        return intact
+        return list(filter(None, objects))
 
     def is_cached(self, digest: Digest) -> bool:
         return digest in self._recent_payloads
@@ -217,6 +193,10 @@ class RoundStore:
         uncached = [key for key, data in zip(digests, cached, strict=True) if data is None]
         stored = iter(await self.read(round_number, uncached))
         return [data or next(stored) for data in cached]
+
+    def release_payloads(self, round_number: int) -> None:
+        for digest in self.list_digests(round_number):
+            self._recent_payloads.pop(digest, None)
 
     def discard(self, round_number: int, digests: Iterable[Digest]) -> None:
         """Treat objects as missing, so that repair appends new copies of them."""
@@ -263,10 +243,9 @@ class RoundStore:
         return f"{self._directory}/{round_number:010}.uploads"
 
     def _close_file(self, round_number: int) -> None:
+        # A payload that was never summed keeps the buffer of its whole relay batch alive.
+        self.release_payloads(round_number)
         if file := self._files.pop(round_number, None):
-            # A payload that was never summed keeps the buffer of its whole relay batch alive.
-            for digest in file.extents:
-                self._recent_payloads.pop(digest, None)
             file.segment.close()
 
     def _close_files(self) -> None:
@@ -281,20 +260,21 @@ class RoundStore:
         )
         try:
             for record in file.segment.recover() if file.segment.get_size() else ():
-                if (data := record.payload) is not None:
-                    end = _LABEL_SIZE_BYTES + int.from_bytes(data[:_LABEL_SIZE_BYTES], "little")
-                    identity = decode(data[_LABEL_SIZE_BYTES:end], _Label).identity
-                    file.add_record(identity, Extent(record.offset, len(data) - end))
-                    if not isinstance(identity, bytes):
-                        headers.append(identity)
+                if record.payload is not None:
+                    label, data = parse_record(record.payload)
+                    file.add_record(label, Extent(record.offset, len(data)))
+                    if not isinstance(label.identity, bytes):
+                        headers.append(label.identity)
         except StorageError:
             file.segment.close()
             raise
         return file
 
-    def _read_extents(self, name: str, extents: Sequence[Extent]) -> list[memoryview | None]:
+    def _read_objects(
+        self, name: str, extents: Sequence[Extent]
+    ) -> list[tuple[Label, memoryview] | None]:
         with SegmentFile(self._disk, name, is_cached=False) as segment:
-            return read_extents(segment, extents)
+            return [parse_record(item) if item else None for item in read_records(segment, extents)]
 
     async def _write_objects(self, round_number: int, objects: list[StoredObject]) -> None:
         await self._wait_until_unlocked(round_number)
@@ -319,16 +299,9 @@ class RoundStore:
 
     def _cache_payloads(self, objects: list[StoredObject]) -> None:
         self._changes.notify()
-        for _, identity, data, _ in objects:
-            if not isinstance(identity, bytes):
-                self._recent_payloads[identity.body.update_digest] = data
+        for stored in objects:
+            if not isinstance(stored.label.identity, bytes):
+                self._recent_payloads[stored.label.digest] = stored.data
         excess_count = max(0, len(self._recent_payloads) - self._get_max_recent_count())
         for digest in list(islice(self._recent_payloads, excess_count)):
             del self._recent_payloads[digest]
-
-
-def _append_objects(segment: SegmentFile, objects: Sequence[StoredObject]) -> list[int]:
-    records = [_build_record(stored.identity, stored.data) for stored in objects]
-    offsets = segment.append(records, [stored.checksum for stored in objects])
-    segment.sync()
-    return offsets

@@ -1,17 +1,23 @@
 """An `Archive` in a bucket of an S3-compatible server."""
 
 import asyncio
+import hashlib
+from base64 import b64encode
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
 
 import boto3
 from botocore.config import Config
+from botocore.exceptions import ClientError
 
+from roundledger.protocol.digests import hash_object
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.settings import ArchiveSettings
+from roundledger.server.aggregator.store.archive import TAIL_BYTES, ObjectInfo, ObjectSummary
 from roundledger.storage.local_files import read_file
 
 if TYPE_CHECKING:
@@ -19,9 +25,9 @@ if TYPE_CHECKING:
 
 ResultT = TypeVar("ResultT")
 
-# Each request occupies a worker thread, and a slow archive must leave some for the open round.
 MAX_CONCURRENT_REQUESTS = 4
 MAX_SECRET_KEY_BYTES = 4096
+DIGEST_METADATA_KEY = "digest"
 
 
 class S3Archive:
@@ -33,7 +39,8 @@ class S3Archive:
         if not secret_key:
             raise ConfigurationError(f"secret_key_file {key_path} is empty")
         self._bucket = settings.bucket
-        self._permits = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
+        # A slow archive must not occupy the threads that the open round needs.
+        self._threads = ThreadPoolExecutor(MAX_CONCURRENT_REQUESTS)
         # With explicit credentials, region and defaults mode, boto3 queries no metadata service.
         self._client: S3Client = boto3.Session().client(
             "s3",
@@ -47,7 +54,7 @@ class S3Archive:
                 read_timeout=settings.timeout_ms / 1000,
                 retries={"total_max_attempts": 1},
                 s3={"addressing_style": "path"},
-                # Several compatible servers reject the optional checksums. Callers verify.
+                # Several compatible servers reject the optional checksums. All take an MD5.
                 request_checksum_calculation="when_required",
                 response_checksum_validation="when_required",
             ),
@@ -67,15 +74,54 @@ class S3Archive:
 
         return await self._send_request(key, get_object)
 
+    async def inspect_object(self, key: str) -> ObjectInfo | None:
+        def get_tail() -> ObjectInfo | None:
+            # A HEAD request would succeed on a store that has lost the data and kept the metadata.
+            try:
+                reply = self._client.get_object(
+                    Bucket=self._bucket, Key=key, Range=f"bytes=-{TAIL_BYTES}"
+                )
+            except ClientError as error:
+                # An empty object has no range, and no object of a run is empty.
+                if error.response["Error"]["Code"] in ("NoSuchKey", "InvalidRange"):
+                    return None
+                raise
+            with closing(reply["Body"]) as body:
+                tail = body.read(TAIL_BYTES + 1)
+            metadata = {name.lower(): value for name, value in reply["Metadata"].items()}
+            digest = bytes.fromhex(metadata.get(DIGEST_METADATA_KEY, ""))
+            summary = ObjectSummary(digest, int(reply["ContentRange"].rpartition("/")[2]), tail)
+            return ObjectInfo(summary, f"{reply['ETag']} {reply['LastModified']}")
+
+        return await self._send_request(key, get_tail)
+
     async def write_object(self, key: str, data: bytes) -> None:
+        def put_object() -> bool:
+            # In this order, bytes that change in memory fail one of the two digests.
+            md5 = hashlib.md5(data, usedforsecurity=False).digest()
+            reply = self._client.put_object(
+                Bucket=self._bucket,
+                Key=key,
+                Body=data,
+                ContentMD5=b64encode(md5).decode(),
+                Metadata={DIGEST_METADATA_KEY: hash_object(data).hex()},
+            )
+            return reply["ETag"].strip('"') == md5.hex()
+
+        # An encrypting store's ETag does not show that it checked the MD5.
+        is_confirmed = await self._send_request(key, put_object)
+        if not is_confirmed and await self.read_object(key, len(data)) != data:
+            await self.delete_object(key)
+            raise UnavailableError(f"archive object {key} differs from what was just written")
+
+    async def delete_object(self, key: str) -> None:
         await self._send_request(
-            key, lambda: self._client.put_object(Bucket=self._bucket, Key=key, Body=data)
+            key, lambda: self._client.delete_object(Bucket=self._bucket, Key=key)
         )
 
     async def _send_request(self, key: str, send: Callable[[], ResultT]) -> ResultT:
         try:
-            async with self._permits:
-                return await asyncio.to_thread(send)
+            return await asyncio.get_running_loop().run_in_executor(self._threads, send)
         except Exception as error:
             # Not every failure is a `BotoCoreError`: a TLS error within a body is urllib3's.
             raise UnavailableError(f"the archive request for {key} failed: {error}") from error

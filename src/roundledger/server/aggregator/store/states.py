@@ -9,10 +9,14 @@ import re
 from collections.abc import Callable
 from typing import NamedTuple
 
+from roundledger.protocol.digests import hash_object
 from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.errors import ConfigurationError
-from roundledger.server.aggregator.store.history_store import StripeCommit
-from roundledger.server.aggregator.stripe import Stripe
+from roundledger.server.aggregator.pacing import BulkPacer
+from roundledger.server.aggregator.sizes import SNAPSHOT_COUNT
+from roundledger.server.aggregator.store.stripe_store import StripeStore
+from roundledger.server.aggregator.store.sums import SumStore
+from roundledger.server.aggregator.stripe import StripeCommit
 from roundledger.storage.disk import DamagedRecordError
 from roundledger.storage.segment import SegmentFile
 from roundledger.storage.snapshot import replace_segment
@@ -33,12 +37,14 @@ class HeldState(NamedTuple):
     def round_number(self) -> int:
         return self.commit.round_number
 
-    def count_bytes(self) -> int:
-        return sum(map(len, self.state.to_buffers()))
-
     def matches_commit(self) -> bool:
         result, state = self.commit.result, self.state
         return (state.weights_digest, state.optimizer_digest) == (result.weights, result.optimizer)
+
+    def is_intact(self) -> bool:
+        """Like `matches_commit`, but hash the state again."""
+        digests = tuple(map(hash_object, self.state.to_buffers()))
+        return digests == (self.commit.result.weights, self.commit.result.optimizer)
 
 
 class SnapshotKey(NamedTuple):
@@ -47,17 +53,29 @@ class SnapshotKey(NamedTuple):
 
 
 class StateStore:
-    def __init__(self, stripe: Stripe, load_initial_weights: Callable[[int], Int32Array]) -> None:
-        self._stripe = stripe
+    def __init__(
+        self,
+        store: StripeStore,
+        pacer: BulkPacer,
+        load_initial_weights: Callable[[int], Int32Array],
+    ) -> None:
+        self._store = store
+        self._stripe = stripe = store.stripe
+        self._pacer = pacer
         self._load_initial_weights = load_initial_weights
         self._directory = f"{stripe.directory}/snapshots"
         # In order of round number.
         self._cached: list[HeldState] = []
         self._cached_epoch = 0
         self._snapshots: set[SnapshotKey] = set()
+        self.sums = SumStore(store)
+        store.space.snapshot_reservations.append(
+            lambda: max(0, SNAPSHOT_COUNT - len(self._snapshots)) * stripe.state_bytes
+        )
 
     async def recover(self) -> None:
-        disk = self._stripe.disk
+        await self.sums.recover()
+        disk = self._store.disk
         for name in await asyncio.to_thread(disk.list_files, self._directory):
             if match := _SNAPSHOT_NAME.fullmatch(name):
                 self._snapshots.add(SnapshotKey(int(match[1]), int(match[2])))
@@ -66,7 +84,7 @@ class StateStore:
 
     def list_cached(self) -> list[HeldState]:
         """Return the states of the current lineage that are in memory, oldest first."""
-        ledger = self._stripe.ledger
+        ledger = self._store.ledger
         if self._cached_epoch != ledger.state.epoch:
             self._cached_epoch = ledger.state.epoch
             self._cached = [held for held in self._cached if not ledger.is_abandoned(held.commit)]
@@ -79,26 +97,52 @@ class StateStore:
     def add_newest(self, newest: HeldState) -> None:
         """Cache a verified state. Older ones stay, within the limit, as targets of a rollback."""
         stripe = self._stripe
-        if not stripe.ledger.is_abandoned(newest.commit):
-            first_round = stripe.ledger.state.final_round
-            older = [held for held in self.list_cached() if held.round_number >= first_round]
-            self._cached = [*older, newest][-stripe.count_cacheable(newest.count_bytes()) :]
-        stripe.changes.notify()
+        if not self._store.ledger.is_abandoned(newest.commit):
+            first_round = self._store.ledger.state.final_round
+            older = [
+                held
+                for held in self.list_cached()
+                if first_round <= held.round_number < newest.round_number
+            ]
+            self._cached = [*older, newest][-stripe.count_cacheable(stripe.state_bytes) :]
+        self._store.changes.notify()
 
     def clear_cache(self) -> None:
         self._cached = []
 
+    async def verify_cached_states(self) -> None:
+        for held in self.list_cached():
+            if not (held.matches_commit() and await asyncio.to_thread(held.is_intact)):
+                self._store.wrong_value_count += 1
+                self._cached = [other for other in self._cached if other is not held]
+                self._store.changes.notify()
+
     def list_snapshots(self) -> list[SnapshotKey]:
         """Return the snapshots of the current lineage, oldest first."""
-        return sorted(key for key in self._snapshots if not self._stripe.ledger.is_abandoned(key))
+        return sorted(key for key in self._snapshots if not self._store.ledger.is_abandoned(key))
 
     def get_snapshot_round(self) -> int:
         """Return the round from which a restart would replay."""
         return max((key.round_number for key in self.list_snapshots()), default=0)
 
+    def get_final_snapshot_round(self) -> int:
+        """Return the round from which any rollback could replay."""
+        final_round = self._store.ledger.state.final_round
+        numbers = (key.round_number for key in self.list_snapshots())
+        return max((number for number in numbers if number <= final_round), default=0)
+
+    def needs_updates(self, final_round_number: int) -> bool:
+        """Return whether a rollback would read that round's updates, which must then stay local."""
+        if final_round_number <= self.get_final_snapshot_round():
+            return False
+        seal_index = self.sums.seal_indexes.get(final_round_number)
+        return seal_index is None or self._store.ledger.is_abandoned(
+            SnapshotKey(final_round_number, seal_index)
+        )
+
     def can_rebuild(self, round_number: int) -> bool:
         """Return whether this disk alone suffices to rebuild the cached state of a round."""
-        return self.get_snapshot_round() >= min(self._stripe.last_gap_round, round_number)
+        return self.get_snapshot_round() >= min(self._store.last_gap_round, round_number)
 
     async def load_nearest(self, max_round: int) -> HeldState:
         """Return the latest state up to `max_round` that needs no replay."""
@@ -116,37 +160,37 @@ class StateStore:
             return await asyncio.to_thread(self._read_snapshot, key)
         except DamagedRecordError:
             if key in self._snapshots:
-                self._stripe.damage_count += 1
+                self._store.damage_count += 1
                 await self._delete_snapshot(key)
-                self._stripe.record_gap(key.round_number)
+                self._store.record_gap(key.round_number)
             return None
 
     async def reconcile_snapshots(self) -> None:
         current = self.list_snapshots()
-        final_round = self._stripe.ledger.state.final_round
+        final_round = self._store.ledger.state.final_round
         superseded = [key for key in current if key.round_number <= final_round][:-1]
         for key in [*superseded, *sorted(self._snapshots.difference(current))]:
             await self._delete_snapshot(key)
         if (newest := self.get_newest()) and self._is_snapshot_due(newest):
             key = SnapshotKey(newest.round_number, newest.commit.seal_index)
-            await self._stripe.wait_for_distribution()
+            await self._pacer.wait_for_distribution()
             await asyncio.to_thread(self._write_snapshot, key, newest)
             self._snapshots.add(key)
-            self._stripe.changes.notify()
+            self._store.changes.notify()
 
     def _is_snapshot_due(self, newest: HeldState) -> bool:
         stripe, snapshot_round = self._stripe, self.get_snapshot_round()
         if not self.can_rebuild(newest.round_number):
             return True
         round_count = newest.round_number - snapshot_round
-        if round_count <= 0 or snapshot_round > stripe.ledger.state.final_round:
+        if round_count <= 0 or snapshot_round > self._store.ledger.state.final_round:
             return False
         replay_bytes = round_count * newest.commit.update_count * stripe.payload_bytes
         return (
             round_count >= SNAPSHOT_INTERVAL_ROUNDS
-            or replay_bytes >= SNAPSHOT_REPLAY_RATIO * newest.count_bytes()
-            # Updates stay out of the archive for as long as a restart would replay them.
-            or stripe.history.archive is not None
+            or replay_bytes >= SNAPSHOT_REPLAY_RATIO * stripe.state_bytes
+            # Updates or their sums stay on the disk for as long as a rollback would replay them.
+            or self._store.archive is not None
         )
 
     def _format_name(self, key: SnapshotKey) -> str:
@@ -154,14 +198,14 @@ class StateStore:
 
     async def _delete_snapshot(self, key: SnapshotKey) -> None:
         self._snapshots.discard(key)
-        await asyncio.to_thread(self._stripe.disk.delete_file, self._format_name(key))
+        await asyncio.to_thread(self._store.disk.delete_file, self._format_name(key))
 
     def _write_snapshot(self, key: SnapshotKey, held: HeldState) -> None:
-        with replace_segment(self._stripe.disk, self._format_name(key)) as segment:
+        with replace_segment(self._store.disk, self._format_name(key)) as segment:
             segment.append([encode(held.commit), *held.state.to_buffers()])
 
     def _read_snapshot(self, key: SnapshotKey) -> HeldState:
-        with SegmentFile(self._stripe.disk, self._format_name(key)) as segment:
+        with SegmentFile(self._store.disk, self._format_name(key)) as segment:
             match [record.payload for record in segment.scan()]:
                 case [bytes(commit), bytes(weights), bytes(optimizer)]:
                     state = StripeState.from_buffers(weights, optimizer)

@@ -1,0 +1,125 @@
+"""Obtains a round's sum from the cheapest source: memory, a stored sum, or the updates."""
+
+import asyncio
+from collections import Counter
+
+from roundledger.ledger.state import Round
+from roundledger.protocol.digests import Digest
+from roundledger.server.aggregator.derive.running_sum import RunningSum
+from roundledger.server.aggregator.pacing import BulkPacer
+from roundledger.server.aggregator.peers import PeerGroup
+from roundledger.server.aggregator.store.space import SpaceUse
+from roundledger.server.aggregator.store.states import StateStore
+from roundledger.server.aggregator.store.stripe_store import StripeStore
+from roundledger.server.aggregator.store.sums import RoundSum
+from roundledger.server.aggregator.stripe import StripeCommit
+from roundledger.training.aggregation import StripeSum
+
+
+class RoundSums:
+    def __init__(
+        self, store: StripeStore, states: StateStore, peers: PeerGroup, pacer: BulkPacer
+    ) -> None:
+        self._store = store
+        self._states = states
+        self._peers = peers
+        self._pacer = pacer
+        # By round number.
+        self._running_sums: dict[int, RunningSum] = {}
+        # The sum that was derived last, until it has been screened and stored.
+        self.latest: tuple[StripeCommit, StripeSum] | None = None
+
+    async def add_arrivals(self, round_: Round) -> None:
+        await (await self._obtain_running_sum(round_)).add_arrivals()
+
+    async def finish_sum(self, round_: Round) -> StripeSum | None:
+        """Return the sum of a sealed, non-final round, or None while updates are missing."""
+        digests = [item.header.update_digest for item in round_.contributions.values()]
+        if digests and not self._store.holds_updates(round_):
+            await self.add_arrivals(round_)
+            return None
+        stripe_sum = await (await self._obtain_running_sum(round_)).correct(digests)
+        del self._running_sums[round_.round_number]
+        return stripe_sum
+
+    def release_running_sums(self, derived_round: int) -> None:
+        for number in [number for number in self._running_sums if number <= derived_round]:
+            del self._running_sums[number]
+
+    async def discard_sum(self, round_number: int) -> None:
+        self.latest = None
+        self._running_sums.pop(round_number, None)
+        self._store.rounds.release_payloads(round_number)
+        await self._states.sums.delete_sum(round_number)
+
+    async def load_sum(self, commit: StripeCommit) -> StripeSum:
+        """Return the sum of a committed round. The caller must not change it."""
+        store, number = self._store, commit.round_number
+        if self.latest and self.latest[0] == commit:
+            return self.latest[1]
+        if stored := await self._states.sums.load_sum(number):
+            if stored.commit == commit:
+                return stored.stripe_sum
+            if (round_ := store.ledger.state.rounds.get(number)) and store.holds_updates(round_):
+                digests = await store.list_update_digests(commit)
+                return await self._create_running_sum(round_, stored).correct(digests)
+        stripe_sum = await asyncio.to_thread(StripeSum, store.stripe.recipe, store.stripe.index)
+        async for _, payloads in store.iterate_payloads(commit):
+            await asyncio.to_thread(stripe_sum.add_payloads, payloads)
+        return stripe_sum
+
+    async def reconcile_files(self) -> None:
+        """Keep a sum for each round after the snapshot from which a rollback would replay."""
+        store, files = self._store, self._states.sums
+        first_round = self._states.get_final_snapshot_round() + 1
+        for number in [number for number in files.seal_indexes if number < first_round]:
+            await files.delete_sum(number)
+        if commit := self._find_unstored_commit():
+            await self._pacer.wait_for_distribution()
+            digests = Counter(await store.list_update_digests(commit))
+            await files.write_sum(RoundSum(commit, digests, await self.load_sum(commit)))
+        elif self.latest and not self._awaits_screens(self.latest[0].round_number):
+            self.latest = None
+
+    def _awaits_screens(self, round_number: int) -> bool:
+        round_ = self._store.ledger.state.rounds.get(round_number)
+        return round_ is not None and not (round_.commit and round_.audits.is_screened)
+
+    def _find_unstored_commit(self) -> StripeCommit | None:
+        store, stripe, newest = self._store, self._store.stripe, self._states.get_newest()
+        if newest is None or newest.round_number < store.ledger.state.head_round:
+            return None
+        for round_ in reversed(store.ledger.state.rounds.values()):
+            if (
+                round_.commit
+                and self._states.sums.seal_indexes.get(round_.round_number) != round_.seal_index
+                and stripe.is_sum_worth_storing(round_.commit.contribution_count)
+                and store.holds_updates(round_)
+                and store.space.has_room(stripe.weights_bytes, SpaceUse.OPTIONAL)
+            ):
+                return stripe.extract_commit(round_.commit)
+        return None
+
+    async def _obtain_running_sum(self, round_: Round) -> RunningSum:
+        number = round_.round_number
+        running = self._running_sums.get(number)
+        if running is None or running.base_digest != round_.base_digest:
+            stored = await self._states.sums.load_sum(number) if round_.contributions else None
+            running = self._running_sums[number] = self._create_running_sum(round_, stored)
+        return running
+
+    def _create_running_sum(self, round_: Round, stored: RoundSum | None) -> RunningSum:
+        """Start from `stored` if the round has kept most of its updates through a rollback."""
+        kept: Counter[Digest] = Counter()
+        if stored:
+            current = Counter(item.header.update_digest for item in round_.contributions.values())
+            kept = current & stored.update_digests
+        is_reusable = stored and 2 * kept.total() > stored.commit.update_count
+        # The first member of the round's rotation needs every update again, for the screens.
+        is_screener = self._peers.get_rank(round_.round_number) == 0
+        return RunningSum(
+            self._store,
+            round_,
+            stored if is_reusable else None,
+            keeps_payloads=is_screener and not round_.audits.is_screened,
+        )

@@ -1,0 +1,154 @@
+"""Makes pending updates durable on a majority of their group, and stores those of other members."""
+
+import asyncio
+from collections.abc import Sequence
+from contextlib import suppress
+from functools import partial
+from typing import NoReturn
+
+from roundledger.protocol.contributions import Header
+from roundledger.server.aggregator.endpoints import RelayReply, RelayRequest
+from roundledger.server.aggregator.ingest.backpressure import WriteBacklog
+from roundledger.server.aggregator.ingest.pending import PendingUpdate, PendingUpdates, Stage
+from roundledger.server.aggregator.ingest.relay import Relay, RelayedUpdate
+from roundledger.server.aggregator.peers import PeerGroup
+from roundledger.server.aggregator.store.records import StoredObject
+from roundledger.server.aggregator.store.stripe_store import StripeStore
+from roundledger.server.aggregator.store.verified import select_verified_updates
+from roundledger.server.aggregator.tasks import ChangeSignal
+from roundledger.storage.disk import StorageError
+
+# A member adopts an update that is still unconfirmed after one to two of these intervals.
+ADOPTION_INTERVAL_MS = 500
+
+
+class Replicator:
+    def __init__(
+        self,
+        store: StripeStore,
+        peers: PeerGroup,
+        pending: PendingUpdates,
+        reportable: ChangeSignal,
+        backlog: WriteBacklog,
+    ) -> None:
+        self._store = store
+        self._pending = pending
+        self._reportable = reportable
+        self._backlog = backlog
+        self.relay = Relay(store.stripe, store.ledger, peers, self._store_own_updates)
+
+    def has_payload(self, header: Header) -> bool:
+        """Return whether the write of this update can finish without its host."""
+        pending = self._pending.updates.get((header.slot, header.executor_index))
+        if pending is None or pending.header.body != header:
+            return False
+        return pending.stage is not Stage.UNCONFIRMED or self._is_stored(header)
+
+    async def replicate(
+        self, pending: PendingUpdate, stored: StoredObject | None, wait_ms: int
+    ) -> None:
+        """Return once `pending` is durable or its write has failed. Retries share one write.
+
+        Within `wait_ms`, a durable update also waits for its resolution.
+        """
+        if stored:
+            self._start_write(pending, stored)
+        if wait_ms:
+            await pending.wait_while_in(Stage.REPLICATING, Stage.DURABLE, timeout_ms=wait_ms)
+        await pending.wait_while_in(Stage.REPLICATING)
+
+    async def handle_relay(self, request: RelayRequest) -> RelayReply:
+        store, headers = self._store, request.headers
+        entries = [self._pending.register(header, request.log_index) for header in headers]
+        rows = zip(entries, headers, request.proofs, request.payloads, strict=True)
+        updates = [
+            (header, proof, payload)
+            for pending, header, proof, payload in rows
+            if pending and payload and self._needs_write(header.body)
+        ]
+        verified = await select_verified_updates(store.stripe, updates)
+        store.wrong_value_count += len(updates) - len(verified)
+        if verified:
+            await store.store_updates(verified)
+        else:
+            store.changes.notify()  # The new entries have yet to be judged.
+        return RelayReply(
+            tuple(bool(entry and self._is_stored(entry.header.body)) for entry in entries)
+        )
+
+    async def run_adoption(self) -> NoReturn:
+        """Complete the writes whose receiver may have died between acknowledging and reporting."""
+        updates = self._pending.updates
+        while True:
+            await self._store.changes.wait_until(lambda: updates, timeout_ms=None)
+            candidates = [entry for entry in updates.values() if entry.stage is Stage.UNCONFIRMED]
+            await asyncio.sleep(ADOPTION_INTERVAL_MS / 1000)
+            for batch in self._store.stripe.split_batches(candidates):
+                with suppress(StorageError):
+                    await self._adopt_updates(batch)
+
+    async def _store_own_updates(self, updates: Sequence[RelayedUpdate]) -> Sequence[bool]:
+        await self._store.store_updates(
+            [stored for header, stored in updates if stored and self._needs_write(header.body)]
+        )
+        return [self._is_stored(update.header.body) for update in updates]
+
+    async def _adopt_updates(self, candidates: Sequence[PendingUpdate]) -> None:
+        """Ask who stores each update, and send the payloads of those that lack a majority."""
+        store = self._store
+
+        def needs_adoption(pending: PendingUpdate) -> bool:
+            return pending.stage is Stage.UNCONFIRMED and self._is_stored(pending.header.body)
+
+        entries = list(filter(self._pending.confirm_signature, filter(needs_adoption, candidates)))
+        for is_answered in list(map(self._start_query, entries)):
+            await is_answered.wait()
+        for pending in filter(needs_adoption, entries):
+            header = pending.header.body
+            number, digests = header.slot.round_number, [header.update_digest]
+            ((label, payload),) = await store.rounds.read_labelled(number, digests)
+            update = pending.header, label.siblings, payload
+            for stored in await select_verified_updates(store.stripe, [update]):
+                self._start_write(pending, stored)
+        for pending in entries:
+            await pending.wait_while_in(Stage.REPLICATING)
+
+    def _needs_write(self, header: Header) -> bool:
+        is_final = header.slot.round_number <= self._store.ledger.state.final_round
+        return not (is_final or self._is_stored(header))
+
+    def _is_stored(self, header: Header) -> bool:
+        """Return whether the payload is on this disk, and the header there or in the ledger."""
+        rounds, state = self._store.rounds, self._store.ledger.state
+        return rounds.holds(header.slot.round_number, header.update_digest) and (
+            rounds.holds_header(header) or state.find_contribution(header) is not None
+        )
+
+    def _start_query(self, pending: PendingUpdate) -> asyncio.Event:
+        is_answered = asyncio.Event()
+
+        def finish_query(is_durable: bool) -> None:
+            is_answered.set()
+            if is_durable:
+                self._confirm_update(pending)
+
+        self.relay.replicate(RelayedUpdate(pending.header), finish_query)
+        return is_answered
+
+    def _start_write(self, pending: PendingUpdate, stored: StoredObject) -> None:
+        if pending.stage is Stage.UNCONFIRMED:
+            pending.enter_stage(Stage.REPLICATING)
+            self._backlog.add_bytes(len(stored.data))
+            on_outcome = partial(self._finish_write, pending, len(stored.data))
+            self.relay.replicate(RelayedUpdate(pending.header, stored), on_outcome)
+
+    def _finish_write(self, pending: PendingUpdate, byte_count: int, is_durable: bool) -> None:
+        self._backlog.remove_bytes(byte_count)
+        if is_durable:
+            self._confirm_update(pending)
+        else:
+            pending.enter_stage(Stage.UNCONFIRMED)
+
+    def _confirm_update(self, pending: PendingUpdate) -> None:
+        pending.enter_stage(Stage.DURABLE)
+        self._reportable.notify()

@@ -1,0 +1,72 @@
+"""Finds the objects of final rounds that the archive has lost."""
+
+import asyncio
+from contextlib import suppress
+from random import Random
+from typing import NoReturn
+
+from roundledger.protocol.digests import Digest
+from roundledger.server.aggregator.repair.scrubber import iterate_complete_rounds
+from roundledger.server.aggregator.store.archive import summarize_object
+from roundledger.server.aggregator.store.archived_rounds import (
+    ARCHIVE_BLOCK_BYTES,
+    ArchivedRounds,
+    build_result_objects,
+    format_block_name,
+)
+from roundledger.server.aggregator.store.final_index import LOCAL_LOCATIONS
+from roundledger.server.aggregator.store.stripe_store import StripeStore
+from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS
+from roundledger.storage.disk import DamagedRecordError
+
+# Objects are downloaded at random, so that a request transfers at most this many bytes on average.
+MEAN_DOWNLOAD_BYTES = 64 * 1024
+
+
+class ArchiveScrubber:
+    def __init__(self, store: StripeStore, archive: ArchivedRounds, random: Random) -> None:
+        self._store = store
+        self._archive = archive
+        self._random = random
+
+    async def run(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(self._store.stripe.settings.scrub_interval_ms / 1000)
+            for round_number in iterate_complete_rounds(self._store, self._random):
+                if round_number not in self._store.unarchived_rounds:
+                    with suppress(*RECOVERABLE_ERRORS):
+                        await self._scrub_round(round_number)
+
+    async def _scrub_round(self, number: int) -> None:
+        store = self._store
+        index = await store.history.read_index(number)
+        if index.location in LOCAL_LOCATIONS:
+            return
+        total_bytes = index.commit.update_count * store.stripe.payload_bytes
+        for block_index, digest in enumerate(index.block_digests):
+            byte_count = min(ARCHIVE_BLOCK_BYTES, total_bytes - block_index * ARCHIVE_BLOCK_BYTES)
+            if not await self._is_intact(
+                number, format_block_name(block_index), digest, byte_count
+            ):
+                store.record_damage(number)
+                return
+        result = await store.history.read_result(number)
+        for name, data in build_result_objects(index, result).items():
+            digest = (await summarize_object(data)).digest
+            if not await self._is_intact(number, name, digest, len(data)):
+                store.unarchived_rounds.add(number)
+                store.changes.notify()
+
+    async def _is_intact(self, number: int, name: str, digest: Digest, byte_count: int) -> bool:
+        stripe, key = self._store.stripe, self._archive.format_key(number, name)
+        await asyncio.sleep(
+            stripe.held_stripe_count / stripe.settings.archive_scrub_requests_per_second
+        )
+        if self._random.randrange(byte_count) >= MEAN_DOWNLOAD_BYTES:
+            info = await self._archive.client.inspect_object(key)
+            if info and info.summary[:2] in ((digest, byte_count), (b"", byte_count)):
+                return True
+        with suppress(DamagedRecordError):
+            await self._archive.read_verified(key, digest, byte_count)
+            return True
+        return False

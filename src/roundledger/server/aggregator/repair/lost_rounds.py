@@ -1,0 +1,84 @@
+"""Recomputes the parts of final rounds that neither the group nor the archive has."""
+
+from roundledger.protocol.replies import NotFoundError, UnavailableError
+from roundledger.server.aggregator.derive.deriver import Deriver
+from roundledger.server.aggregator.repair.compaction import LostUpdatesError
+from roundledger.server.aggregator.repair.final_rounds import HistoryKeeper
+from roundledger.server.aggregator.repair.updates import UpdateRestorer
+from roundledger.server.aggregator.store.final_index import Location
+from roundledger.server.aggregator.store.stripe_store import StripeStore
+from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS
+from roundledger.server.problems import ProblemRegistry
+
+# Fewer failures to copy a round are normal while a member restarts.
+MIN_ATTEMPT_COUNT = 3
+
+
+class LostRoundRepairer:
+    """It stores what it recomputes in the round's upload segment, where the keeper finds it."""
+
+    def __init__(
+        self,
+        store: StripeStore,
+        keeper: HistoryKeeper,
+        deriver: Deriver,
+        restorer: UpdateRestorer,
+        problems: ProblemRegistry,
+    ) -> None:
+        self._store = store
+        self._keeper = keeper
+        self._deriver = deriver
+        self._restorer = restorer
+        self._problems = problems
+
+    async def reconcile(self) -> None:
+        next_round, errors = self._deriver.get_derived_round() + 1, {}
+        failures = sorted(self._keeper.failures.items())
+        for number, failure in failures:
+            # A re-execution needs the weights of the round before.
+            is_due = failure.attempt_count >= MIN_ATTEMPT_COUNT and number < next_round
+            try:
+                if is_due or number == next_round:
+                    await self._recompute_round(number, failure.error)
+            except RECOVERABLE_ERRORS as error:
+                errors[number] = str(error)
+        subject = self._store.stripe.directory
+        if lasting := [item for item in failures if item[1].attempt_count >= MIN_ATTEMPT_COUNT]:
+            number, failure = lasting[0]
+            message = (
+                f"{len(lasting)} final rounds of {subject} await repair, such as round {number}: "
+                f"{errors.get(number, failure.error)}"
+            )
+            self._problems.report_problem("final_round_incomplete", message, subject=subject)
+        else:
+            self._problems.clear_problem("final_round_incomplete", subject=subject)
+        if errors:
+            raise UnavailableError(f"round {min(errors)}: {errors[min(errors)]}")
+
+    async def _recompute_round(self, number: int, error: Exception) -> None:
+        store = self._store
+        if number not in self._keeper.failures:
+            return
+        content = await store.ledger.fetch_round(number)
+        headers = content.headers
+        if number <= self._deriver.get_derived_round():
+            if isinstance(error, NotFoundError):
+                if not store.rounds.holds(number, content.commit.results[store.stripe.index].delta):
+                    await self._deriver.rederive_delta(number)
+                return
+            if not isinstance(error, LostUpdatesError):
+                return
+        if isinstance(error, LostUpdatesError):
+            headers = tuple(headers[index] for index in error.update_indexes)
+        elif not isinstance(error, NotFoundError | UnavailableError) or await self._is_archived(
+            number
+        ):
+            return
+        missing = await self._restorer.copy_batch(number, headers)
+        if missing and number in self._keeper.failures:
+            stripe_weights = await store.ledger.fetch_base_weights(content)
+            await self._restorer.reexecute_share(missing, stripe_weights)
+
+    async def _is_archived(self, round_number: int) -> bool:
+        index = self._store.archive and await self._store.archive.find_index(round_number)
+        return bool(index and index.location is Location.ARCHIVED)

@@ -1,0 +1,108 @@
+"""Restores single updates: from the group, or else by a referee's re-execution."""
+
+import asyncio
+from collections.abc import Iterable, Sequence
+from functools import partial
+from itertools import islice
+
+from roundledger.concurrency import run_concurrently
+from roundledger.protocol.api.nodes import REEXECUTE_STRIPE, ReexecuteReply, ReexecuteRequest
+from roundledger.protocol.contributions import SignedHeader
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.replies import InvalidRequestError, RequestError, UnavailableError
+from roundledger.protocol.rpc import NodeRole
+from roundledger.server.aggregator.peers import PeerGroup
+from roundledger.server.aggregator.store.stripe_store import StripeStore
+from roundledger.server.aggregator.store.verified import verify_update
+from roundledger.server.node import NodeContext
+
+MAX_CONCURRENT_REEXECUTIONS = 8
+# After this many, a member copies what the others have had recomputed meanwhile.
+MAX_SHARE_COUNT = 128
+
+
+class UpdateRestorer:
+    def __init__(self, context: NodeContext, store: StripeStore, peers: PeerGroup) -> None:
+        self._store = store
+        self._peers = peers
+        self._referee_names = NodeRole.REFEREE.select_names(context.node_urls)
+        # No rollback removes it, and each further attempt would log another verdict.
+        self._final_fake: SignedHeader | None = None
+        self.fetched_count = self.reexecuted_count = 0
+
+    async def copy_batch(
+        self, round_number: int, headers: Iterable[SignedHeader]
+    ) -> list[SignedHeader]:
+        """Fetch one batch of missing updates. Return those of it that a majority lacks."""
+        store, peers, was_final = self._store, self._peers, self._is_final(round_number)
+
+        def is_missing(header: SignedHeader) -> bool:
+            return not store.rounds.holds(round_number, header.body.update_digest)
+
+        missing = list(islice(filter(is_missing, headers), store.stripe.batch_count))
+        answer_count = 1
+        for name in peers.sort_by_health(peers.rotate_peers(store.stripe.index + round_number)):
+            if not missing or self._is_final(round_number) != was_final:
+                return []
+            try:
+                found = await peers.fetch_updates(name, store.stripe, missing)
+            except RequestError:
+                continue
+            holds = partial(store.rounds.holds, round_number)
+            found = [stored for stored in found if not holds(stored.label.digest)]
+            await store.store_updates(found)
+            self.fetched_count += len(found)
+            missing, answer_count = list(filter(is_missing, missing)), answer_count + 1
+        if missing and answer_count < peers.majority:
+            raise UnavailableError(f"only {answer_count} members of the group answered")
+        return missing
+
+    async def reexecute_share(
+        self, headers: Sequence[SignedHeader], stripe_weights: tuple[Digest, ...]
+    ) -> None:
+        """Store the updates of some `headers`: this member's own share, or else another's."""
+        if self._final_fake and self._final_fake in headers:
+            host_index = self._final_fake.body.slot.host_index
+            raise UnavailableError(
+                f"the final update of host_index={host_index} is false, so no re-execution "
+                "reproduces it; restore a copy of a member's disk"
+            )
+        ranks = [self._peers.get_rank(header.body.slot.host_index) for header in headers]
+        own_rank = min(ranks)
+        share = [header for header, rank in zip(headers, ranks, strict=True) if rank == own_rank]
+        remaining = iter(share[:MAX_SHARE_COUNT])
+
+        async def reexecute_remaining() -> None:
+            for header in remaining:
+                await self._reexecute_update(header, stripe_weights)
+
+        await run_concurrently(reexecute_remaining() for _ in range(MAX_CONCURRENT_REEXECUTIONS))
+
+    def _is_final(self, round_number: int) -> bool:
+        return round_number <= self._store.ledger.state.final_round
+
+    async def _reexecute_update(
+        self, header: SignedHeader, stripe_weights: tuple[Digest, ...]
+    ) -> None:
+        store, stripe = self._store, self._store.stripe
+        # The referee would convict the executor of a header that changed in this node's memory.
+        if store.ledger.has_wrong_signature(header):
+            store.ledger.forget_round(header.body.slot.round_number)
+            raise UnavailableError("this node's copy of a header has a wrong signature")
+        request = ReexecuteRequest(header, stripe_weights, stripe.index)
+        work_ms = store.ledger.state.policy.audit_timeout_ms
+
+        async def call_referee(name: str) -> ReexecuteReply:
+            try:
+                return await self._peers.call(name, REEXECUTE_STRIPE, request, work_ms=work_ms)
+            except InvalidRequestError:
+                if self._is_final(header.body.slot.round_number):
+                    self._final_fake = header
+                raise
+
+        reply = await self._peers.try_members(self._referee_names, call_referee)
+        stored = await asyncio.to_thread(
+            verify_update, stripe, header, reply.siblings, reply.payload
+        )
+        await store.store_updates([stored])
+        self.reexecuted_count += 1

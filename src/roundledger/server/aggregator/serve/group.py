@@ -1,0 +1,74 @@
+"""Serves the other members of a group with what this one holds. It rebuilds nothing."""
+
+import asyncio
+from contextlib import suppress
+
+from roundledger.protocol.api.stripes import ByteRange, ObjectRead
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.replies import NotFoundError
+from roundledger.server.aggregator.endpoints import FetchReply, FetchRequest, IndexRequest
+from roundledger.server.aggregator.serve.downloads import select_range
+from roundledger.server.aggregator.serve.weights import WeightsBuilder
+from roundledger.server.aggregator.store.final_index import FinalIndex
+from roundledger.server.aggregator.store.records import Label, parse_record
+from roundledger.server.aggregator.store.stripe_store import StripeStore
+from roundledger.storage.disk import DamagedRecordError
+from roundledger.training.aggregation import StripeState
+
+# A state that a member is copying stays in memory for this long after each of its requests.
+PIN_TIMEOUT_MS = 120_000
+MAX_PINNED_STATES = 2
+
+
+class GroupHandler:
+    def __init__(self, store: StripeStore, weights: WeightsBuilder) -> None:
+        self._store = store
+        self._weights = weights
+        self._pins: dict[StripeState, asyncio.TimerHandle] = {}
+
+    async def get_updates(self, request: FetchRequest) -> FetchReply:
+        store, number, digests = self._store, request.round_number, request.update_digests
+        held = [digest for digest in digests if store.rounds.holds(number, digest)]
+        found: dict[Digest, tuple[Label, memoryview]] = dict(
+            zip(held, await store.rounds.read_labelled(number, held), strict=True)
+        )
+        if len(held) < len(digests) and await store.history.find_index(number):
+            with suppress(DamagedRecordError):
+                struck = await store.history.read_struck(number)
+                found |= {digest: parse_record(record) for digest, record in struck.items()}
+        items = list(map(found.get, digests))
+        return FetchReply(
+            tuple(item[0].siblings if item else None for item in items),
+            tuple(item[1] if item else None for item in items),
+        )
+
+    async def get_object(self, request: ObjectRead) -> ByteRange:
+        digest = request.digest
+        for state in (*self._pins, *(held.state for held in self._weights.list_states())):
+            digests = state.weights_digest, state.optimizer_digest
+            if digest in digests:
+                reply = select_range(request, state.to_buffers()[digests.index(digest)])
+                self._unpin_state(state)
+                is_last_range = request.offset + len(reply.data) == reply.total_bytes
+                if not (is_last_range and digest == state.optimizer_digest):
+                    self._pin_state(state)
+                return reply
+        try:
+            return select_range(request, await self._store.load_delta(request.round_number, digest))
+        except DamagedRecordError as error:
+            raise NotFoundError(f"object {digest.hex()} is not held") from error
+
+    async def get_index(self, request: IndexRequest) -> FinalIndex:
+        if index := await self._store.history.find_index(request.round_number):
+            return index
+        raise NotFoundError(f"round {request.round_number} has no result file")
+
+    def _pin_state(self, state: StripeState) -> None:
+        if len(self._pins) == MAX_PINNED_STATES:
+            self._unpin_state(next(iter(self._pins)))
+        loop = asyncio.get_running_loop()
+        self._pins[state] = loop.call_later(PIN_TIMEOUT_MS / 1000, self._unpin_state, state)
+
+    def _unpin_state(self, state: StripeState) -> None:
+        if timer := self._pins.pop(state, None):
+            timer.cancel()

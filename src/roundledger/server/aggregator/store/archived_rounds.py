@@ -1,0 +1,107 @@
+"""The objects of one stripe's rounds in the archive: blocks of updates, and result files."""
+
+from contextlib import suppress
+from functools import partial
+
+from roundledger.protocol.contributions import SignedHeader
+from roundledger.protocol.digests import DIGEST_BYTES, Digest, hash_object
+from roundledger.protocol.encoding import MEBIBYTE, decode, encode
+from roundledger.protocol.errors import VerificationError
+from roundledger.server.aggregator.store.archive import ArchiveClient
+from roundledger.server.aggregator.store.final_index import FinalIndex, RoundResult
+from roundledger.server.aggregator.store.records import StoredObject
+from roundledger.server.aggregator.store.verified import matches_digest, verify_record
+from roundledger.server.aggregator.stripe import Stripe
+from roundledger.server.caching import LruCache, SingleFlight
+from roundledger.storage.disk import DamagedRecordError
+
+# A round's updates are archived as objects of this size. Part of the stored format.
+ARCHIVE_BLOCK_BYTES = 4 * MEBIBYTE
+INDEX_OBJECT_NAME = "index"
+# A client reads one archive object in several ranges.
+MAX_CACHED_BLOCK_COUNT = 2
+
+
+def format_block_name(block_index: int) -> str:
+    return f"{block_index:06}"
+
+
+def format_delta_name(digest: Digest) -> str:
+    return f"delta-{digest.hex()}"
+
+
+def format_struck_name(update_digest: Digest) -> str:
+    return f"struck-{update_digest.hex()}"
+
+
+def encode_index_object(index: FinalIndex) -> bytes:
+    encoded_index = encode(index)
+    return hash_object(encoded_index) + encoded_index
+
+
+def build_result_objects(index: FinalIndex, result: RoundResult) -> dict[str, bytes]:
+    """Return the archive's copy of a result file, by object name and in order of upload."""
+    return {
+        **{format_delta_name(digest): delta for digest, delta in result.deltas.items()},
+        **{format_struck_name(digest): record for digest, record in result.struck.items()},
+        INDEX_OBJECT_NAME: encode_index_object(index),
+    }
+
+
+class ArchivedRounds:
+    def __init__(self, client: ArchiveClient, run_id: Digest, stripe: Stripe) -> None:
+        self.client = client
+        self._prefix = f"{run_id.hex()}/{stripe.directory}"
+        self._stripe = stripe
+        self._blocks: LruCache[Digest, bytes] = LruCache(MAX_CACHED_BLOCK_COUNT)
+        self._block_reads: SingleFlight[Digest, bytes] = SingleFlight()
+
+    def format_key(self, round_number: int, object_name: str) -> str:
+        return f"{self._prefix}/{round_number:010}/{object_name}"
+
+    def count_blocks(self, index: FinalIndex) -> int:
+        return -(-index.commit.update_count * self._stripe.payload_bytes // ARCHIVE_BLOCK_BYTES)
+
+    def clear_cache(self) -> None:
+        self._blocks = LruCache(MAX_CACHED_BLOCK_COUNT)
+
+    async def find_index(self, round_number: int) -> FinalIndex | None:
+        """Return None unless the archive has an intact index of the round."""
+        key = self.format_key(round_number, INDEX_OBJECT_NAME)
+        data = await self.client.read_object(key, ARCHIVE_BLOCK_BYTES) or b""
+        if hash_object(data[DIGEST_BYTES:]) != data[:DIGEST_BYTES]:
+            return None
+        return decode(data[DIGEST_BYTES:], FinalIndex)
+
+    async def find_delta(self, round_number: int, digest: Digest) -> bytes | None:
+        key = self.format_key(round_number, format_delta_name(digest))
+        delta = await self.client.read_object(key, self._stripe.delta_bytes)
+        return delta if delta and await matches_digest(delta, digest) else None
+
+    async def find_struck(self, header: SignedHeader) -> StoredObject | None:
+        name = format_struck_name(header.body.update_digest)
+        key = self.format_key(header.body.slot.round_number, name)
+        if record := await self.client.read_object(key, self._stripe.record_bytes):
+            with suppress(VerificationError):
+                return await verify_record(self._stripe, header, record)
+        return None
+
+    async def read_updates(self, index: FinalIndex, start: int, stop: int) -> bytes:
+        parts = []
+        for block_index in range(start // ARCHIVE_BLOCK_BYTES, -(-stop // ARCHIVE_BLOCK_BYTES)):
+            key = self.format_key(index.commit.round_number, format_block_name(block_index))
+            digest = index.block_digests[block_index]
+            block = self._blocks.get(digest) or await self._block_reads.compute(
+                digest, partial(self.read_verified, key, digest, ARCHIVE_BLOCK_BYTES)
+            )
+            self._blocks.put(digest, block)
+            position = block_index * ARCHIVE_BLOCK_BYTES
+            parts.append(block[max(0, start - position) : stop - position])
+        return b"".join(parts)
+
+    async def read_verified(self, key: str, digest: Digest, max_bytes: int) -> bytes:
+        data = await self.client.read_object(key, max_bytes)
+        if data is None or not await matches_digest(data, digest):
+            self.client.record_loss(key, is_damaged=data is not None)
+            raise DamagedRecordError(f"archive object {key} is missing or damaged")
+        return data

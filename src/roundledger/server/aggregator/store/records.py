@@ -1,0 +1,79 @@
+"""The records of updates and deltas: a two-byte label size, a label and the object's bytes."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from roundledger.protocol.contributions import SignedHeader
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import Buffer, Record, decode, encode
+from roundledger.storage.framing import HEADER_BYTES, compute_checksum
+from roundledger.storage.segment import SegmentFile
+
+_LABEL_SIZE_BYTES = 2
+# With its size: a signed header of at most 199 bytes, and the proof of one of 2**24 stripes.
+_MAX_LABEL_BYTES = 1024
+
+# Those of the Merkle proof of a payload under its update digest. Format version 1 stored none.
+Siblings = tuple[Digest, ...] | None
+
+
+class Extent(NamedTuple):
+    """The last `byte_count` bytes of the record at `offset`."""
+
+    offset: int
+    byte_count: int
+
+
+class Label(Record, frozen=True):
+    # The header of an update, or the digest of a delta.
+    identity: SignedHeader | Digest
+    siblings: Siblings = None
+
+    @property
+    def digest(self) -> Digest:
+        identity = self.identity
+        return identity if isinstance(identity, bytes) else identity.body.update_digest
+
+
+class StoredObject(NamedTuple):
+    """A record that is ready to be written. The functions of `verified` return these."""
+
+    round_number: int
+    label: Label
+    prefix: bytes
+    data: Buffer
+    checksum: bytes
+
+    def join_record(self) -> bytes:
+        return self.prefix + self.data
+
+
+def build_object(
+    round_number: int, identity: SignedHeader | Digest, data: Buffer, siblings: Siblings = None
+) -> StoredObject:
+    label = Label(identity, siblings)
+    encoded_label = encode(label)
+    prefix = len(encoded_label).to_bytes(_LABEL_SIZE_BYTES, "little") + encoded_label
+    return StoredObject(round_number, label, prefix, data, compute_checksum((prefix, data)))
+
+
+def parse_record(record: Buffer) -> tuple[Label, memoryview]:
+    view = memoryview(record)
+    end = _LABEL_SIZE_BYTES + int.from_bytes(view[:_LABEL_SIZE_BYTES], "little")
+    return decode(view[_LABEL_SIZE_BYTES:end], Label), view[end:]
+
+
+def append_objects(segment: SegmentFile, objects: Sequence[StoredObject]) -> list[int]:
+    """Make `objects` durable, and return their offsets."""
+    records = [(stored.prefix, stored.data) for stored in objects]
+    offsets = segment.append(records, [stored.checksum for stored in objects])
+    segment.sync()
+    return offsets
+
+
+def read_records(segment: SegmentFile, extents: Sequence[Extent]) -> list[memoryview | None]:
+    """Return the whole record of each extent, or None if it is damaged."""
+    overhead_bytes = HEADER_BYTES + _MAX_LABEL_BYTES
+    return segment.read_records(
+        [range(offset, offset + overhead_bytes + size) for offset, size in extents]
+    )

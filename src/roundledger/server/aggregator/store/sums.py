@@ -1,0 +1,120 @@
+"""The sums of recent rounds, so that a rollback or a restart need not add their updates again."""
+
+import asyncio
+import re
+from collections import Counter
+from contextlib import suppress
+from typing import NamedTuple
+
+import numpy as np
+
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import Record, decode, encode
+from roundledger.server.aggregator.store.space import SpaceUse
+from roundledger.server.aggregator.store.stripe_store import StripeStore
+from roundledger.server.aggregator.stripe import StripeCommit
+from roundledger.storage.disk import DamagedRecordError, StorageError
+from roundledger.storage.segment import SegmentFile
+from roundledger.storage.snapshot import replace_segment
+from roundledger.training.aggregation import StripeSum
+
+_SUM_NAME = re.compile(r"([0-9]+)-([0-9]+)\.sum")
+
+
+class RoundSum(NamedTuple):
+    commit: StripeCommit
+    # A multiset, because two hosts can submit the same bytes.
+    update_digests: Counter[Digest]
+    stripe_sum: StripeSum
+
+
+class _SumLabel(Record, frozen=True):
+    commit: StripeCommit
+    update_digests: tuple[Digest, ...]
+
+
+def _serialize_totals(stripe_sum: StripeSum) -> memoryview:
+    """Return the totals as little-endian integers of the smallest width that holds them."""
+    totals = stripe_sum.totals
+    magnitude = max(-int(totals.min()), int(totals.max()))
+    width = np.min_scalar_type(-magnitude - 1).itemsize
+    return totals.astype(f"<i{width}", copy=False).view(np.uint8).data
+
+
+def _restore_totals(stripe_sum: StripeSum, data: bytes, update_count: int) -> None:
+    totals = np.frombuffer(data, f"<i{len(data) // len(stripe_sum.totals)}")
+    if totals.itemsize > stripe_sum.totals.itemsize:
+        stripe_sum.totals = stripe_sum.totals.astype(np.int64)
+    np.copyto(stripe_sum.totals, totals)
+    stripe_sum.update_count = update_count
+    stripe_sum.add_payloads(())  # Widens the totals if a subtraction could overflow them.
+
+
+class SumStore:
+    """Holds one sum per round at most, which may be that of an abandoned commit."""
+
+    def __init__(self, store: StripeStore) -> None:
+        self._store = store
+        self._directory = f"{store.stripe.directory}/sums"
+        # By round number.
+        self.seal_indexes: dict[int, int] = {}
+
+    async def recover(self) -> None:
+        disk = self._store.disk
+        self.seal_indexes.clear()
+        for name in await asyncio.to_thread(disk.list_files, self._directory):
+            if (match := _SUM_NAME.fullmatch(name)) and int(match[1]) not in self.seal_indexes:
+                self.seal_indexes[int(match[1])] = int(match[2])
+            else:  # A crash interrupted a write.
+                await asyncio.to_thread(disk.delete_file, f"{self._directory}/{name}")
+
+    def holds(self, commit: StripeCommit) -> bool:
+        return self.seal_indexes.get(commit.round_number) == commit.seal_index
+
+    async def write_sum(self, round_sum: RoundSum) -> None:
+        commit, store = round_sum.commit, self._store
+        label = _SumLabel(commit, tuple(round_sum.update_digests.elements()))
+
+        def write_file() -> None:
+            name = self._format_name(commit.round_number, commit.seal_index)
+            with replace_segment(store.disk, name) as segment:
+                segment.append([encode(label), _serialize_totals(round_sum.stripe_sum)])
+
+        await self.delete_sum(commit.round_number)
+        store.space.allocate_bytes(store.stripe.weights_bytes, SpaceUse.OPTIONAL)
+        await asyncio.to_thread(write_file)
+        self.seal_indexes[commit.round_number] = commit.seal_index
+        store.changes.notify()
+
+    async def load_sum(self, round_number: int) -> RoundSum | None:
+        """Return a round's verified sum. A damaged one is deleted, and None is returned."""
+        if (seal_index := self.seal_indexes.get(round_number)) is None:
+            return None
+        with suppress(StorageError):
+            name = self._format_name(round_number, seal_index)
+            return await asyncio.to_thread(self._read_file, name)
+        if self.seal_indexes.get(round_number) == seal_index:
+            self._store.damage_count += 1
+            self._store.record_gap(round_number)
+            await self.delete_sum(round_number)
+        return None
+
+    async def delete_sum(self, round_number: int) -> None:
+        if (seal_index := self.seal_indexes.pop(round_number, None)) is not None:
+            name = self._format_name(round_number, seal_index)
+            await asyncio.to_thread(self._store.disk.delete_file, name)
+
+    def _format_name(self, round_number: int, seal_index: int) -> str:
+        return f"{self._directory}/{round_number:010}-{seal_index}.sum"
+
+    def _read_file(self, name: str) -> RoundSum:
+        stripe = self._store.stripe
+        with SegmentFile(self._store.disk, name) as segment:
+            match [record.payload for record in segment.scan()]:
+                case [bytes(encoded_label), bytes(totals)]:
+                    label = decode(encoded_label, _SumLabel)
+                    stripe_sum = StripeSum(stripe.recipe, stripe.index)
+                    _restore_totals(stripe_sum, totals, label.commit.update_count)
+                    if stripe_sum.compute_digest() == label.commit.result.aggregate:
+                        return RoundSum(label.commit, Counter(label.update_digests), stripe_sum)
+        raise DamagedRecordError(f"{name} is damaged")

@@ -1,0 +1,70 @@
+"""Turns bytes from any source into objects that a store accepts.
+
+Each member checks against the host's signed digest or the committed digest itself, so that no node
+vouches for another. It computes the record's checksum first: bytes that change before the digest
+is checked are refused, and bytes that change later fail the checksum when they are read.
+"""
+
+from collections.abc import Sequence
+from contextlib import suppress
+
+from roundledger.concurrency import compute_by_size
+from roundledger.protocol.contributions import SignedHeader
+from roundledger.protocol.digests import Digest, hash_object
+from roundledger.protocol.encoding import Buffer
+from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.merkle import MerkleProof, verify_merkle_proof
+from roundledger.server.aggregator.store.records import (
+    Siblings,
+    StoredObject,
+    build_object,
+    parse_record,
+)
+from roundledger.server.aggregator.stripe import Stripe
+
+
+def verify_update(
+    stripe: Stripe, header: SignedHeader, siblings: Siblings, payload: Buffer
+) -> StoredObject:
+    stored = build_object(header.body.slot.round_number, header, payload, siblings)
+    # Format version 1 stored no proofs. Only the round's aggregate digest checks such an update.
+    if siblings is not None or stripe.recipe.stripe_count == 1:
+        proof = MerkleProof(stripe.index, stripe.recipe.stripe_count, siblings or ())
+        verify_merkle_proof(header.body.update_digest, hash_object(payload), proof)
+    return stored
+
+
+async def select_verified_updates(
+    stripe: Stripe, updates: Sequence[tuple[SignedHeader, Siblings, Buffer]]
+) -> list[StoredObject]:
+    """Return those of `updates` that match their headers."""
+
+    def verify_updates() -> list[StoredObject]:
+        verified = []
+        for update in updates:
+            with suppress(VerificationError):
+                verified.append(verify_update(stripe, *update))
+        return verified
+
+    return await compute_by_size(len(updates) * stripe.payload_bytes, verify_updates)
+
+
+async def verify_record(stripe: Stripe, header: SignedHeader, record: Buffer) -> StoredObject:
+    label, payload = parse_record(record)
+    return await compute_by_size(
+        len(payload), lambda: verify_update(stripe, header, label.siblings, payload)
+    )
+
+
+async def verify_delta(round_number: int, digest: Digest, delta: Buffer) -> StoredObject:
+    def build_verified_object() -> StoredObject:
+        stored = build_object(round_number, digest, delta)
+        if hash_object(delta) != digest:
+            raise VerificationError(f"the bytes of delta {digest.hex()} have another digest")
+        return stored
+
+    return await compute_by_size(len(delta), build_verified_object)
+
+
+async def matches_digest(data: Buffer, digest: Digest) -> bool:
+    return await compute_by_size(len(data), lambda: hash_object(data)) == digest

@@ -1,0 +1,93 @@
+"""Weights of earlier rounds: a few in memory, and regularly spaced final ones on the disk."""
+
+import asyncio
+import re
+from contextlib import suppress
+from dataclasses import dataclass
+
+from roundledger.concurrency import get_monotonic_ms
+from roundledger.protocol.digests import Digest
+from roundledger.server.aggregator.store.space import SpaceUse
+from roundledger.server.aggregator.store.stripe_store import StripeStore
+from roundledger.server.aggregator.store.verified import matches_digest
+from roundledger.server.aggregator.stripe import StripeCommit
+from roundledger.server.caching import LruCache
+from roundledger.storage.disk import StorageError
+from roundledger.storage.snapshot import read_snapshot, write_snapshot
+from roundledger.training.aggregation import deserialize_weights, serialize_weights
+from roundledger.training.codecs.base import Int32Array
+
+_FILE_NAME = re.compile(r"([0-9]+)\.weights")
+
+
+@dataclass
+class RoundWeights:
+    commit: StripeCommit
+    values: Int32Array
+    last_read_ms: int = 0
+
+
+class WeightsStore:
+    """Deltas can rebuild all of it, so a damaged copy is simply dropped."""
+
+    def __init__(self, store: StripeStore) -> None:
+        self._store = store
+        self._directory = f"{store.stripe.directory}/weights"
+        self._max_cached_count = store.stripe.count_cacheable(store.stripe.weights_bytes)
+        self._cached: LruCache[Digest, RoundWeights] = LruCache(self._max_cached_count)
+        self.stored_rounds: set[int] = set()
+
+    async def recover(self) -> None:
+        disk = self._store.disk
+        for name in await asyncio.to_thread(disk.list_files, self._directory):
+            if match := _FILE_NAME.fullmatch(name):
+                self.stored_rounds.add(int(match[1]))
+            else:  # A crash interrupted its write.
+                await asyncio.to_thread(disk.delete_file, f"{self._directory}/{name}")
+
+    def list_cached(self) -> list[RoundWeights]:
+        return self._cached.list_values()
+
+    def find_cached(self, digest: Digest) -> Int32Array | None:
+        if (cached := self._cached.get(digest)) is None:
+            return None
+        cached.last_read_ms = get_monotonic_ms()
+        return cached.values
+
+    def add_cached(self, commit: StripeCommit, values: Int32Array) -> None:
+        self._cached.put(commit.result.weights, RoundWeights(commit, values, get_monotonic_ms()))
+
+    def find_next_evicted(self) -> RoundWeights | None:
+        cached = self.list_cached()
+        return cached[0] if len(cached) == self._max_cached_count else None
+
+    async def verify_cached_weights(self) -> None:
+        for cached in self.list_cached():
+            digest = cached.commit.result.weights
+            if not await matches_digest(serialize_weights(cached.values), digest):
+                self._store.wrong_value_count += 1
+                self._cached.discard(digest)
+
+    async def write_file(self, round_number: int, values: Int32Array) -> None:
+        store, name = self._store, self._format_name(round_number)
+        store.space.allocate_bytes(store.stripe.weights_bytes, SpaceUse.OPTIONAL)
+        await asyncio.to_thread(write_snapshot, store.disk, name, serialize_weights(values))
+        self.stored_rounds.add(round_number)
+        store.changes.notify()
+
+    async def load_file(self, commit: StripeCommit) -> Int32Array | None:
+        """Return the verified weights of a final commit, if they are stored."""
+        store, name = self._store, self._format_name(commit.round_number)
+        if commit.round_number not in self.stored_rounds:
+            return None
+        with suppress(StorageError):
+            data = await asyncio.to_thread(read_snapshot, store.disk, name)
+            if await matches_digest(data, commit.result.weights):
+                return deserialize_weights(data)
+        self.stored_rounds.discard(commit.round_number)
+        store.damage_count += 1
+        store.changes.notify()
+        return None
+
+    def _format_name(self, round_number: int) -> str:
+        return f"{self._directory}/{round_number:010}.weights"

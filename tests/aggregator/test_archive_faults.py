@@ -1,0 +1,89 @@
+"""An archive that loses power, loses objects or does not answer."""
+
+import asyncio
+from random import Random
+
+import pytest
+
+from tests.aggregator.cluster import Cluster, create_archive, run_simulated
+from tests.simulation.loop import wait_until
+
+
+@run_simulated
+async def test_a_power_cut_of_the_archive_and_all_members_loses_nothing():
+    archive = create_archive()
+    cluster = await Cluster(archive=archive).start()
+    cluster.block_referee()
+    await cluster.run_rounds(1, is_finalized=True)
+    await wait_until(lambda: any(key.endswith("index") for key in archive.objects))
+    # Every member has seen the objects by then.
+    await asyncio.sleep(0.9 * cluster.settings.archive_durability_ms / 1000)
+    archive.objects.clear()
+    cluster.restart_nodes()
+    await cluster.wait_until_archived()
+    await cluster.check_all_rounds(0)
+
+
+@run_simulated
+async def test_an_object_that_was_written_again_must_prove_durable_again():
+    archive = create_archive()
+    cluster = await Cluster(archive=archive, archive_durability_ms=10_000).start()
+    await cluster.run_rounds(1, is_finalized=True)
+    await asyncio.sleep(8)
+    [key] = [key for key in archive.objects if key.endswith("/000000")]
+    await archive.write_object(key, archive.objects.pop(key))
+    await asyncio.sleep(9)
+    assert list(map(cluster.count_local_rounds, cluster.indexes)) == [1, 1, 1]
+    await cluster.wait_until_archived()
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+@pytest.mark.parametrize("object_name", ["000000", "index", "delta-"])
+@run_simulated
+async def test_a_lost_object_of_an_old_round_is_found_and_restored(object_name, is_damaged):
+    archive = create_archive()
+    cluster = await Cluster(archive=archive).start()
+    await cluster.run_rounds(3, is_finalized=True)
+    await cluster.wait_until_archived()
+    expected = dict(archive.objects)
+    [key] = [key for key in expected if f"/0000000002/{object_name}" in key]
+    del archive.objects[key]
+    if is_damaged:
+        archive.objects[key] = bytes([expected[key][0] ^ 1]) + expected[key][1:]
+    await wait_until(lambda: archive.objects == expected, interval_ms=100)
+    assert any(cluster.get_metric(index, "archive_lost_objects_total") for index in cluster.indexes)
+    await cluster.wait_until_archived()
+    for index in cluster.indexes:
+        await cluster.check_all_rounds(index)
+
+
+# With 12 hosts, the rounds' sums are stored.
+@pytest.mark.parametrize("host_count", [4, 12])
+@run_simulated
+async def test_a_rollback_needs_no_archive(host_count):
+    archive = create_archive()
+    cluster = await Cluster(host_count, archive=archive, cache_bytes=1).start()
+    await cluster.run_rounds(3)
+    for _ in range(4):
+        await cluster.run_rounds(1)
+        await cluster.finalize_oldest_round()
+        await asyncio.sleep(4)
+    assert cluster.nodes[0].members[0].states.get_snapshot_round() > cluster.state.final_round
+    with archive.fail_requests(Random(1)):
+        cluster.replica.convict_participant(0)
+        await cluster.run_rounds(4, is_finalized=True)
+        await wait_until(lambda: "archive_unavailable" in cluster.list_problems(0))
+    await cluster.wait_until_archived()
+    assert not cluster.list_problems(0)
+
+
+@run_simulated
+async def test_no_block_is_read_back_and_a_failing_store_is_asked_rarely():
+    archive = create_archive()
+    cluster = await Cluster(archive=archive, scrub_interval_ms=10**6).start()
+    with archive.fail_requests(Random(1)):
+        await cluster.run_rounds(2, is_finalized=True)
+        await asyncio.sleep(30)
+    assert 3 <= cluster.get_metric(0, "archive_failures_total") <= 15
+    await cluster.wait_until_archived()
+    assert all(key.endswith("index") for key in archive.read_keys)

@@ -1,0 +1,41 @@
+"""Members that share one small file system."""
+
+import asyncio
+
+import pytest
+
+from tests.aggregator.cluster import Cluster, create_archive, run_simulated
+from tests.simulation.loop import wait_until
+
+HOST_COUNT, PARAMETER_COUNT = 12, 4000
+
+
+@pytest.mark.parametrize("capacity_rounds", [5, 7])
+@run_simulated
+async def test_a_short_shared_disk_only_delays_rounds_even_through_a_rollback(capacity_rounds):
+    cluster = Cluster(HOST_COUNT, PARAMETER_COUNT, archive=create_archive(), cache_bytes=1)
+    capacity_bytes = capacity_rounds * HOST_COUNT * PARAMETER_COUNT * len(cluster.disks)
+    cluster.file_system_id = "shared"
+    for disk in cluster.disks:
+        disk.get_free_bytes = lambda: (
+            capacity_bytes - sum(d.get_used_bytes() for d in cluster.disks)
+        )
+    await cluster.start()
+
+    def has_disk_space():
+        return cluster.replica.group_reports.find_disk_blocker() is None
+
+    delay_count = 0
+    while cluster.state.head_round < 8:
+        await asyncio.sleep(0.5)
+        if not has_disk_space():
+            assert "disk_space" in cluster.list_problems(0)
+            if (delay_count := delay_count + 1) == 1:
+                cluster.replica.convict_participant(0)
+            # As at the leader, only the oldest round may reopen without space.
+            await cluster.finalize_rounds()
+            while cluster.state.rounds:
+                await cluster.run_rounds(1, is_finalized=True)
+            await wait_until(has_disk_space, interval_ms=100)
+        await cluster.run_rounds(1)
+    assert delay_count > 1

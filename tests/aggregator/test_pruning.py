@@ -1,0 +1,54 @@
+"""`retention_rounds`."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from roundledger.protocol.replies import NotFoundError
+from tests.aggregator.cluster import Cluster, create_archive, run_simulated
+
+UNVERIFIED_ROUND = 2
+
+
+async def check_retention(cluster, pruned_rounds):
+    await cluster.wait_until_ready()
+    await cluster.wait_for_history()
+    await asyncio.sleep(4)
+    for index in cluster.indexes:
+        for number, (summary, *_) in cluster.replica.round_replies.items():
+            await cluster.check_objects(index, summary.commit)
+            if number in pruned_rounds:
+                with pytest.raises(NotFoundError, match="retention_rounds"):
+                    await cluster.check_updates(index, number)
+            else:
+                await cluster.check_updates(index, number)
+    contents = [data for disk in cluster.disks for data in disk.copy_image().values()]
+    stored = b"".join([*contents, *(cluster.archive.objects.values() if cluster.archive else ())])
+    for number in pruned_rounds:
+        for header in cluster.replica.round_replies[number][1]:
+            assert cluster.payloads[header.body.update_digest][0] not in stored
+
+
+@pytest.mark.parametrize("has_archive", [False, True])
+@run_simulated
+async def test_only_old_and_fully_reexecuted_rounds_lose_their_updates(has_archive):
+    archive = create_archive() if has_archive else None
+    cluster = await Cluster(archive=archive, retention_rounds=2).start()
+    replies = cluster.replica.round_replies
+    for number in range(1, 7):
+        await cluster.run_rounds(1)
+        summary, *rest = replies[number]
+        count = summary.contribution_count - (number == UNVERIFIED_ROUND)
+        replies[number] = replace(summary, reexecuted_count=count), *rest
+        await cluster.finalize_rounds()
+    await check_retention(cluster, {1, 3, 4})
+
+    cluster.crash_node(0)
+    cluster.disks[0].wipe()
+    cluster.start_node(0)
+    await check_retention(cluster, {1, 3, 4})
+    assert not any(cluster.get_metric(i, "reexecuted_updates_total") for i in cluster.indexes)
+
+    cluster.restart_nodes(wiped_indexes=cluster.indexes)
+    await check_retention(cluster, {1, 3, 4})

@@ -1,0 +1,154 @@
+"""One wrong value in one member's memory, a bad sector, and a ledger that started again."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from roundledger.protocol.encoding import decode, encode
+from roundledger.protocol.replies import UnavailableError
+from roundledger.server.aggregator.derive import deriver
+from roundledger.server.aggregator.endpoints import FetchReply, RelayRequest
+from roundledger.training.aggregation import StripeSum
+from tests.aggregator.cluster import Cluster, ScriptedReplica, create_archive, run_simulated
+
+TWO_STRIPES = {"parameter_count": 8200, "stripe_groups": ((0, 1, 2),) * 2}
+
+
+def flip_bit(data):
+    return bytes(data[:-1]) + bytes([data[-1] ^ 1])
+
+
+def corrupt_next_result(monkeypatch, owner, name, corrupt_result):
+    function = getattr(owner, name)
+
+    def call_once(*arguments):
+        monkeypatch.setattr(owner, name, function)
+        return corrupt_result(function(*arguments))
+
+    monkeypatch.setattr(owner, name, call_once)
+
+
+def corrupt_next_message(cluster, corrupted_type, corrupt_message):
+    def edit_message(source, target, endpoint, message_type, data):
+        if message_type is not corrupted_type:
+            return data
+        cluster.network.message_editors.clear()
+        return encode(corrupt_message(decode(data, message_type)))
+
+    cluster.network.message_editors.append(edit_message)
+
+
+async def check_every_disk(cluster):
+    await cluster.finalize_rounds()
+    await cluster.wait_for_history()
+    assert not cluster.state.convictions
+    cluster.restart_nodes()
+    await cluster.wait_until_ready()
+    for index in cluster.indexes:
+        await cluster.check_all_rounds(index)
+
+
+@run_simulated
+async def test_a_payload_that_changes_after_its_verification_reaches_no_peer(monkeypatch):
+    cluster = await Cluster(**TWO_STRIPES).start()
+    cluster.block_referee()
+    cluster.replica.open_round()
+    uploads = cluster.nodes[0].members[0].uploads
+    corrupt_next_result(
+        monkeypatch,
+        uploads,
+        "_verify_payload",
+        lambda item: item._replace(data=flip_bit(item.data)),
+    )
+    with pytest.raises(UnavailableError, match="majority"):
+        await cluster.send_upload(0, cluster.build_uploads(0)[0])
+    await cluster.fill_round()
+    await cluster.close_round(faulty_index=0)
+    await asyncio.sleep(1)
+    assert [cluster.get_metric(index, "damaged_files_total") for index in (1, 2)] == [0, 0]
+    await check_every_disk(cluster)
+
+
+@run_simulated
+async def test_a_miscomputed_delta_is_not_stored(monkeypatch):
+    cluster = await Cluster().start()
+    corrupt_next_result(
+        monkeypatch, deriver, "advance_stripe", lambda item: (item[0], flip_bit(item[1]), item[2])
+    )
+    await cluster.fill_round()
+    await cluster.close_round(vote_count=3)
+    await check_every_disk(cluster)
+
+
+@run_simulated
+async def test_a_wrong_repair_reply_is_not_stored():
+    cluster = await Cluster(**TWO_STRIPES).start()
+    cluster.crash_node(0)
+    await cluster.run_rounds(3)
+    corrupt_next_message(
+        cluster,
+        FetchReply,
+        lambda reply: replace(reply, payloads=tuple(map(flip_bit, reply.payloads))),
+    )
+    cluster.start_node(0)
+    await asyncio.sleep(3)
+    assert not cluster.network.message_editors
+    await check_every_disk(cluster)
+
+
+@run_simulated
+async def test_a_wrong_relayed_header_convicts_and_refuses_nobody():
+    def corrupt_header(request):
+        [header] = request.headers
+        body = replace(header.body, trace_commitment=flip_bit(header.body.trace_commitment))
+        return replace(request, headers=(replace(header, body=body),))
+
+    cluster = await Cluster().start()
+    cluster.replica.open_round()
+    for host_index, is_accepting in (0, True), (1, False):
+        cluster.replica.is_accepting = is_accepting
+        corrupt_next_message(cluster, RelayRequest, corrupt_header)
+        for index in cluster.indexes:
+            await cluster.send_upload(index, cluster.build_uploads(host_index)[0], wait_ms=100)
+    cluster.replica.is_accepting = True
+    await cluster.run_rounds(1)
+    await check_every_disk(cluster)
+
+
+@run_simulated
+async def test_two_remaining_members_that_disagree_recompute(monkeypatch):
+    cluster = await Cluster().start()
+    cluster.crash_node(2)
+    corrupt_next_result(monkeypatch, StripeSum, "compute_digest", flip_bit)
+    await cluster.fill_round()
+    cluster.replica.seal_round()
+    await asyncio.sleep(2)
+    await cluster.close_round()
+
+
+@pytest.mark.parametrize("has_archive", [False, True])
+@run_simulated
+async def test_replicas_that_lost_the_ledger_overwrite_no_final_round(has_archive):
+    cluster = await Cluster(archive=create_archive() if has_archive else None).start()
+    await cluster.run_rounds(2, is_finalized=True)
+    await (cluster.wait_until_archived() if has_archive else cluster.wait_for_history())
+    original, image = cluster.replica, cluster.disks[0].copy_image()
+    cluster.attach_replica(ScriptedReplica(cluster.keyed_run, host_count=3))
+    cluster.restart_nodes(wiped_indexes=(1, 2))
+    await asyncio.sleep(1)
+    if has_archive:
+        assert cluster.list_problems(1) == ["ledger_contradiction"]
+    else:
+        # The two members that lost their disks too carry the other history past the first.
+        for _ in range(3):
+            await cluster.run_rounds(1, is_finalized=True)
+    await asyncio.sleep(1)
+    assert not cluster.nodes[0].is_ready()
+    assert cluster.list_problems(0)
+    assert cluster.disks[0].copy_image() == image
+    cluster.attach_replica(original)
+    cluster.restart_nodes(wiped_indexes=(1, 2))
+    await cluster.wait_until_ready()
+    await cluster.wait_for_history()
+    await cluster.check_all_rounds(1)
