@@ -23,6 +23,7 @@ from roundledger.protocol.signatures import (
     Statement,
     verify_signature,
 )
+from roundledger.protocol.versions import UnsupportedManifestError
 
 FORMAT_VERSION = 2
 MAX_REPLICA_COUNT = 9
@@ -155,7 +156,7 @@ class UnsupportedManifest(
     """Makes the error for the next release's manifest name its version."""
 
     def __post_init__(self) -> None:
-        raise ValueError(
+        raise UnsupportedManifestError(
             f"the manifest has format version {FORMAT_VERSION + 1}; "
             f"this release reads versions 1 to {FORMAT_VERSION}"
         )
