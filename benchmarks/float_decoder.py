@@ -9,6 +9,7 @@ from dataclasses import replace
 import numpy as np
 from numpy.typing import NDArray
 
+from roundledger.protocol.schedule import compute_rate_ppm
 from roundledger.training import optimizer
 from roundledger.training.dataset import Dataset
 from roundledger.training.decoder import operations
@@ -124,7 +125,7 @@ def train_in_float(
     weights = program.create_initial_weights(range(program.parameter_count)) / ONE
     first_moment, second_moment = np.zeros_like(weights), np.zeros_like(weights)
     epsilon = optimizer.EPSILON / optimizer.MEAN_MULTIPLIER / ONE
-    rate = 2.0**-program.recipe.optimizer.rate_shift
+    recipe = program.recipe
     for round_number in range(1, round_count + 1):
         mean = np.zeros_like(weights)
         for host_index in range(host_count):
@@ -137,7 +138,11 @@ def train_in_float(
         second_rounds = min(round_number, optimizer.SECOND_MOMENT_ROUNDS)
         first_moment += (mean - first_moment) / optimizer.FIRST_MOMENT_ROUNDS
         second_moment += (mean * mean - second_moment) / second_rounds
-        weights = weights + rate * first_moment / (np.sqrt(second_moment) + epsilon)
+        rate = (
+            compute_rate_ppm(recipe.schedules, round_number) / 1e6 / 2**recipe.optimizer.rate_shift
+        )
+        direction = first_moment / (np.sqrt(second_moment) + epsilon)
+        weights = weights + rate * (direction - recipe.weight_decay_ppm / 1e6 * weights)
     windows = program.get_held_out_ranges()
     total = compute_total_loss(program.dimensions, weights, dataset.read_ranges(windows))
     return total / (len(windows) * program.dimensions.context_length)

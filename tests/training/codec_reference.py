@@ -1,8 +1,10 @@
 """The codecs and the outer optimizer of docs/codecs.md, in plain Python integers."""
 
+from fractions import Fraction
 from math import isqrt
 
 from roundledger.protocol.recipe import CodecName
+from roundledger.protocol.schedule import compute_rate_ppm
 
 CHUNK_SIZE = 4096
 
@@ -170,14 +172,17 @@ class ReferenceOptimizer:
     def advance_round(self, totals, update_count):
         """Apply one round's sum, and return the encoded delta."""
         self.step_count += 1
-        rate = 2 ** (16 - self.recipe.optimizer.rate_shift)
+        share = compute_rate_ppm(self.recipe.schedules, self.step_count)
+        rate = Fraction(share, 10**6 * 2**self.recipe.optimizer.rate_shift)
+        decay = int(2**28 * rate * self.recipe.weight_decay_ppm / 10**6)
         steps = []
         for index, weight in enumerate(self.weights):
             first, second = self.first[index], self.second[index]
             mean = divide_rounded(16 * totals[index], update_count)
             first += divide_rounded(mean - first, 4)
             second += divide_rounded(mean**2 - second, min(self.step_count, 32))
-            step = divide_rounded(rate * first, isqrt(second) + 16) + self.residuals[index]
+            step = int(2**26 * rate) * first // (isqrt(second) + 16) - decay * weight // 2**18
+            step = divide_rounded(step, 2**10) + self.residuals[index]
             steps.append(clamp(step, min(-(2**19) - weight, 0), max(2**19 - weight, 0)))
             self.first[index], self.second[index] = round_moment(first), round_moment(second)
         codec = create_reference(self.recipe.delta_codec)

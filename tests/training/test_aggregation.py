@@ -6,10 +6,20 @@ from itertools import chain
 
 import numpy as np
 import pytest
+from msgspec.structs import astuple
 
 from roundledger.protocol.digests import hash_bytes, hash_object
 from roundledger.protocol.errors import ConfigurationError, DecodingError
-from roundledger.protocol.recipe import CodecSpec, DatasetSpec, OptimizerSpec, ProgramSpec, Recipe
+from roundledger.protocol.recipe import (
+    LARGE_MODEL_CODEC,
+    CodecSpec,
+    DatasetSpec,
+    OptimizerSpec,
+    ProgramSpec,
+    Recipe,
+    RecipeV2,
+)
+from roundledger.protocol.schedule import Schedule
 from roundledger.training.aggregation import (
     MAX_UPDATE_COUNT,
     StripeState,
@@ -99,8 +109,11 @@ def test_update_count_stays_within_its_limits():
 
 @for_each_spec
 @pytest.mark.parametrize(("rate_shift", "error_feedback"), [(7, False), (7, True), (0, True)])
-def test_rounds_match_the_reference(spec, rate_shift, error_feedback):
+@pytest.mark.parametrize("schedule", [None, Schedule(1, 900_000, 7, 20, 35, 1000)])
+def test_rounds_match_the_reference(spec, rate_shift, error_feedback, schedule):
     recipe = create_recipe(200, spec, rate_shift=rate_shift, error_feedback=error_feedback)
+    if schedule:
+        recipe = RecipeV2(*astuple(recipe), schedules=(schedule,))
     generator = np.random.default_rng(rate_shift)
     weights = generator.integers(-550_000, 550_000, 200, np.int32)
     state = StripeState.from_weights(recipe, weights)
@@ -118,6 +131,22 @@ def test_rounds_match_the_reference(spec, rate_shift, error_feedback):
         assert weights.tolist() == state.weights.tolist() == reference.weights
         assert (result.delta, result.weights) == (hash_object(delta), hash_weights(weights))
         assert result.optimizer == hash_object(reference.serialize_state())
+
+
+@pytest.mark.parametrize(("spec", "rate_shift"), [(CodecSpec(), 4), (LARGE_MODEL_CODEC, 2)])
+def test_default_weight_decay_bounds_the_growth_from_noise(spec, rate_shift):
+    def compute_weight_deviation(recipe):
+        generator, stripe_sum = np.random.default_rng(0), StripeSum(recipe, 0)
+        state = StripeState.from_weights(recipe, np.zeros(4096, np.int32))
+        stripe_sum.update_count = 1
+        for _ in range(1000):
+            stripe_sum.totals = generator.integers(-99, 100, 4096, np.int32)
+            state, _, _ = advance_stripe(recipe, state, stripe_sum)
+        return state.weights.std() / 2**16
+
+    released = create_recipe(4096, spec, rate_shift=rate_shift)
+    decayed = RecipeV2(*astuple(released))
+    assert compute_weight_deviation(decayed) < compute_weight_deviation(released) / 2
 
 
 @for_each_spec

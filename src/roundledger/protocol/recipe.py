@@ -5,6 +5,7 @@ from itertools import pairwise
 
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Label, Positive, Record, Unsigned
+from roundledger.protocol.schedule import RatePpm, Schedule
 
 # Codecs and the norm cap work on chunks, and stripes start at chunk boundaries. The stripe layout
 # therefore has no effect on the trained weights.
@@ -75,6 +76,9 @@ LARGE_MODEL_PARAMETERS = 20_000_000
 LARGE_MODEL_CODEC = CodecSpec(CodecName.TOP_K, entries_per_chunk=57, value_bits=1)
 # A sparse delta moves few weights per round, so its best learning rate is higher.
 LARGE_MODEL_OPTIMIZER = OptimizerSpec(rate_shift=5)
+# See journal/weight-decay.md for both.
+DEFAULT_WEIGHT_DECAY_PPM = 100_000
+DEFAULT_DECAY_START = 1000
 
 
 class Recipe(Record, frozen=True):
@@ -108,9 +112,27 @@ class Recipe(Record, frozen=True):
     def stripe_count(self) -> int:
         return len(self.stripe_bounds) - 1
 
+    @property
+    def weight_decay_ppm(self) -> int:
+        return 0
+
+    @property
+    def schedules(self) -> tuple[Schedule, ...]:
+        return (Schedule(),)
+
     def get_stripe_range(self, stripe_index: int) -> range:
         return range(self.stripe_bounds[stripe_index], self.stripe_bounds[stripe_index + 1])
 
 
 class RecipeV2(Recipe, frozen=True):
     """The recipe of a version 2 manifest."""
+
+    # Each step subtracts this share of each weight, times the learning rate.
+    weight_decay_ppm: RatePpm = DEFAULT_WEIGHT_DECAY_PPM
+    # The manifest has one. The ledger appends the owner's amendments.
+    schedules: tuple[Schedule, ...] = (Schedule(decay_start=DEFAULT_DECAY_START),)
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        if not self.schedules or self.schedules[0].first_step != 1:
+            raise ValueError("schedules must start with first_step=1")

@@ -191,6 +191,7 @@ def _step_optimizer(
     optimizer_rows = _view_optimizer_rows(optimizer, len(weights))
     header = OPTIMIZER_FORMAT_VERSION, len(optimizer_rows), step_number
     _OPTIMIZER_HEADER.pack_into(optimizer.data, 0, *header)
+    rates = scale_rates(recipe, step_number)
     delta_blocks = []
     for block, _ in codec.iterate_blocks(len(weights)):
         block_weights, rows = weights[block], optimizer_rows[:, block]
@@ -199,7 +200,7 @@ def _step_optimizer(
             stripe_sum.totals[block],
             stripe_sum.update_count,
             step_number,
-            *scale_rates(recipe.optimizer.rate_shift, 10**6, 0),
+            *rates,
             block_weights,
             rows[0],
             rows[1],

@@ -9,6 +9,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from roundledger.protocol.manifest import MILLION
+from roundledger.protocol.recipe import Recipe
+from roundledger.protocol.schedule import compute_rate_ppm
 from roundledger.training.codecs.base import Accumulator, Int32Array
 from roundledger.training.jit import jit
 
@@ -33,8 +35,10 @@ _DROPPED_BITS = 42
 _BIAS_DIFFERENCE = 1022 << 10
 
 
-def scale_rates(rate_shift: int, factor_ppm: int, weight_decay_ppm: int) -> tuple[int, int]:
+def scale_rates(recipe: Recipe, step_number: int) -> tuple[int, int]:
     """Return one step's learning rate, and the share of each weight that decays, in fixed point."""
+    factor_ppm = compute_rate_ppm(recipe.schedules, step_number)
+    rate_shift, weight_decay_ppm = recipe.optimizer.rate_shift, recipe.weight_decay_ppm
     rate = (factor_ppm << (WEIGHT_FRACTION_BITS + RATE_FRACTION_BITS - rate_shift)) // MILLION
     decay = (factor_ppm * weight_decay_ppm << (DECAY_FRACTION_BITS - rate_shift)) // MILLION**2
     return rate, decay

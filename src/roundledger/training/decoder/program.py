@@ -62,12 +62,12 @@ class DecoderProgram(Program):
     SETTINGS: ClassVar[Mapping[str, Setting]] = {
         "local_steps": Setting(4, 1, 256, "SGD steps per contribution"),
         "batch_size": Setting(4, 1, 32, "Windows of text per step"),
-        "shard_count": Setting(32, 1, 2**20, "Slices of the text; about one per host is best"),
+        "shard_count": Setting(1, 1, 2**20, "Slices of the text, of which each host reads one"),
         "width": Setting(64, 16, 256, "Width of the residual stream, a power of two"),
         "layer_count": Setting(2, 1, 8, "Transformer layers"),
         "context_length": Setting(32, 16, 256, "Bytes per window, a power of two"),
     }
-    KNOWN_ANSWER = "beca43518419cd99401032d983bf6f878a2915793f0cb3cab20cf4e3092e7142"
+    KNOWN_ANSWER = "c97b6d113532f4fc9e807e59f1640991b9fedc942e6c849fb5648134b24c674e"
 
     def __init__(self, recipe: Recipe) -> None:
         super().__init__(recipe)
