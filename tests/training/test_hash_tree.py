@@ -6,7 +6,7 @@ from roundledger.protocol.digests import hash_object
 from roundledger.protocol.errors import VerificationError
 from roundledger.training.hash_tree import HashTree, list_descendants
 from roundledger.training.tiles import ValueTree
-from roundledger.training.values import ValueType, crop_value
+from roundledger.training.values import ValueType, select_region
 
 REGIONS = [
     (ValueType((3,)), (range(1, 2),)),
@@ -19,10 +19,6 @@ REGIONS = [
 
 def create_value(value_type):
     return np.random.default_rng(0).integers(-99, 99, value_type.shape).astype(value_type.dtype)
-
-
-def select_region(value, region):
-    return crop_value(value, tuple(map(range, value.shape)), region)
 
 
 @pytest.mark.parametrize("byte_count", [1, 43, 44, 1002, 1003, 1004, 2027, 7000, 4200 * 1024])

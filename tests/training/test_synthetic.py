@@ -4,8 +4,9 @@ from roundledger.protocol.encoding import encode
 from roundledger.protocol.recipe import CodecName, CodecSpec
 from roundledger.training.codecs import create_codec
 from roundledger.training.dataset import PartialDataset
-from roundledger.training.execution import execute_contribution, trace_step
+from roundledger.training.execution import execute_contribution
 from roundledger.training.registry import build_recipe, load_program
+from roundledger.training.step_trace import trace_step
 from roundledger.training.trace import execute_operation
 from roundledger.training.weights import Weights
 

@@ -10,8 +10,9 @@ from roundledger.protocol.encoding import decode_canonical, encode
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.merkle import compute_merkle_root
 from roundledger.training.dataset import PartialDataset, WholeDataset, count_chunks
-from roundledger.training.execution import execute_contribution, trace_step
+from roundledger.training.execution import execute_contribution
 from roundledger.training.graph import Operation, Step, ValueType
+from roundledger.training.step_trace import trace_step
 from roundledger.training.trace import StateEntry, execute_operation, hash_state
 from tests.training.program_fixtures import create_task
 

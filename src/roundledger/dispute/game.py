@@ -5,6 +5,8 @@
 | commitment | both       | the first step after which the two traces differ                |
 | claims     | both       | which of `arity` equal parts of the interval holds a divergence |
 | witness    | challenger | whose claim about the one remaining operation is false          |
+| subtree    | both       | instead, if that operation has tiles: where its outputs differ  |
+| leaf       | challenger | whose claim about the first differing leaf is false             |
 
 A missing or invalid answer ends the game without a fraud proof. It convicts and clears nobody:
 the referee then executes the whole slot.
@@ -13,14 +15,18 @@ the referee then executes the whole slot.
 from collections.abc import Mapping, Sequence
 from typing import TypeVar
 
-from roundledger.dispute.proofs import compute_next_state
+from roundledger.dispute.proofs import compute_next_state, reject_failures
+from roundledger.dispute.tile_search import TileSearch
 from roundledger.protocol.api.disputes import (
     Answer,
     ClaimsAnswer,
     ClaimsQuestion,
     CommitmentAnswer,
     CommitmentQuestion,
+    LeafQuestion,
     Question,
+    SubtreeAnswer,
+    SubtreeQuestion,
     WitnessAnswer,
     WitnessQuestion,
 )
@@ -59,6 +65,8 @@ def _find_divergence(first: Sequence[Digest], second: Sequence[Digest]) -> int:
 class Game:
     """Put `question` to `asked_parties` and pass the answers to `advance`, until it is None."""
 
+    _tile_search: TileSearch
+
     def __init__(
         self,
         run: Run,
@@ -88,7 +96,7 @@ class Game:
 
     @property
     def asked_parties(self) -> tuple[int, ...]:
-        if isinstance(self.question, WitnessQuestion):
+        if isinstance(self.question, WitnessQuestion | LeafQuestion):
             return (self._challenger,)
         return (self._executor, self._challenger)
 
@@ -101,7 +109,14 @@ class Game:
                     self.question = self._find_step(answers)
                 case ClaimsQuestion() as question:
                     self.question = self._narrow_interval(question, answers)
-                case WitnessQuestion() as question:
+                case SubtreeQuestion():
+                    self.question = self._tile_search.narrow_node(
+                        {
+                            party: _get_answer(answers, party, SubtreeAnswer)
+                            for party in self._results
+                        }
+                    )
+                case WitnessQuestion() | LeafQuestion() as question:
                     self.question, self.fraud_proofs = None, self._build_proofs(question, answers)
         except VerificationError as error:
             self.question, self.abort_reason = None, str(error)
@@ -160,21 +175,34 @@ class Game:
         start, stop = question.operation_counts[index : index + 2]
         if stop - start > 1:
             return self._ask_about_interval(question.step_index, start, stop)
-        return WitnessQuestion(question.step_index, start)
+        position = (question.step_index, start)
+        if self._program.graph.get_operation(*position).tiling is None:
+            return WitnessQuestion(*position)
+        self._tile_search = TileSearch(self._program, self._slot, position, self._end_states)
+        return self._tile_search.build_question()
 
-    def _build_proofs(self, question: WitnessQuestion, answers: Answers) -> tuple[FraudProof, ...]:
+    def _build_proofs(
+        self, question: WitnessQuestion | LeafQuestion, answers: Answers
+    ) -> tuple[FraudProof, ...]:
         """Judge each party against the referee's own result, so that both can lose."""
         witness = _get_answer(answers, self._challenger, WitnessAnswer).witness
         index = question.operation_index
         name = self._program.graph.get_operation(question.step_index, index).name
         if witness is None:
             raise VerificationError(f"the witness of {name!r} exceeds {MAX_WITNESS_BYTES} bytes")
-        agreed_claim = self._claims[self._challenger].body
-        next_state = compute_next_state(self._program, agreed_claim, index, witness)
+        if isinstance(question, LeafQuestion):
+            with reject_failures(name):
+                witnesses = self._tile_search.build_witnesses(witness)
+        else:
+            agreed_claim = self._claims[self._challenger].body
+            next_state = compute_next_state(self._program, agreed_claim, index, witness)
+            witnesses = {
+                party: witness
+                for party, states in self._end_states.items()
+                if states[1] != next_state
+            }
         proofs = tuple(
-            FraudProof(name, index, self._claims[party_index], witness)
-            for party_index, (_, claimed_state) in self._end_states.items()
-            if claimed_state != next_state
+            FraudProof(name, index, self._claims[party], item) for party, item in witnesses.items()
         )
         # The other claims only steered the search, and a signature costs as much as the operation.
         for proof in proofs:

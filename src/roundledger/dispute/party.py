@@ -3,12 +3,16 @@
 from dataclasses import dataclass, field
 
 from roundledger.protocol.api.disputes import (
+    SUBTREE_DEPTH,
     Answer,
     ClaimsAnswer,
     ClaimsQuestion,
     CommitmentAnswer,
     CommitmentQuestion,
+    LeafQuestion,
     Question,
+    SubtreeAnswer,
+    SubtreeQuestion,
     WitnessAnswer,
     WitnessQuestion,
 )
@@ -16,18 +20,18 @@ from roundledger.protocol.audits import SlotResult
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import encode
-from roundledger.protocol.errors import RoundledgerError, VerificationError
+from roundledger.protocol.errors import RoundledgerError
 from roundledger.protocol.evidence import MAX_WITNESS_BYTES, TraceClaim
 from roundledger.protocol.signatures import Signed, SigningKey
 from roundledger.training.dataset import Dataset
 from roundledger.training.execution import (
     Computation,
     Execution,
-    StepTrace,
     iterate_contribution,
     run_to_completion,
 )
 from roundledger.training.program import Program
+from roundledger.training.step_trace import StepTrace
 from roundledger.training.weights import Weights
 
 
@@ -65,10 +69,18 @@ class Party:
             case ClaimsQuestion(step_index, operation_counts):
                 trace = yield from self._trace_step(step_index)
                 return ClaimsAnswer(self._sign_claim(trace, operation_counts))
-            case WitnessQuestion(step_index, operation_index):
-                trace = yield from self._trace_step(step_index)
-                witness = encode(trace.build_witness(operation_index))
-                return WitnessAnswer(witness if len(witness) <= MAX_WITNESS_BYTES else None)
+        trace, index = (yield from self._trace_step(question.step_index)), question.operation_index
+        yield from trace.restore_values(index)
+        match question:
+            case SubtreeQuestion(first_leaf=start, stop_leaf=stop):
+                digests = trace.hash_output_nodes(index, range(start, stop), SUBTREE_DEPTH)
+                state = tuple(entry.digest for entry in trace.open_state(index + 1))
+                return SubtreeAnswer(state, digests)
+            case LeafQuestion(leaf_index=leaf_index):
+                witness = encode(trace.build_tile_inputs(index, leaf_index))
+            case WitnessQuestion():
+                witness = encode(trace.build_witness(index))
+        return WitnessAnswer(witness if len(witness) <= MAX_WITNESS_BYTES else None)
 
     def recompute_slot(self) -> Computation[Execution]:
         """Execute the slot once. Raise `WithdrawalError` unless that gives `signed_result`."""
@@ -88,7 +100,10 @@ class Party:
             yield from trace.run_steps()
             if execution := self._execution:
                 expected = (*execution.step_digests, execution.update_digest)[step_index]
-                if trace.state_digests[-1] != expected:
+                if (
+                    trace.compute_state_digest(self.program.count_operations(step_index))
+                    != expected
+                ):
                     raise WithdrawalError(_describe_variation(f"its state after step {step_index}"))
             self._step_trace = trace
         return self._step_trace
@@ -96,11 +111,8 @@ class Party:
     def _sign_claim(
         self, trace: StepTrace, operation_counts: tuple[int, ...]
     ) -> Signed[TraceClaim]:
-        step_index, state_digests = trace.step_index, trace.state_digests
-        if (count := max(operation_counts, default=0)) >= len(state_digests):
-            raise VerificationError(f"step {step_index} has no state at operation_count={count}")
-        digests = tuple(state_digests[count] for count in operation_counts)
-        claim = TraceClaim(self.party_index, self.slot, step_index, operation_counts, digests)
+        digests = tuple(map(trace.compute_state_digest, operation_counts))
+        claim = TraceClaim(self.party_index, self.slot, trace.step_index, operation_counts, digests)
         return self.signing_key.sign(self.run_id, claim)
 
 

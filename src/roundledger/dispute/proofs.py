@@ -1,12 +1,27 @@
 """Verification of fraud proofs and equivocation proofs. It needs no ledger and no server."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
+
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import decode_canonical
-from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.evidence import EquivocationProof, FraudProof, TraceClaim
 from roundledger.protocol.signatures import PublicKey, verify_signature
 from roundledger.training.program import Program
+from roundledger.training.tiles import TileWitness, compute_claimed_state, execute_leaf
 from roundledger.training.trace import OperationWitness, execute_operation
+
+
+@contextmanager
+def reject_failures(operation_name: str) -> Iterator[None]:
+    """Two liars can agree on inputs that no honest execution reaches. Those prove nothing."""
+    try:
+        yield
+    except (VerificationError, ConfigurationError):
+        raise
+    except Exception as error:
+        raise VerificationError(f"operation {operation_name!r} raised {error!r}") from error
 
 
 def compute_next_state(
@@ -16,14 +31,22 @@ def compute_next_state(
     witness = decode_canonical(encoded_witness, OperationWitness)
     position = (claim.step_index, operation_index)
     state_digest = claim.get_state_digest(operation_index)
-    try:
+    with reject_failures(program.graph.get_operation(*position).name):
         return execute_operation(program, claim.slot, *position, state_digest, witness)
-    except VerificationError:
-        raise
-    except Exception as error:
-        # Two liars can agree on inputs that no honest execution reaches.
-        operation_name = program.graph.get_operation(*position).name
-        raise VerificationError(f"operation {operation_name!r} raised {error!r}") from error
+
+
+def _is_claim_consistent(program: Program, proof: FraudProof, claimed_state: Digest) -> bool:
+    claim, index = proof.claim.body, proof.operation_index
+    position = (claim.step_index, index)
+    if program.graph.get_operation(*position).tiling is None:
+        return compute_next_state(program, claim, index, proof.witness) == claimed_state
+    witness, state = decode_canonical(proof.witness, TileWitness), claim.get_state_digest(index)
+    leaf = witness.claim
+    with reject_failures(proof.operation_name):
+        digest = execute_leaf(program, claim.slot, position, state, leaf.leaf_index, witness.inputs)
+    if compute_claimed_state(program, position, witness) != claimed_state:
+        raise VerificationError(f"leaf {leaf.leaf_index} is not part of the signed claim")
+    return digest == leaf.digest
 
 
 def verify_fraud_proof(
@@ -35,13 +58,13 @@ def verify_fraud_proof(
     proof therefore exists against a party that signed only true claims.
     """
     claim, index = verify_signature(run_id, proof.claim, public_key), proof.operation_index
-    claimed_digest = claim.get_state_digest(index + 1)
+    claimed_state = claim.get_state_digest(index + 1)
     operation_name = program.graph.get_operation(claim.step_index, index).name
     if proof.operation_name != operation_name:
         raise VerificationError(
             f"the proof has operation_name={proof.operation_name!r}, expected {operation_name!r}"
         )
-    if compute_next_state(program, claim, index, proof.witness) == claimed_digest:
+    if _is_claim_consistent(program, proof, claimed_state):
         raise VerificationError(f"the claim about operation {operation_name!r} is consistent")
 
 

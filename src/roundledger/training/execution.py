@@ -1,7 +1,7 @@
-"""Resumable execution of a whole contribution, and of one step in detail for a dispute."""
+"""Resumable execution of a whole contribution."""
 
 import sys
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from itertools import groupby
@@ -14,19 +14,16 @@ from roundledger.protocol.errors import RoundledgerError, VerificationError
 from roundledger.protocol.merkle import compute_merkle_root
 from roundledger.training.dataset import Dataset, list_chunk_indexes, verify_chunk
 from roundledger.training.graph import (
+    Operation,
     OperationContext,
     Value,
     hash_value,
-    serialize_value,
 )
 from roundledger.training.layout import get_update_bytes
 from roundledger.training.program import Program, ProgramError
 from roundledger.training.trace import (
-    OperationWitness,
-    StateEntry,
     compute_output,
     hash_state,
-    list_operation_chunks,
 )
 from roundledger.training.weights import Weights
 
@@ -74,7 +71,7 @@ class Execution:
         return SlotResult(self.update_digest, commitment)
 
 
-class _Interpreter:
+class Interpreter:
     """The values of one contribution in progress, and their digests."""
 
     def __init__(self, program: Program, slot: Slot, weights: Weights, dataset: Dataset) -> None:
@@ -128,11 +125,20 @@ class _Interpreter:
     def release_device(self) -> None:
         self._program.release_device(self.values)
 
-    def run_operations(self, step_index: int) -> Computation[None]:
-        for operation in self._graph.steps[step_index].operations:
-            inputs = [self.values[name] for name in operation.inputs]
-            output = compute_output(operation, self._slot, inputs, self._dataset)
-            self.values[operation.name] = output
+    def run_operation(self, operation: Operation) -> Value:
+        inputs = [self.values[name] for name in operation.inputs]
+        self.values[operation.name] = compute_output(operation, self._slot, inputs, self._dataset)
+        return self.values[operation.name]
+
+    def discard_inputs(self, operation: Operation) -> None:
+        """Free the values that no operation after this one reads."""
+        for name in self._graph.get_last_reads(operation):
+            del self.values[name]
+
+    def run_operations(self, operations: Iterable[Operation]) -> Computation[None]:
+        for operation in operations:
+            self.run_operation(operation)
+            self.discard_inputs(operation)
             yield Progress(0, self.release_device)
 
     def run_steps(self, step_count: int) -> Computation[list[Digest]]:
@@ -145,7 +151,7 @@ class _Interpreter:
                 context = OperationContext(slot, self._dataset.read_ranges(byte_ranges))
                 self.values.update(compute_fused(indexes, context, self.values))
             else:
-                yield from self.run_operations(indexes[0])
+                yield from self.run_operations(graph.steps[indexes[0]].operations)
             positions = [(index, len(graph.steps[index].operations)) for index in indexes]
             state_digests += [self.compute_state_digest(*position) for position in positions]
             self.values = {name: self.values[name] for name in graph.get_live_names(*positions[-1])}
@@ -157,7 +163,7 @@ class _Interpreter:
         """Hash a state. A value is hashed only when a state that holds it is."""
         for name in self._graph.get_live_names(step_index, completed_count):
             if name not in self.digests:
-                self.digests[name] = hash_value(self.values[name])
+                self.digests[name] = self._graph.value_types[name].compute_digest(self.values[name])
         return hash_state(self._graph, step_index, completed_count, self.digests)
 
 
@@ -189,7 +195,7 @@ def iterate_contribution(
     program: Program, slot: Slot, weights: Weights, dataset: Dataset
 ) -> Computation[Execution]:
     """Compute the update of `slot` step by step, and then rehash `weights` and `dataset`."""
-    interpreter = _Interpreter(program, slot, weights, dataset)
+    interpreter = Interpreter(program, slot, weights, dataset)
     try:
         with interpreter.guard_result():
             *step_digests, update_digest = yield from interpreter.run_steps(program.step_count)
@@ -211,55 +217,3 @@ def _build_error_execution(program: Program, slot: Slot, error: ProgramError) ->
     digests = tuple(map(hash_object, payloads))
     step_digests = (hash_values("declared-error", slot),) * (program.step_count - 1)
     return Execution(payloads, digests, compute_merkle_root(digests), step_digests, repr(error))
-
-
-def trace_step(
-    program: Program, slot: Slot, weights: Weights, dataset: Dataset, step_index: int
-) -> "StepTrace":
-    return run_to_completion(StepTrace(program, slot, weights, dataset, step_index).run_steps())
-
-
-class StepTrace:
-    """Every state and value of one step, once `run_steps` has completed.
-
-    `state_digests[i]` is the state before operation i, and the last entry is the state after the
-    step. The first and last entries are therefore trace points `step_index` and `step_index + 1`.
-    """
-
-    def __init__(
-        self, program: Program, slot: Slot, weights: Weights, dataset: Dataset, step_index: int
-    ) -> None:
-        program.graph.get_operation(step_index, 0)  # Validates step_index, a referee's input.
-        self.step_index = step_index
-        self.state_digests: tuple[Digest, ...] = ()
-        self._program = program
-        self._slot = slot
-        self._dataset = dataset
-        self._interpreter = _Interpreter(program, slot, weights, dataset)
-
-    def run_steps(self) -> Computation["StepTrace"]:
-        """Execute the steps up to `step_index`, and that one operation by operation."""
-        interpreter, step_index = self._interpreter, self.step_index
-        with interpreter.guard_result():
-            yield from interpreter.run_steps(step_index)
-            yield from interpreter.run_operations(step_index)
-            self.state_digests = tuple(
-                interpreter.compute_state_digest(step_index, completed_count)
-                for completed_count in range(self._program.count_operations(step_index) + 1)
-            )
-            yield Progress(1 / self._program.step_count, interpreter.release_device)
-        return self
-
-    def build_witness(self, operation_index: int) -> OperationWitness:
-        """Return the witness that opens `state_digests[operation_index]`."""
-        graph, interpreter = self._program.graph, self._interpreter
-        operation = graph.get_operation(self.step_index, operation_index)
-        names = graph.get_live_names(self.step_index, operation_index)
-        chunk_indexes = list_operation_chunks(self._program, self._slot, operation)
-        return OperationWitness(
-            opening=tuple(StateEntry(name, interpreter.digests[name]) for name in names),
-            inputs=tuple(
-                bytes(serialize_value(interpreter.values[name])) for name in operation.inputs
-            ),
-            chunks=tuple(map(self._dataset.get_chunk, chunk_indexes)),
-        )

@@ -19,7 +19,7 @@ OBJECT_PREFIX = get_domain_prefix("object")
 
 Words = NDArray[np.uint32]
 
-_INITIAL_WORDS = np.array(
+INITIAL_WORDS = np.array(
     [
         0x6A09E667,
         0xBB67AE85,
@@ -32,8 +32,8 @@ _INITIAL_WORDS = np.array(
     ],
     np.uint32,
 )
-_PERMUTATION = np.array([2, 6, 3, 10, 7, 0, 4, 13, 1, 11, 12, 5, 9, 14, 15, 8])
-_CHUNK_START, _CHUNK_END, _PARENT, _ROOT = 1, 2, 4, 8
+PERMUTATION = np.array([2, 6, 3, 10, 7, 0, 4, 13, 1, 11, 12, 5, 9, 14, 15, 8])
+CHUNK_START, CHUNK_END, PARENT, ROOT = 1, 2, 4, 8
 _BLOCK_BYTES = 64
 # A subtree of up to 4 MiB is copied and hashed in one kernel call.
 _MAX_KERNEL_LEAVES = 4096
@@ -42,7 +42,7 @@ _MAX_KERNEL_LEAVES = 4096
 def _build_message_schedule() -> NDArray[np.int64]:
     rounds = [np.arange(16)]
     while len(rounds) < 7:
-        rounds.append(rounds[-1][_PERMUTATION])
+        rounds.append(rounds[-1][PERMUTATION])
     return np.stack(rounds)
 
 
@@ -74,7 +74,7 @@ def _compress_block(state: Words, block: Words, counter: int, byte_count: int, f
     """Replace the chaining value `state`."""
     a, b, c, d = state[0], state[1], state[2], state[3]
     e, f, g, h = state[4], state[5], state[6], state[7]
-    i, j, k, m = _INITIAL_WORDS[0], _INITIAL_WORDS[1], _INITIAL_WORDS[2], _INITIAL_WORDS[3]
+    i, j, k, m = INITIAL_WORDS[0], INITIAL_WORDS[1], INITIAL_WORDS[2], INITIAL_WORDS[3]
     n, o = np.uint32(counter), np.uint32(counter >> 32)
     p, q = np.uint32(byte_count), np.uint32(flags)
     for index in range(7):
@@ -93,8 +93,8 @@ def _compress_block(state: Words, block: Words, counter: int, byte_count: int, f
 
 @jit
 def _hash_children(children: Words, is_root: bool) -> Words:
-    state = _INITIAL_WORDS.copy()
-    _compress_block(state, children, 0, _BLOCK_BYTES, _PARENT | _ROOT * is_root)
+    state = INITIAL_WORDS.copy()
+    _compress_block(state, children, 0, _BLOCK_BYTES, PARENT | ROOT * is_root)
     return state
 
 
@@ -105,12 +105,12 @@ def _hash_subtree(words: Words, byte_count: int, first_leaf: int, is_root: bool)
     nodes = np.empty(8 * node_count, np.uint32)
     for leaf in range(node_count):
         state = nodes[8 * leaf : 8 * leaf + 8]
-        state[:] = _INITIAL_WORDS
+        state[:] = INITIAL_WORDS
         stop = min(byte_count, (leaf + 1) * LEAF_BYTES)
         for start in range(leaf * LEAF_BYTES, stop, _BLOCK_BYTES):
-            flags = _CHUNK_START * (start % LEAF_BYTES == 0)
+            flags = CHUNK_START * (start % LEAF_BYTES == 0)
             if start + _BLOCK_BYTES >= stop:
-                flags |= _CHUNK_END | _ROOT * (is_root and node_count == 1)
+                flags |= CHUNK_END | ROOT * (is_root and node_count == 1)
             block_bytes = min(_BLOCK_BYTES, stop - start)
             _compress_block(state, words[start // 4 :], first_leaf + leaf, block_bytes, flags)
     while node_count > 1:

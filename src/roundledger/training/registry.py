@@ -17,6 +17,7 @@ from roundledger.training.weights import Weights
 ENTRY_POINT_GROUP = "roundledger.programs"
 _BUILT_IN_PROGRAMS = {
     "decoder": "roundledger.training.decoder.program:DecoderProgram",
+    "llama": "roundledger.training.llama.program:LlamaProgram",
     "synthetic": "roundledger.training.synthetic:SyntheticProgram",
 }
 _SELF_TEST_TEXT_BYTES = 65536

@@ -12,14 +12,13 @@ from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import DIGEST_BYTES, Digest
 from roundledger.protocol.encoding import Record, Unsigned
 from roundledger.protocol.errors import VerificationError
-from roundledger.training.dataset import Dataset, DatasetChunk
-from roundledger.training.graph import Operation, OperationContext, Tiling
+from roundledger.training.dataset import DatasetChunk
+from roundledger.training.graph import Graph, Operation, OperationContext, Tiling
 from roundledger.training.hash_tree import HashTree, iterate_siblings
 from roundledger.training.program import Program
 from roundledger.training.trace import (
     StateEntry,
     hash_state,
-    list_operation_chunks,
     verify_chunks,
     verify_opening,
 )
@@ -202,21 +201,16 @@ def select_regions(operation: Operation, leaf_index: int) -> list[tuple[str, Reg
     return [(name, item) for name, item in zip(operation.inputs, regions, strict=True) if item]
 
 
-def build_tile_inputs(
-    program: Program,
-    slot: Slot,
-    operation: Operation,
-    leaf_index: int,
-    opening: tuple[StateEntry, ...],
-    values: Mapping[str, Value],
-    dataset: Dataset,
-) -> TileInputs:
-    regions = tuple(
-        ValueTree(program.graph.value_types[name]).prove_region(values[name], region)
-        for name, region in select_regions(operation, leaf_index)
+def estimate_proof_bytes(graph: Graph, operation: Operation) -> int:
+    """Return the largest size of the input regions' proofs among a sample of output leaves."""
+    last_leaf = ValueTree(operation.output_type).root[-1]
+    return max(
+        sum(
+            ValueTree(graph.value_types[name]).count_proof_bytes(region)
+            for name, region in select_regions(operation, leaf_index)
+        )
+        for leaf_index in {min(1, last_leaf), last_leaf // 3, last_leaf}
     )
-    chunks = map(dataset.get_chunk, list_operation_chunks(program, slot, operation))
-    return TileInputs(opening, regions, tuple(chunks))
 
 
 def execute_leaf(

@@ -33,6 +33,10 @@ class ResidentValue(ABC):
     def load_array(self) -> Value:
         """Return the value in host memory."""
 
+    @abstractmethod
+    def offload(self) -> None:
+        """Move the value to host memory, so that another computation can use the device."""
+
 
 def load_value(value: Value | ResidentValue) -> Value:
     return value.load_array() if isinstance(value, ResidentValue) else value
@@ -57,6 +61,10 @@ def crop_value(value: Value, origin: Region, region: Region) -> Value:
             for outer, inner in zip(origin, region, strict=True)
         )
     ]
+
+
+def select_region(value: Value, region: Region) -> Value:
+    return crop_value(value, tuple(map(range, value.shape)), region)
 
 
 @dataclass(frozen=True)

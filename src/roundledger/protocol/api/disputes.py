@@ -13,6 +13,8 @@ from roundledger.protocol.rpc import DEFAULT_MAX_REQUEST_BYTES, Endpoint, NodeRo
 from roundledger.protocol.signatures import Signed, Statement
 
 MAX_MOVE_BYTES = MAX_WITNESS_BYTES + DEFAULT_MAX_REQUEST_BYTES
+# One exchange descends this many levels of a value's hash tree.
+SUBTREE_DEPTH = 12
 
 
 class CommitmentQuestion(Record, frozen=True, tag="commitment"):
@@ -33,6 +35,23 @@ class WitnessQuestion(Record, frozen=True, tag="witness"):
     operation_index: Unsigned
 
 
+class SubtreeQuestion(Record, frozen=True, tag="subtree"):
+    """Asks for the digests `SUBTREE_DEPTH` levels below one node of an operation's output."""
+
+    step_index: Unsigned
+    operation_index: Unsigned
+    first_leaf: Unsigned
+    stop_leaf: Unsigned
+
+
+class LeafQuestion(Record, frozen=True, tag="leaf"):
+    """Asks for the parts of an operation's inputs that one leaf of its output needs."""
+
+    step_index: Unsigned
+    operation_index: Unsigned
+    leaf_index: Unsigned
+
+
 class CommitmentAnswer(Record, frozen=True, tag="commitment"):
     step_digests: tuple[Digest, ...]
 
@@ -41,13 +60,19 @@ class ClaimsAnswer(Record, frozen=True, tag="claims"):
     claim: Signed[TraceClaim]
 
 
+class SubtreeAnswer(Record, frozen=True, tag="subtree"):
+    # The digests of the values that are live after the operation, which link the root to a claim.
+    state: tuple[Digest, ...]
+    digests: tuple[Digest, ...]
+
+
 class WitnessAnswer(Record, frozen=True, tag="witness"):
     # None if the witness exceeds `MAX_WITNESS_BYTES`.
     witness: EncodedWitness | None
 
 
-Question = CommitmentQuestion | ClaimsQuestion | WitnessQuestion
-Answer = CommitmentAnswer | ClaimsAnswer | WitnessAnswer
+Question = CommitmentQuestion | ClaimsQuestion | SubtreeQuestion | LeafQuestion | WitnessQuestion
+Answer = CommitmentAnswer | ClaimsAnswer | SubtreeAnswer | WitnessAnswer
 
 
 class PartyCredential(Statement, frozen=True):

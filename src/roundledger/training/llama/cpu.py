@@ -1,0 +1,157 @@
+"""The CPU backend: compiled versions of the operations whose work grows with the parameters."""
+
+from contextlib import nullcontext
+from functools import cache, partial
+from typing import Any
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from roundledger.training.jit import jit
+from roundledger.training.llama.dimensions import BLOCK_SIZE
+from roundledger.training.llama.model import ADAM_EPSILON, BETA1, BETA2, AdamState, Quantized
+from roundledger.training.llama.reference import arithmetic
+from roundledger.training.llama.reference.arithmetic import MIN_MAGNITUDE
+from roundledger.training.values import Value, hash_value
+
+_MIN_MAGNITUDE_BITS = np.float32(MIN_MAGNITUDE).view(np.int32)
+
+
+@jit
+def _find_magnitude(values: Value) -> np.int32:
+    """Return the bits of the largest magnitude. Unlike one of floats, this maximum vectorizes."""
+    bits, magnitude = values.view(np.int32), _MIN_MAGNITUDE_BITS
+    for index in range(len(bits)):
+        magnitude = max(magnitude, np.int32(bits[index] & 0x7FFFFFFF))
+    return magnitude
+
+
+@jit
+def _combine_neighbors(source: Value, target: Value) -> None:
+    """Run one stage of the Hadamard transform, and move the lowest index bit to the top."""
+    sums, differences = target[: len(target) // 2], target[len(target) // 2 :]
+    for index in range(len(sums)):
+        sums[index] = source[2 * index] + source[2 * index + 1]
+        differences[index] = source[2 * index] - source[2 * index + 1]
+
+
+@jit
+def _quantize_rows(values: Value, limbs: Value, scales: Value, first_row: int) -> None:
+    column_count = values.shape[1]
+    block_count = column_count // BLOCK_SIZE
+    odd, rotated = np.empty(column_count, np.float32), np.empty(column_count, np.float32)
+    integers = np.empty(column_count, np.int32)
+    limit = np.float32(127 * 256 ** (len(limbs) - 1))
+    for row in range(len(values)):
+        for stage in range(3):
+            _combine_neighbors(rotated if stage else values[row], odd)
+            _combine_neighbors(odd, rotated)
+        rotated *= np.float32(0.125)
+        magnitude = np.int32(_find_magnitude(rotated)).view(np.float32)
+        scales[first_row + row, 0] = magnitude * np.float32(1 / 127)
+        factor = np.float32(1) / magnitude * limit
+        for index in range(column_count):
+            integers[index] = np.int32(np.rint(rotated[index] * factor))
+        # The six stages have left each block's elements `block_count` apart.
+        blocks = integers.reshape(BLOCK_SIZE, block_count)
+        for limb in range(len(limbs)):
+            offset, shift = (128, 8) if limb + 1 < len(limbs) else (0, 0)
+            output = limbs[limb, first_row + row].reshape(block_count, BLOCK_SIZE)
+            for block in range(block_count):
+                for index in range(BLOCK_SIZE):
+                    output[block, index] = (blocks[index, block] + offset) >> shift
+
+
+@jit
+def _quantize_columns(values: Value, limbs: Value, scales: Value) -> None:
+    strip = np.empty((BLOCK_SIZE, len(values)), np.float32)
+    for start in range(0, values.shape[1], BLOCK_SIZE):
+        for first_row in range(0, len(values), 8):
+            source, target = values[first_row:, start:], strip[:, first_row:]
+            for column in range(BLOCK_SIZE):
+                for row in range(8):
+                    target[column, row] = source[row, column]
+        _quantize_rows(strip, limbs, scales, start)
+
+
+def _quantize_matrix(values: Tensor, limb_count: int, *, is_transposed: bool) -> Quantized:
+    array = values.float().contiguous().numpy()
+    shape = array.shape[::-1] if is_transposed else array.shape
+    limbs = torch.empty((limb_count, *shape), dtype=torch.int8)
+    scales = torch.empty((shape[0], 1), dtype=torch.float32)
+    if is_transposed:
+        _quantize_columns(array, limbs.numpy(), scales.numpy())
+    else:
+        _quantize_rows(array, limbs.numpy(), scales.numpy(), 0)
+    return Quantized(limbs[0], scales, *limbs[1:])
+
+
+@jit
+def _sum_row_squares(gradient: Value, totals: Value) -> None:
+    squares = np.empty(gradient.shape[1], np.float32)
+    for row in range(len(gradient)):
+        for index in range(len(squares)):
+            squares[index] = gradient[row, index] * gradient[row, index]
+        biased_exponent = (_find_magnitude(squares) >> 23) - 29
+        inverse_unit = np.int32((254 - biased_exponent) << 23).view(np.float32)
+        total = np.int64(0)
+        for index in range(len(squares)):
+            total += np.int32(squares[index] * inverse_unit)
+        totals[row, 0] = np.float32(total) * np.int32(biased_exponent << 23).view(np.float32)
+
+
+def compute_row_squares(gradient: Tensor) -> Tensor:
+    totals = gradient.new_empty((len(gradient), 1))
+    _sum_row_squares(gradient.numpy(), totals.numpy())
+    return totals
+
+
+@jit
+def _apply_adam(
+    weights: Value, means: Value, variances: Value, gradients: Value, factors: Value
+) -> None:
+    clip_factor, step_size = factors[0], factors[1]
+    for index in range(len(gradients)):
+        gradient = gradients[index] * clip_factor
+        mean = means[index] * np.float32(BETA1) + gradient * np.float32(1 - BETA1)
+        square = gradient * gradient
+        variance = variances[index] * np.float32(BETA2) + square * np.float32(1 - BETA2)
+        weights[index] -= mean / (np.sqrt(variance) + np.float32(ADAM_EPSILON)) * step_size
+        means[index], variances[index] = mean, variance
+
+
+def apply_adam(
+    state: AdamState, gradients: list[Tensor], clip_factor: Tensor, step_size: float
+) -> AdamState:
+    factors, offset = np.array((clip_factor.item(), step_size), np.float32), 0
+    for gradient in gradients:
+        weights, means, variances = (vector[offset:].numpy() for vector in state)
+        _apply_adam(weights, means, variances, gradient.flatten().numpy(), factors)
+        offset += gradient.numel()
+    return state
+
+
+@cache
+def _is_int_mm_exact() -> bool:
+    """Test `torch._int_mm` at its limit. oneDNN's kernels without VNNI saturate at 16 bits."""
+    matrix = torch.full((BLOCK_SIZE, BLOCK_SIZE), 127, dtype=torch.int8)
+    return bool((torch._int_mm(matrix, matrix.T) == BLOCK_SIZE * 127**2).all())
+
+
+def _multiply_limbs(left: Tensor, right: Tensor) -> Tensor:
+    if _is_int_mm_exact():
+        return torch._int_mm(left, right.T)
+    return arithmetic.multiply_integers(left, right)
+
+
+FUNCTIONS: dict[str, Any] = {
+    "device": "cpu",
+    "select_device": nullcontext,
+    "hash_vector": lambda vector: hash_value(vector.numpy()),
+    "quantize_rows": partial(_quantize_matrix, is_transposed=False),
+    "quantize_columns": partial(_quantize_matrix, is_transposed=True),
+    "multiply_matrices": partial(arithmetic.multiply_matrices, multiply_limbs=_multiply_limbs),
+    "compute_row_squares": compute_row_squares,
+    "apply_adam": apply_adam,
+}

@@ -1,0 +1,72 @@
+"""The fast path: whole steps that update the weights and moments in place, on the device."""
+
+from collections.abc import Sequence
+
+import torch
+from torch import Tensor
+
+from roundledger.training.llama.dimensions import Dimensions
+from roundledger.training.llama.model import AdamState, Backend, create_state, run_step
+from roundledger.training.llama.runtime import convert_to_array, convert_to_tensor, load_backend
+from roundledger.training.values import ResidentValue, Value
+
+
+class DeviceVector(ResidentValue):
+    def __init__(self, backend: Backend, tensor: Tensor) -> None:
+        self.tensor = tensor
+        self.digest = backend.hash_vector(tensor)
+
+    def load_array(self) -> Value:
+        self.offload()
+        return convert_to_array(self.tensor)
+
+    def offload(self) -> None:
+        self.tensor = self.tensor.cpu()
+
+
+def _take_vector(backend: Backend, value: Value | DeviceVector) -> Tensor:
+    """Return a tensor that the caller may overwrite."""
+    if not isinstance(value, DeviceVector):
+        return convert_to_tensor(value).to(backend.device, copy=True)
+    tensor = value.tensor
+    del value.tensor  # A second reader fails, instead of computing on overwritten values.
+    return tensor.to(backend.device)
+
+
+def load_weights(backend: Backend, stripes: Sequence[Value]) -> Tensor:
+    sizes = list(map(len, stripes))
+    weights = torch.empty(sum(sizes), dtype=torch.float32, device=backend.device)
+    for stripe, target in zip(stripes, weights.split(sizes), strict=True):
+        target.copy_(backend.convert_weights(convert_to_tensor(stripe).to(backend.device)))
+    return weights
+
+
+def compute_step(
+    device: str,
+    dimensions: Dimensions,
+    step_index: int,
+    inputs: Sequence[Value],
+    tokens: Sequence[Value],
+) -> list[DeviceVector]:
+    """Return the live part of the next `AdamState`, from the previous one or the base stripes."""
+    backend = load_backend(device)
+    with backend.select_device():
+        if step_index:
+            state = AdamState(*(_take_vector(backend, value) for value in inputs))
+        else:
+            state = create_state(backend, dimensions, load_weights(backend, inputs))
+        columns = (convert_to_tensor(column).to(backend.device) for column in tokens)
+        state = run_step(backend, dimensions, step_index, state, *columns)
+        is_last = step_index == dimensions.local_steps - 1
+        return [DeviceVector(backend, vector) for vector in (state[:1] if is_last else state)]
+
+
+def compute_update(
+    device: str, trained: Value | DeviceVector, start: int, base: Value, scale: float
+) -> Value:
+    """Return the unencoded update of the stripe `base`, which begins at parameter `start`."""
+    backend = load_backend(device)
+    weights = trained.tensor if isinstance(trained, DeviceVector) else convert_to_tensor(trained)
+    tensors = weights[start : start + len(base)], convert_to_tensor(base)
+    update = backend.compute_update(*(tensor.to(backend.device) for tensor in tensors), scale)
+    return convert_to_array(update)

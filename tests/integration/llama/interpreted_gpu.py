@@ -1,0 +1,49 @@
+"""Compares a contribution of the Triton kernels with the CPU's. Run it with TRITON_INTERPRET=1."""
+
+import sys
+
+import numpy as np
+import torch
+import triton.language as tl
+from triton.runtime import interpreter
+
+from roundledger.training.llama import gpu
+from roundledger.training.llama.runtime import load_backend
+from roundledger.training.registry import build_initial_weights
+from tests.integration.llama.support import create_extreme_weights, create_program, execute_slot
+
+
+def convert_float(values, input_dtype, output_dtype, rounding_mode):
+    """Round to nearest even, as compiled kernels do. Triton 3.6's interpreter truncates."""
+    tensor = torch.from_numpy(np.array(values))
+    if (input_dtype, output_dtype) == (tl.float32, tl.bfloat16):
+        return tensor.bfloat16().view(torch.uint16).numpy()
+    assert (input_dtype, output_dtype) == (tl.bfloat16, tl.float32)
+    return tensor.view(torch.bfloat16).float().numpy()
+
+
+def patch_interpreter():
+    patch_tensor = interpreter._patch_lang_tensor
+
+    def patch_index(tensor, scope):
+        """NumPy 2.4 no longer converts an array of one element to an integer."""
+        patch_tensor(tensor, scope)
+        scope.set_attr(tensor, "__index__", lambda self: int(self.handle.data.item()))
+
+    interpreter._convert_float, interpreter._patch_lang_tensor = convert_float, patch_index
+
+
+def main(capability, weights_kind=None):
+    program = create_program(
+        {"width": 192, "mlp_width": 64, "vocabulary_size": 192, "local_steps": 1}
+    )
+    weights = build_initial_weights(program)
+    weights = create_extreme_weights(program, weights_kind) if weights_kind else weights
+    expected = execute_slot(program, weights)
+    patch_interpreter()
+    vars(load_backend("cpu")).update(gpu.create_functions("cpu", int(capability)))
+    assert execute_slot(program, weights) == expected
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])

@@ -1,0 +1,90 @@
+"""The `llama` program computes the right gradients, and the same bytes in every configuration."""
+
+import os
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+import torch
+
+from roundledger.protocol.errors import ConfigurationError, VerificationError
+from roundledger.training.llama.builder import Call, Symbol
+from roundledger.training.llama.evaluation import compute_mean_loss
+from roundledger.training.llama.fused import load_weights
+from roundledger.training.llama.model import GradientPass
+from roundledger.training.llama.runtime import load_backend, run_reference
+from roundledger.training.llama.self_test import compare_backend
+from roundledger.training.registry import build_initial_weights, load_program
+from roundledger.training.values import ValueType
+from tests.integration.llama.support import (
+    IRREGULAR_SETTINGS,
+    create_extreme_weights,
+    create_program,
+    execute_slot,
+)
+
+
+def test_gradients_match_autograd():
+    program, backend = create_program({**IRREGULAR_SETTINGS, "layer_count": 2}), load_backend("cpu")
+    dimensions = program.dimensions
+    vector = load_weights(backend, build_initial_weights(program).get_stripes())
+    windows = torch.randint(320, (2, 193), generator=torch.Generator().manual_seed(0))
+    columns = (part.reshape(-1, 1) for part in (windows[:, :-1], windows[:, 1:]))
+    gradients = GradientPass(backend, dimensions, vector).compute_gradients(*columns)
+    weights = {
+        name: backend.select_matrix(vector, *matrix).requires_grad_()
+        for name, matrix in dimensions.matrices.items()
+    }
+    compute_mean_loss(dimensions, weights, windows).backward()
+    for (name, weight), gradient in zip(weights.items(), gradients, strict=True):
+        assert (gradient - weight.grad).norm() < 0.05 * weight.grad.norm(), name
+
+
+@pytest.mark.parametrize("settings", [{}, IRREGULAR_SETTINGS])
+def test_fused_steps_equal_their_operations(settings):
+    program = create_program(settings)
+    assert execute_slot(program) == execute_slot(program.remove_fused_paths())
+
+
+@pytest.mark.parametrize("kind", [None, "zero", "largest", "random", "all magnitudes"])
+def test_tiles_equal_the_backend_for_any_base_weights(kind):
+    """The reference raises on any value that is not finite."""
+    program = create_program({**IRREGULAR_SETTINGS, "layer_count": 2})
+    weights = create_extreme_weights(program, kind) if kind else build_initial_weights(program)
+    compare_backend(program, weights.get_stripes(), leaf_count=11)
+
+
+@pytest.mark.parametrize(
+    "variables",
+    [
+        {"OMP_NUM_THREADS": "3"},
+        {"OMP_NUM_THREADS": "1", "ATEN_CPU_CAPABILITY": "default", "NUMBA_CPU_NAME": "generic"},
+        {"OMP_NUM_THREADS": "2", "ATEN_CPU_CAPABILITY": "avx2", "ONEDNN_MAX_CPU_ISA": "AVX2"},
+    ],
+)
+def test_known_answer_holds_with_other_instruction_sets(variables):
+    code = "from roundledger.training.registry import run_self_test; run_self_test('llama')"
+    subprocess.run([sys.executable, "-c", code], env=os.environ | variables, check=True)
+
+
+def test_self_test_names_an_inexact_kernel(monkeypatch):
+    def sum_in_float(gradient):
+        return gradient.square().sum(-1, keepdim=True)
+
+    monkeypatch.setattr(load_backend("cpu"), "compute_row_squares", sum_in_float)
+    with pytest.raises(VerificationError, match="compute_row_squares"):
+        create_program().run_self_test()
+
+
+@pytest.mark.parametrize("value", [np.nan, np.inf, 3e38])
+def test_inputs_without_a_portable_result_are_rejected(value):
+    call = Call("quantize_rows", (Symbol("rows", ValueType((1, 64), np.float32)), 1))
+    with pytest.raises(VerificationError):
+        run_reference(call, [np.full((1, 64), value, np.float32)], 0)
+
+
+@pytest.mark.parametrize(("device", "message"), [("gpu", "is not auto"), ("cuda:99", "NVIDIA")])
+def test_an_absent_device_is_an_error(device, message):
+    with pytest.raises(ConfigurationError, match=message):
+        load_program(create_program().recipe, device)
