@@ -26,7 +26,7 @@ def build_decoder_recipe(stripe_count=1):
     return build_recipe("decoder", SMALL_DECODER, TEST_TEXT, stripe_count=stripe_count)
 
 
-def create_cluster(seed=0, *, recipe=None, replica_count=3, **policy_fields):
+def create_cluster(seed=0, *, recipe=None, replica_count=3, policy_type=Policy, **policy_fields):
     defaults = {
         "round_ms": ROUND_MS,
         "window_ms": ROUND_MS,
@@ -34,7 +34,7 @@ def create_cluster(seed=0, *, recipe=None, replica_count=3, **policy_fields):
         "audit_timeout_ms": 2 * ROUND_MS,
         "move_timeout_ms": ROUND_MS,
     }
-    policy = Policy(**(defaults | policy_fields))
+    policy = policy_type(**(defaults | policy_fields))
     keyed_run = build_test_run(policy, recipe=recipe, replica_count=replica_count, seed=seed)
     return SimulatedCluster(SimulatedLoop(seed), keyed_run)
 

@@ -6,21 +6,29 @@ from itertools import pairwise
 
 import pytest
 
-from roundledger.client.auditor import NondeterminismError
 from roundledger.client.context import ParticipantContext, ParticipantSettings
-from roundledger.client.events import AuditPassed, ChallengeOpened, HeaderSigned, SlotStarted
-from roundledger.harness.behaviors import CorruptOperation, PassFakes, Straggle
+from roundledger.client.events import (
+    AuditPassed,
+    ChallengeOpened,
+    RequestFailed,
+)
+from roundledger.harness.behaviors import CorruptOperation, PassFakes
 from roundledger.harness.behaviors.base import Behavior, ExecutorWrapper
 from roundledger.protocol.audits import AuditReason
+from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.history import Offence
-from roundledger.protocol.manifest import MILLION, AuditPolicy, Coverage
+from roundledger.protocol.manifest import MILLION, AuditPolicy, Coverage, Policy, PolicyV2
 from roundledger.protocol.replies import NotFoundError
+from roundledger.training.registry import build_recipe
 from tests.client.scenarios import (
     AUDITOR_INDEXES,
+    ROUND_MS,
+    assert_final_lineage,
     create_cluster,
     start_auditors,
     wait_for_completion,
 )
+from tests.support.runs import TEST_TEXT
 
 
 def list_event_times(cluster, event_type, participant_index):
@@ -79,23 +87,6 @@ def test_capped_auditor_keeps_its_pace():
     times = list_event_times(cluster, AuditPassed, AUDITOR_INDEXES[0])
     assert len(times) >= 4
     assert all(later - earlier > 1.4 for earlier, later in pairwise(times))
-
-
-def test_volunteer_audits_only_while_its_own_slot_is_done():
-    cluster = create_cluster(last_round=4, start_host_count=3)
-
-    async def run_scenario():
-        cluster.start_nodes()
-        for index in range(3):
-            cluster.start_participant(index, is_auditor=True, behaviors=[Straggle(1_000)])
-        await wait_for_completion(cluster)
-
-    cluster.loop.run(run_scenario())
-    audit_times = list_event_times(cluster, AuditPassed, 0)
-    starts, ends = (list_event_times(cluster, kind, 0) for kind in (SlotStarted, HeaderSigned))
-    assert len(audit_times) >= 3
-    for start, end in zip(starts, ends, strict=True):
-        assert not any(start + 0.01 < time < end for time in audit_times)
 
 
 def test_download_for_a_withdrawn_audit_does_not_block_later_audits(monkeypatch):
@@ -180,7 +171,7 @@ class TransientFault(Behavior, frozen=True):
         context.executor = TransientlyFaultyExecutor(context)
 
 
-def test_auditor_with_a_transient_fault_stops_instead_of_challenging():
+def test_auditor_with_a_transient_fault_warns_instead_of_challenging():
     cluster = create_cluster(last_round=1)
 
     async def run_scenario():
@@ -189,5 +180,57 @@ def test_auditor_with_a_transient_fault_stops_instead_of_challenging():
         cluster.start_participant(0)
         await wait_for_completion(cluster)
 
-    with pytest.raises(NondeterminismError, match="round 1, host 0"):
-        cluster.loop.run(run_scenario())
+    cluster.loop.run(run_scenario())
+    assert not cluster.list_events(ChallengeOpened)
+    messages = [event.message for event in cluster.list_events(RequestFailed, 100)]
+    assert any("two executions of round 1, host 0" in message for message in messages)
+
+
+def test_failed_download_is_retried_while_the_ledger_is_idle(monkeypatch):
+    cluster = create_cluster(last_round=1, audit_timeout_ms=10**9)
+    load_inputs, repair_time = ParticipantContext.load_inputs, 20
+
+    async def fail_until_repair(context, slot, stripe_weights):
+        if cluster.loop.time() < repair_time:
+            raise VerificationError("the download does not match its digest")
+        return await load_inputs(context, slot, stripe_weights)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        start_auditors(cluster)
+        cluster.start_participant(0)
+        await wait_for_completion(cluster)
+
+    monkeypatch.setattr(ParticipantContext, "load_inputs", fail_until_repair)
+    cluster.loop.run(run_scenario())
+    assert repair_time < cluster.loop.time() < repair_time + 10
+
+
+class SlowDevice(Behavior, frozen=True):
+    round_share: float
+
+    def install_wrappers(self, context):
+        context.engine.pace = lambda job: self.round_share * ROUND_MS / 1000
+
+
+@pytest.mark.parametrize("policy_type", [Policy, PolicyV2])
+@pytest.mark.parametrize("round_share", [0.55, 0.8])
+def test_audits_of_two_long_steps_cost_no_volunteer_its_deadline(policy_type, round_share):
+    cluster = create_cluster(
+        recipe=build_recipe("synthetic", {"parameter_count": 64, "local_steps": 1}, TEST_TEXT),
+        replica_count=1,
+        policy_type=policy_type,
+        last_round=6,
+        start_host_count=3,
+        audit=AuditPolicy(sample_ppm=MILLION),
+    )
+
+    async def run_scenario():
+        cluster.start_nodes()
+        for index in range(3):
+            cluster.start_participant(index, is_auditor=True, behaviors=[SlowDevice(round_share)])
+        await wait_for_completion(cluster)
+
+    cluster.loop.run(run_scenario())
+    assert_final_lineage(cluster, [range(3)] * 6)
+    assert cluster.list_events(AuditPassed)

@@ -105,6 +105,8 @@ async def read_every_endpoint(reader, manifest):
 async def run_clients(cluster, directory):
     """Return the ledger."""
     cluster.start_nodes()
+    # The game ends first, so that a second auditor confirms the challenge.
+    cluster.nodes["referee-0"].engine.pace = lambda job: ROUNDS.round_seconds
     reader = Reader(cluster.create_session("reader"))
     await reader.fetch_incidents()
     await reader.fetch_status()

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from roundledger.harness.behaviors import CorruptOperation, DelayMoves, PassFakes, SkipRounds
+from roundledger.harness.behaviors import CorruptOperation, DelayMoves, PassFakes, StaySilent
 from roundledger.harness.faulty_program import corrupt_operation
 from roundledger.protocol.api import disputes
 from roundledger.protocol.api.nodes import REEXECUTE_STRIPE, ReexecuteRequest
@@ -28,12 +28,17 @@ from tests.support.runs import TEST_TEXT, build_test_run
 
 CHALLENGER, SECOND_AUDITOR = 50, 60
 MOVE_TIMEOUT_SECONDS = 10
+PROMPT_GAME_SECONDS = MOVE_TIMEOUT_SECONDS / 20
+# The re-execution of a referee that is slower than any game.
+SLOW_SECONDS = 4 * MOVE_TIMEOUT_SECONDS
 
 
 class Scenario:
     """A run of two hosts, with a window that outlasts the test."""
 
-    def __init__(self, faulty_step=None, referee_count=1, last_round=1, **policy_fields):
+    def __init__(
+        self, faulty_step=None, referee_count=1, last_round=1, referee_seconds=0, **policy_fields
+    ):
         policy = Policy(
             round_ms=1_000,
             start_host_count=2,
@@ -45,12 +50,14 @@ class Scenario:
         self.cluster = SimulatedCluster(self.loop, build_test_run(policy), referee_count)
         self.behaviors = [] if faulty_step is None else [CorruptOperation(faulty_step)]
         self.verdicts = record_verdicts(self.cluster)
+        self.referee_seconds = referee_seconds
         self.calls = []
         self.cluster.network.observe_call = lambda *call: self.calls.append(call[:3])
 
     def run(self, play_scenario):
         async def start_and_play():
             self.cluster.start_nodes()
+            self.pace_referees()
             # While an auditor is enrolled, the referee audits nothing by itself.
             auditor = await ManualAuditor(self.cluster, CHALLENGER).enroll()
             await ManualAuditor(self.cluster, CHALLENGER - 1).enroll()
@@ -60,12 +67,17 @@ class Scenario:
 
         return self.loop.run(start_and_play())
 
+    def pace_referees(self):
+        for name, node in self.cluster.nodes.items():
+            if name.startswith("referee"):
+                node.engine.pace = lambda job: self.referee_seconds
+
     def count_moves(self):
         return sum(endpoint is disputes.SUBMIT_MOVE for _, _, endpoint in self.calls)
 
 
-def test_cheater_is_convicted_by_one_operation_and_no_download():
-    scenario = Scenario(faulty_step=2)
+def test_cheater_is_convicted_by_one_operation_before_a_slow_reexecution_ends():
+    scenario = Scenario(faulty_step=2, referee_seconds=SLOW_SECONDS)
 
     async def play_scenario(cluster, auditor):
         cluster.network.duplication_rate = 0.5
@@ -140,7 +152,7 @@ def test_silence_or_a_lying_challenger_leads_to_reexecution(
 def test_second_auditor_checks_a_challenger_that_won_by_a_fraud_proof(
     challenger_lies, second_behaviors, other_offences, reexecution_count
 ):
-    scenario = Scenario(faulty_step=2)
+    scenario = Scenario(faulty_step=2, referee_seconds=2)
 
     async def play_scenario(cluster, auditor):
         if challenger_lies:
@@ -181,7 +193,7 @@ def test_lying_second_challenger_is_convicted_although_it_never_plays():
     ("timeout_share", "expected"), [(0.99, Offence.FALSE_OPERATION), (1.01, Offence.FALSE_HEADER)]
 )
 def test_each_move_has_a_whole_timeout_and_no_more(timeout_share, expected):
-    scenario = Scenario(faulty_step=2)
+    scenario = Scenario(faulty_step=2, referee_seconds=2 * MOVE_TIMEOUT_SECONDS + 0.5)
     scenario.behaviors.append(DelayMoves(timeout_share))
 
     async def play_scenario(cluster, auditor):
@@ -209,7 +221,7 @@ def test_fifty_abandoned_challenges_cost_one_timeout():
 @pytest.mark.parametrize("move_count", [1, 2, 3, 4])
 @pytest.mark.parametrize("referee_count", [1, 2])
 def test_dispute_survives_the_death_of_a_referee(move_count, referee_count):
-    scenario = Scenario(faulty_step=2, referee_count=referee_count)
+    scenario = Scenario(faulty_step=2, referee_count=referee_count, referee_seconds=SLOW_SECONDS)
 
     async def play_scenario(cluster, auditor):
         auditor.start_responding(await auditor.open_challenge(1, 0))
@@ -218,6 +230,7 @@ def test_dispute_survives_the_death_of_a_referee(move_count, referee_count):
         cluster.kill_process("referee-0")
         if referee_count == 1:
             cluster.start_node("referee-0")
+            scenario.pace_referees()
         return await wait_for_offences(cluster, 1)
 
     assert scenario.run(play_scenario) == {0: Offence.FALSE_OPERATION}
@@ -231,7 +244,9 @@ def test_party_whose_poll_is_lost_still_moves_in_time():
         cluster.network.heal()
         return await wait_for_offences(cluster, 1)
 
-    assert Scenario(faulty_step=2).run(play_scenario) == {0: Offence.FALSE_OPERATION}
+    assert Scenario(faulty_step=2, referee_seconds=SLOW_SECONDS).run(play_scenario) == {
+        0: Offence.FALSE_OPERATION
+    }
 
 
 def test_challenge_with_an_all_zero_result_ends_in_a_verdict():
@@ -302,7 +317,7 @@ def test_game_that_a_forged_credential_aborted_is_repeated_unless_it_was_slow(
         auditor.start_responding(task)
         return await wait_for_offences(cluster, 1)
 
-    assert Scenario(faulty_step=2).run(play_scenario) == {0: expected}
+    assert Scenario(faulty_step=2, referee_seconds=SLOW_SECONDS).run(play_scenario) == {0: expected}
 
 
 def test_lost_bytes_are_recomputed_unless_the_header_is_false():
@@ -340,25 +355,15 @@ def test_referee_audits_a_run_without_auditors_and_records_its_loss():
         assert final_round.loss_micronats == round(1e6 * expected)
 
 
-@pytest.mark.parametrize(
-    ("substitute_timeout_ms", "skips_round", "is_sealed_first"),
-    [(100, False, True), (1_000, False, False), (100, True, False)],
-    ids=["fast recomputation", "slow recomputation", "no seal"],
-)
-def test_verdict_awaits_the_seal_of_a_round_that_is_faster_to_rederive_than_to_repeat(
-    substitute_timeout_ms, skips_round, is_sealed_first
-):
-    scenario = Scenario(
-        2, last_round=2, min_contributions=2, substitute_timeout_ms=substitute_timeout_ms
-    )
-    if skips_round:
-        scenario.behaviors.append(SkipRounds(first_round=2))
+@pytest.mark.parametrize("referee_seconds", [0, 2])
+@pytest.mark.parametrize("tactic", [DelayMoves(0.15), DelayMoves(0.9), StaySilent()])
+def test_party_cannot_delay_the_verdict(tactic, referee_seconds):
+    scenario = Scenario(faulty_step=2, referee_seconds=referee_seconds)
+    scenario.behaviors.append(tactic)
 
     async def play_scenario(cluster, auditor):
-        await cluster.wait_for_state(lambda state: state.last_opened_round == 2)
-        await asyncio.sleep(0.5)
         auditor.start_responding(await auditor.open_challenge(1, 0))
-        state = await cluster.wait_for_state(lambda state: state.convictions)
-        return state.rounds[2].has_roster
+        async with asyncio.timeout(max(referee_seconds, PROMPT_GAME_SECONDS) + 0.2):
+            return await wait_for_offences(cluster, 1)
 
-    assert scenario.run(play_scenario) == is_sealed_first
+    assert scenario.run(play_scenario) == {0: Offence.FALSE_HEADER}

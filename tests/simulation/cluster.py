@@ -31,6 +31,7 @@ from roundledger.server.referee.node import Referee
 from roundledger.server.referee.settings import RefereeSettings
 from roundledger.server.replica.node import Replica
 from roundledger.server.replica.settings import ReplicaSettings
+from tests.simulation.confirmer import SimulatedConfirmer
 from tests.simulation.disk import MemoryDisk
 from tests.simulation.network import SimulatedNetwork
 from tests.support.observation import select_events, wait_for_state
@@ -110,7 +111,7 @@ class SimulatedCluster:
             return Replica(context, self.replica_settings, keys, [keyed_run.beacon])
         if role == NodeRole.AGGREGATOR:
             return Aggregator(context, self.aggregator_settings, keyed_run.text, None, self.archive)
-        return Referee(context, self.referee_settings)
+        return Referee(context, self.referee_settings, SimulatedConfirmer(self.run.run_id))
 
     def kill_process(self, name, *, loses_power=True):
         """Kill a node or a participant. With `loses_power`, a node loses its unsynced writes."""

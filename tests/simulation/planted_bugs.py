@@ -177,7 +177,7 @@ def advance_ledger_time_by_the_wall_clock(_, clock, now_ms):
     clock.wall_ms = wall_ms
 
 
-@register_bug("P7", "server.referee.node:Referee._propose_verdict")
+@register_bug("P7", "server.referee.judge:Judge._propose_verdict")
 def convict_an_executor_who_is_silent(propose_verdict, referee, verdict):
     disputes = referee._follower.state.list_disputes(verdict.header.body)
     if disputes and not verdict.fraud_proofs:

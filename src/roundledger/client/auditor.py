@@ -2,11 +2,15 @@
 
 import asyncio
 import math
+from dataclasses import dataclass, field
+from functools import partial
 
 from roundledger.client.context import ParticipantContext
 from roundledger.client.events import AuditPassed, ChallengeOpened, RequestFailed
+from roundledger.client.priorities import LoadPriorities
 from roundledger.client.reader import Reader
-from roundledger.concurrency import get_monotonic_ms, run_concurrently, wait_for_event
+from roundledger.client.reference import fetch_base_weights
+from roundledger.concurrency import TaskScope, get_monotonic_ms, wait_for_event
 from roundledger.protocol.api.participation import (
     MAX_PASSES_PER_REQUEST,
     SUBMIT_CHALLENGE,
@@ -23,44 +27,59 @@ from roundledger.protocol.audits import (
     compute_knowledge_digest,
     get_claimed_result,
 )
-from roundledger.protocol.contributions import SignedHeader, hash_header
+from roundledger.protocol.contributions import Header, SignedHeader, hash_header
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.errors import RoundledgerError, VerificationError
 from roundledger.protocol.replies import NotFoundError, RequestError
 from roundledger.training.dataset import Dataset
-from roundledger.training.execution import Execution
+from roundledger.training.execution import Execution, ExecutionFailedError
 from roundledger.training.weights import Weights
 
-# How long a pass may wait for others to share its request and its ledger entry.
+# How long a pass may wait for others that are about to end, to share their ledger entry.
 PASS_BATCH_DELAY_MS = 50
+# The reply to an answer may arrive this long after the duties that no longer list its audit.
+ANSWER_GRACE_MS = 2_000
+# The least time between two answers to one audit, as a share of a round.
+ANSWER_INTERVAL_ROUND_FRACTION = 1 / 20
+# Per lane of the device: the audits that may hold their inputs, suspended ones included.
+MAX_STARTED_AUDITS = 4
 # A capped auditor makes up for this much lateness, so that late timers do not lower its rate.
 PACING_SLACK_MS = 50
 
 
-class NondeterminismError(RoundledgerError):
-    """Two executions of one slot differed, so this machine must sign nothing more."""
-
-
-async def audit_header(
-    context: ParticipantContext, signed_header: SignedHeader, inputs: tuple[Weights, Dataset]
+async def reexecute_header(
+    context: ParticipantContext, header: Header, inputs: tuple[Weights, Dataset]
 ) -> Execution | None:
-    """Return the execution if it matches the header. Otherwise open a challenge."""
-    header = signed_header.body
+    """Return the execution to answer an audit with, or None if this machine must stay silent."""
     execution = await context.runner.reexecute_header(header, *inputs)
-    result = execution.compute_result(context.run.run_id, header.slot)
-    if result == get_claimed_result(header):
+    # A fake's cost is the time to its verdict. Only a version 1 run, which can neither pardon a key
+    # nor strike a varying slot, is worth a second execution before a challenge.
+    if context.run.manifest.format_version > 1 or _matches_header(context, execution, header):
         return execution
-    # A false challenge convicts its signer, so rule out a transient fault of this machine.
-    if await context.runner.reexecute_header(header, *inputs) != execution:
-        raise NondeterminismError(
+    repeated = await context.runner.reexecute_header(header, *inputs)
+    if repeated == execution:
+        return execution
+    context.emit_event(
+        RequestFailed(
             f"two executions of round {header.slot.round_number}, host {header.slot.host_index} "
-            "gave different results; check this machine's hardware before it takes part again"
+            "gave different results; this machine is faulty, or the program is not deterministic"
         )
+    )
+    return repeated if _matches_header(context, repeated, header) else None
+
+
+def _matches_header(context: ParticipantContext, execution: Execution, header: Header) -> bool:
+    return execution.compute_result(context.run.run_id, header.slot) == get_claimed_result(header)
+
+
+async def _submit_challenge(
+    context: ParticipantContext, signed_header: SignedHeader, execution: Execution
+) -> None:
+    header = signed_header.body
+    result = execution.compute_result(context.run.run_id, header.slot)
     challenge = context.sign_statement(Challenge(context.participant_index, signed_header, result))
     context.challenge_results[header] = result
     await context.session.call_replica(SUBMIT_CHALLENGE, ChallengeRequest(challenge))
     context.emit_event(ChallengeOpened(header))
-    return None
 
 
 async def audit_contribution(
@@ -71,98 +90,121 @@ async def audit_contribution(
     reply = await reader.fetch_round(round_number)
     for header in reply.headers:
         if header.body.slot.host_index == host_index:
-            checkpoint = await reader.fetch_checkpoint(
-                context.run.manifest, round_number - 1, reply.position.epoch
-            )
-            inputs = await context.load_inputs(header.body.slot, checkpoint.stripe_weights)
-            return await audit_header(context, header, inputs) is not None
+            stripe_weights = await fetch_base_weights(reader, context.run.manifest, reply)
+            inputs = await context.load_inputs(header.body.slot, stripe_weights)
+            with context.resources.discard_corrupt_inputs():
+                execution = await reexecute_header(context, header.body, inputs)
+            if execution is None:
+                raise ExecutionFailedError("two executions of the slot gave different results")
+            if not (is_correct := _matches_header(context, execution, header.body)):
+                await _submit_challenge(context, header, execution)
+            return is_correct
     raise NotFoundError(f"round {round_number} has no contribution of host {host_index}")
 
 
-class Auditor:
-    """Works through the assigned audits in order of priority, whenever `host_idle_event` is set."""
+@dataclass(eq=False)
+class _Audit:
+    task: AuditTask
+    worker: asyncio.Task[None] | None = None
+    attempt_count: int = 0
+    is_computed: bool = False
+    is_answering: bool = False
+    # The log index of the latest duties that list it, and an event for each such reply.
+    listed_index: int = 0
+    listed_event: asyncio.Event = field(default_factory=asyncio.Event)
 
-    def __init__(self, context: ParticipantContext, host_idle_event: asyncio.Event) -> None:
+
+class Auditor:
+    """Runs the assigned audits in order of priority, for as long as the duties list them."""
+
+    def __init__(
+        self, context: ParticipantContext, loads: LoadPriorities, scope: TaskScope
+    ) -> None:
         self._context = context
-        self._host_idle_event = host_idle_event
-        self._queue: list[AuditTask] = []
-        self._queue_event = asyncio.Event()
-        # By contribution id: the log index up to which duties may still list a started audit.
-        self._answer_indexes: dict[int, float] = {}
-        # By contribution id: the loads in progress, which end if their audit is withdrawn.
-        self._load_timeouts: dict[int, asyncio.Timeout] = {}
-        self._unsent_passes: list[PresentedPass] = []
-        self._pass_event = asyncio.Event()
+        self._loads = loads
+        self._scope = scope
+        # By contribution id, in order of priority.
+        self._audits: dict[int, _Audit] = {}
+        self._change_event = asyncio.Event()
+        self._unsent_passes: list[tuple[PresentedPass, asyncio.Event]] = []
         self._batch_event = asyncio.Event()
-        self._next_start_ms = -math.inf
 
     def update_duties(self, duties: Duties) -> None:
-        self._answer_indexes = {
-            contribution_id: log_index
-            for contribution_id, log_index in self._answer_indexes.items()
-            if log_index >= duties.position.log_index
-        }
-        self._queue = [
-            task for task in duties.audits if task.contribution_id not in self._answer_indexes
-        ]
-        if self._queue:
-            self._queue_event.set()
-        assigned_ids = {task.contribution_id for task in duties.audits}
-        for contribution_id, timeout in self._load_timeouts.items():
-            if contribution_id not in assigned_ids and timeout.when() is None:
-                timeout.reschedule(0)
+        withdrawn_audits, self._audits = self._audits, {}
+        for task in duties.audits:
+            audit = withdrawn_audits.pop(task.contribution_id, None) or _Audit(task)
+            audit.task, audit.listed_index = task, duties.position.log_index
+            audit.listed_event.set()
+            self._audits[task.contribution_id] = audit
+        for audit in withdrawn_audits.values():
+            if audit.worker and audit.is_answering:
+                asyncio.get_running_loop().call_later(ANSWER_GRACE_MS / 1000, audit.worker.cancel)
+            elif audit.worker:
+                audit.worker.cancel()
+            audit.worker = None  # Its traceback refers to `audit`, and to the weights.
+        self._change_event.set()
 
     async def run(self) -> None:
-        worker_count = self._context.settings.max_parallel_audits
-        await run_concurrently(
-            [self._submit_passes(), *(self._run_audits() for _ in range(worker_count))]
-        )
-
-    async def _take_task(self) -> AuditTask:
-        """Choose as late as possible, so that a more urgent audit can still overtake the queue."""
+        """Start each audit as late as possible, so that a more urgent one can overtake it."""
+        context, next_start_ms = self._context, -math.inf
         while True:
-            if not self._queue:
-                self._queue_event.clear()
-                await self._queue_event.wait()
-            elif not self._host_idle_event.is_set():
-                await self._host_idle_event.wait()
-            elif (delay_ms := self._next_start_ms - get_monotonic_ms()) >= 1:
+            if (delay_ms := next_start_ms - get_monotonic_ms()) >= 1:
                 await asyncio.sleep(delay_ms / 1000)
-            else:
-                break
-        if max_count := self._context.settings.max_audits_per_round:
-            interval_ms = self._context.run.manifest.policy.round_ms / max_count
-            start_ms = max(self._next_start_ms, get_monotonic_ms() - PACING_SLACK_MS)
-            self._next_start_ms = start_ms + interval_ms
-        return self._queue.pop(0)
+            while not (audit := self._select_audit()):
+                self._change_event.clear()
+                await self._change_event.wait()
+            audit.worker = self._scope.create_task(self._run_audit(audit))
+            if max_count := context.settings.max_audits_per_round:
+                next_start_ms = max(next_start_ms, get_monotonic_ms() - PACING_SLACK_MS)
+                next_start_ms += context.run.manifest.policy.round_ms / max_count
 
-    async def _run_audits(self) -> None:
-        context = self._context
-        while True:
-            task = await self._take_task()
-            self._answer_indexes[task.contribution_id] = math.inf
-            try:
-                execution = await self._run_audit(task)
-            except (RequestError, VerificationError) as error:
-                context.emit_event(RequestFailed(str(error)))
-                execution = None
-            if execution:
-                self._queue_pass(task, execution.step_digests)
-            else:
-                self._answer_indexes[task.contribution_id] = context.session.position.log_index
-
-    async def _run_audit(self, task: AuditTask) -> Execution | None:
-        """A load retries without limit, and meanwhile blocks the host's loads as well."""
-        try:
-            async with asyncio.timeout(None) as self._load_timeouts[task.contribution_id]:
-                inputs = await self._context.load_inputs(task.header.body.slot, task.stripe_weights)
-        except TimeoutError:
+    def _select_audit(self) -> _Audit | None:
+        """An audit that has failed is retried, but does not hold up the next."""
+        lane_count = self._context.settings.max_parallel_audits
+        pending = [audit for audit in self._audits.values() if not audit.is_computed]
+        if sum(bool(audit.worker) for audit in pending) >= MAX_STARTED_AUDITS * lane_count:
             return None
-        finally:
-            del self._load_timeouts[task.contribution_id]
-        return await audit_header(self._context, task.header, inputs)
+        candidates = [audit for audit in pending if audit.attempt_count <= 1][:lane_count]
+        return next((audit for audit in candidates if not audit.worker), None)
 
-    def _queue_pass(self, task: AuditTask, step_digests: tuple[Digest, ...]) -> None:
+    async def _run_audit(self, audit: _Audit) -> None:
+        context = self._context
+        execution = await context.retry_computation(partial(self._attempt_audit, audit))
+        audit.is_computed = True
+        self._change_event.set()
+        if execution is None:
+            return
+        if _matches_header(context, execution, audit.task.header.body):
+            context.emit_event(AuditPassed(audit.task.header.body.slot, audit.task.reason))
+            send_answer = partial(self._submit_pass, audit.task, execution.step_digests)
+        else:
+            send_answer = partial(_submit_challenge, context, audit.task.header, execution)
+        del execution  # A pass does not need the update's bytes.
+        while True:
+            audit.is_answering = True
+            try:
+                await send_answer()
+            except RequestError as error:
+                context.emit_event(RequestFailed(f"the challenge was refused: {error}"))
+            audit.is_answering = False
+            # The ledger lists an answered audit again if it has drawn the signer of a duplicate.
+            answer_index = context.session.position.log_index
+            while audit.listed_index < answer_index:
+                audit.listed_event.clear()
+                await audit.listed_event.wait()
+            audit.listed_index = 0
+            round_seconds = context.run.manifest.policy.round_ms / 1000
+            await asyncio.sleep(ANSWER_INTERVAL_ROUND_FRACTION * round_seconds)
+
+    async def _attempt_audit(self, audit: _Audit) -> Execution | None:
+        audit.attempt_count += 1
+        self._change_event.set()
+        header = audit.task.header.body
+        load_inputs = partial(self._context.load_inputs, header.slot, audit.task.stripe_weights)
+        inputs = await self._loads.load_in_background(load_inputs)
+        return await reexecute_header(self._context, header, inputs)
+
+    async def _submit_pass(self, task: AuditTask, step_digests: tuple[Digest, ...]) -> None:
         context = self._context
         run_id, auditor_index = context.run.run_id, context.participant_index
         audit_pass = AuditPass(
@@ -171,27 +213,29 @@ class Auditor:
             hash_header(run_id, task.header.body),
             compute_knowledge_digest(run_id, auditor_index, step_digests),
         )
-        self._unsent_passes.append(PresentedPass(context.sign_statement(audit_pass), step_digests))
-        context.emit_event(AuditPassed(task.header.body.slot, task.reason))
-        self._pass_event.set()
-        # Sending at half the capacity lets the leader refill the queue before it runs empty.
-        if not self._queue or 2 * len(self._unsent_passes) >= context.settings.audit_capacity:
+        if not self._unsent_passes:
+            self._batch_event.clear()
+            self._scope.create_task(self._submit_batch())
+        presented_pass = PresentedPass(context.sign_statement(audit_pass), step_digests)
+        self._unsent_passes.append((presented_pass, sent_event := asyncio.Event()))
+        if (
+            all(audit.is_computed for audit in self._audits.values())
+            or 1000 * context.engine.estimate_speed().contribution_seconds > PASS_BATCH_DELAY_MS
+            # Sending at half the capacity lets the leader refill the queue before it runs empty.
+            or 2 * len(self._unsent_passes) >= context.settings.audit_capacity
+        ):
             self._batch_event.set()
+        await sent_event.wait()
 
-    async def _submit_passes(self) -> None:
-        while True:
-            await self._pass_event.wait()
-            await wait_for_event(self._batch_event, PASS_BATCH_DELAY_MS)
-            passes = tuple(self._unsent_passes[:MAX_PASSES_PER_REQUEST])
-            del self._unsent_passes[:MAX_PASSES_PER_REQUEST]
-            if not self._unsent_passes:
-                self._pass_event.clear()
-                self._batch_event.clear()
-            session = self._context.session
+    async def _submit_batch(self) -> None:
+        await wait_for_event(self._batch_event, PASS_BATCH_DELAY_MS)
+        batch, self._unsent_passes = self._unsent_passes, []
+        passes = tuple(presented_pass for presented_pass, _ in batch)
+        for start in range(0, len(passes), MAX_PASSES_PER_REQUEST):
+            request = PassesRequest(passes[start : start + MAX_PASSES_PER_REQUEST])
             try:
-                await session.call_replica(SUBMIT_PASSES, PassesRequest(passes))
+                await self._context.session.call_replica(SUBMIT_PASSES, request)
             except RequestError as error:
                 self._context.emit_event(RequestFailed(f"audit passes were refused: {error}"))
-            for presented in passes:
-                contribution_id = presented.audit_pass.body.contribution_id
-                self._answer_indexes[contribution_id] = session.position.log_index
+        for _, sent_event in batch:
+            sent_event.set()

@@ -1,6 +1,7 @@
 """Fills the open slots of a participant: its own, and those for which it is a substitute."""
 
 import asyncio
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 
@@ -15,12 +16,15 @@ from roundledger.client.events import (
     SlotStarted,
     WeightsLoaded,
 )
+from roundledger.client.priorities import DevicePriorities, LoadPriorities
 from roundledger.client.uploads import Upload
 from roundledger.concurrency import TaskScope, get_monotonic_ms
 from roundledger.protocol.api.participation import Duties
 from roundledger.protocol.api.stripes import ContributionStatus
 from roundledger.protocol.contributions import Header, Slot, compute_trace_commitment
 from roundledger.protocol.digests import Digest
+from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.replies import Assignment, RequestError, RoundClosedError, StaleBaseError
 from roundledger.training.execution import Execution
 from roundledger.training.weights import Weights
@@ -41,21 +45,27 @@ class _Job:
     epoch: int
     attached_deltas: tuple[memoryview, ...]
     task: asyncio.Task[None] | None = None
-    is_uploading: bool = False
+    # Set once the upload starts. A reopened slot gets the same header, and so no equivocation.
+    execution: Execution | None = None
 
 
 class Host:
-    def __init__(self, context: ParticipantContext, scope: TaskScope) -> None:
+    def __init__(
+        self,
+        context: ParticipantContext,
+        priorities: DevicePriorities,
+        loads: LoadPriorities,
+        scope: TaskScope,
+    ) -> None:
         self._context = context
+        self._priorities = priorities
+        self._loads = loads
         self._scope = scope
         self._duties: Duties | None = None
         self._deadline_ms: float | None = None
         # A finished job stays for as long as the latest duties list its slot.
         self._jobs: dict[Slot, _Job] = {}
-        self._loading_count = self._computing_count = 0
-        # Set while no slot awaits its inputs or its execution.
-        self.idle_event = asyncio.Event()
-        self.idle_event.set()
+        self._prefetch: tuple[CommittedRound, asyncio.Task[None]] | None = None
         # The base of the latest job. None while this host is behind the rounds, when a delta
         # attached to its duties would only delay them and the download in progress.
         self.held_weights_digest: Digest | None = None
@@ -65,6 +75,18 @@ class Host:
         self._deadline_ms = None if remaining_ms is None else get_monotonic_ms() + remaining_ms
         self._duties = replace(duties, deltas=())
         self._reconcile_jobs(duties)
+        commit = duties.head_commit if self._context.settings.is_host else None
+        if commit and not (self._prefetch and self._prefetch[0] == commit):
+            if self._prefetch:
+                self._prefetch[1].cancel()
+            self._prefetch = commit, self._scope.create_task(self._prefetch_weights(commit))
+
+    async def _prefetch_weights(self, commit: CommittedRound) -> None:
+        """Load a new lineage while computing on the old, so that the next slot is on time."""
+        context = self._context
+        load = partial(context.resources.weights_cache.load_commit, context.downloader, commit)
+        with suppress(RequestError, VerificationError):  # The next slot's load retries.
+            await self._loads.load_in_background(load)
 
     def _reconcile_jobs(self, duties: Duties) -> None:
         context, assignment, epoch = self._context, duties.assignment, duties.position.epoch
@@ -74,13 +96,20 @@ class Host:
                 slot = Slot(assignment.round_number, assignment.base_digest, host_index)
                 job = obsolete_jobs.pop(slot, None)
                 # A round can reopen on the same base, after it refused or lost the contribution.
-                if not job or (not job.task and job.assignment.open_index != assignment.open_index):
-                    job = _Job(slot, assignment, epoch, duties.deltas)
-                    self.held_weights_digest = None if self._loading_count else slot.base_digest
+                if not job or (
+                    not job.task
+                    and (job.assignment.open_index, job.epoch) != (assignment.open_index, epoch)
+                ):
+                    execution = job.execution if job else None
+                    job = _Job(slot, assignment, epoch, duties.deltas, execution=execution)
+                    is_behind = self._loads.foreground_count
+                    self.held_weights_digest = None if is_behind else slot.base_digest
+                    deadline_time = self._deadline_ms and self._deadline_ms / 1000
+                    self._priorities.plan_slot(slot.round_number, deadline_time)
                     job.task = self._scope.create_task(self._run_job(job))
                 self._jobs[slot] = job
         for job in obsolete_jobs.values():
-            if job.task and job.is_uploading and job.epoch == epoch:
+            if job.task and job.execution and job.epoch == epoch:
                 asyncio.get_running_loop().call_later(UPLOAD_GRACE_MS / 1000, job.task.cancel)
             elif job.task:
                 job.task.cancel()
@@ -103,11 +132,15 @@ class Host:
 
     async def _fill_slot(self, job: _Job) -> SlotOutcome:
         context = self._context
-        execution = await self._execute_slot(job)
+        execution = job.execution = job.execution or await context.retry_computation(
+            partial(self._attempt_slot, job)
+        )
+        if self._deadline_ms is not None:
+            self._priorities.expect_slot(self._deadline_ms / 1000)
         header = build_header(context.run.run_id, job.slot, context.participant_index, execution)
         signed_header = context.sign_statement(header)
         context.emit_event(HeaderSigned(header))
-        job.is_uploading = True
+        start_ms = get_monotonic_ms()
         upload = Upload(
             context.session, context.run.manifest, signed_header, execution, self._get_remaining_ms
         )
@@ -120,18 +153,10 @@ class Host:
         except RequestError as error:
             context.emit_event(RequestFailed(f"the update was refused: {error}"))
             return SlotOutcome.INVALID
+        finally:
+            self._priorities.upload_seconds = (get_monotonic_ms() - start_ms) / 1000
         is_superseded = status is ContributionStatus.SUPERSEDED
         return SlotOutcome.SUPERSEDED if is_superseded else SlotOutcome.ACCEPTED
-
-    async def _execute_slot(self, job: _Job) -> Execution:
-        self._computing_count += 1
-        self.idle_event.clear()
-        try:
-            return await self._context.retry_computation(partial(self._attempt_slot, job))
-        finally:
-            self._computing_count -= 1
-            if not self._computing_count:
-                self.idle_event.set()
 
     async def _attempt_slot(self, job: _Job) -> Execution:
         context = self._context
@@ -145,13 +170,12 @@ class Host:
 
     async def _load_weights(self, job: _Job) -> Weights:
         context = self._context
-        self._loading_count += 1
         try:
-            return await context.resources.weights_cache.load_assignment(
-                context.downloader, job.assignment, job.attached_deltas
-            )
+            with self._loads.load_in_foreground():
+                return await context.resources.weights_cache.load_assignment(
+                    context.downloader, job.assignment, job.attached_deltas
+                )
         finally:
-            self._loading_count -= 1
             job.attached_deltas = ()
 
     def _get_remaining_ms(self) -> float:

@@ -7,6 +7,7 @@ cloned participant signs the same bytes again.
 import asyncio
 from collections.abc import Callable
 from enum import StrEnum
+from functools import partial
 from random import Random
 
 from roundledger.client.auditor import Auditor, audit_contribution
@@ -21,16 +22,22 @@ from roundledger.client.events import (
 )
 from roundledger.client.host import Host
 from roundledger.client.polling import DutyPoller
+from roundledger.client.priorities import DevicePriorities, LoadPriorities
+from roundledger.client.reader import Reader
+from roundledger.client.reference import verify_against_references
 from roundledger.client.responder import DisputeResponder
-from roundledger.client.runner import SlotRunner
+from roundledger.client.runner import ProgramRunner, SlotRunner
 from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
-from roundledger.concurrency import TaskScope
+from roundledger.concurrency import TaskScope, wait_for_event
 from roundledger.protocol.api.participation import ENROLL, Duties, EnrollRequest, Presence
-from roundledger.protocol.contributions import Header
+from roundledger.protocol.contributions import Header, Slot
+from roundledger.protocol.digests import Digest
 from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.rpc import Transport
 from roundledger.protocol.signatures import SigningKey
+from roundledger.training.execution import Execution
+from roundledger.training.registry import is_built_in
 
 # A silent machine costs a host three hedge delays: the end of a poll's wait, the poll's hedge
 # and the delta's hedge. See journal/client-hedging.md.
@@ -85,10 +92,11 @@ class Participant:
         self._enrollment = enrollment
         self._is_auditor = settings.is_auditor and enrollment.invite.body.is_auditor
         self._progress: ProgressChanged | None = None
-        self._dispute_tasks: dict[Header, asyncio.Task[None]] = {}
+        self._dispute_tasks: dict[Header, tuple[DisputeResponder, asyncio.Task[None]]] = {}
 
     async def enroll(self) -> None:
         """Redeem the invite. Raise `InvalidRequestError` if another key has redeemed it."""
+        await self._verify_release()
         await self._context.session.call_replica(ENROLL, EnrollRequest(self._enrollment))
 
     async def run(self) -> Departure:
@@ -123,8 +131,10 @@ class Participant:
 
     async def _poll_duties(self, scope: TaskScope) -> Departure:
         context, settings = self._context, self._context.settings
-        host = Host(context, scope)
-        auditor = Auditor(context, host.idle_event) if self._is_auditor else None
+        round_ms, loads = self.manifest.policy.round_ms, LoadPriorities()
+        priorities = DevicePriorities(context.engine, context.participant_index, round_ms)
+        host = Host(context, priorities, loads, scope)
+        auditor = Auditor(context, loads, scope) if self._is_auditor else None
         if auditor:
             scope.create_task(auditor.run())
         capacity = settings.audit_capacity if auditor else 0
@@ -136,11 +146,13 @@ class Participant:
             duties = await poller.fetch_duties(host.held_weights_digest)
             self._report_progress(duties)
             if duties.is_convicted:
+                await self._await_recomputations()
                 return Departure.CONVICTED
             if duties.is_run_complete and not duties.disputes:
                 return Departure.RUN_COMPLETE
             host.update_duties(duties)
             if auditor:
+                priorities.order_audits(duties.audits)
                 auditor.update_duties(duties)
             self._update_disputes(duties, scope)
 
@@ -149,13 +161,34 @@ class Participant:
         obsolete_tasks, self._dispute_tasks = self._dispute_tasks, {}
         for dispute in duties.disputes:
             header = dispute.header.body
-            task = obsolete_tasks.pop(header, None)
-            if task is None:
-                task = scope.create_task(DisputeResponder(context, dispute).run())
+            entry = obsolete_tasks.pop(header, None)
+            if entry is None:
+                responder = DisputeResponder(context, dispute)
+                entry = responder, scope.create_task(responder.run())
                 context.emit_event(DisputeJoined(header))
-            self._dispute_tasks[header] = task
-        for task in obsolete_tasks.values():
+            self._dispute_tasks[header] = entry
+        for _, task in obsolete_tasks.values():
             task.cancel()
+
+    async def _await_recomputations(self) -> None:
+        """The referee is usually faster than the check that tells the user of a hardware fault."""
+        for responder, _ in self._dispute_tasks.values():
+            await wait_for_event(responder.recomputed_event, self.manifest.policy.round_ms)
+
+    async def _verify_release(self) -> None:
+        """A version 1 manifest does not pin a plug-in's behaviour, but its final rounds show it."""
+        context, manifest = self._context, self.manifest
+        if manifest.program_digest or is_built_in(manifest.recipe.program.name):
+            return
+
+        async def execute_slot(slot: Slot, stripe_weights: tuple[Digest, ...]) -> Execution:
+            load_inputs = partial(context.load_inputs, slot, stripe_weights)
+            runner = ProgramRunner(context.resources.program, context.engine)
+            return await runner.execute_slot(slot, *await context.retry_computation(load_inputs))
+
+        reader = Reader(context.session)
+        final_round = (await reader.fetch_status()).final_round
+        await verify_against_references(context.run, reader, final_round, execute_slot)
 
     def _report_progress(self, duties: Duties) -> None:
         progress = ProgressChanged(

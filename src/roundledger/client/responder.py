@@ -20,6 +20,7 @@ from roundledger.protocol.api.disputes import (
     QuestionRead,
 )
 from roundledger.protocol.api.participation import DisputeTask
+from roundledger.protocol.audits import get_claimed_result
 from roundledger.protocol.contributions import hash_header
 from roundledger.protocol.errors import RoundledgerError
 from roundledger.training.execution import Computation, CorruptInputError
@@ -43,6 +44,8 @@ class DisputeResponder:
         self._header = header = task.header.body
         self._header_digest = hash_header(context.run.run_id, header)
         self._signed_result = context.challenge_results.pop(header, None)
+        if header.executor_index == context.participant_index:
+            self._signed_result = get_claimed_result(header)
         self._party: Party | None = None
         self._party_lock = asyncio.Lock()
         # Set once the participant knows whether it can reproduce what it signed.

@@ -29,13 +29,12 @@ from roundledger.network.http_transport import HttpTransport
 from roundledger.protocol.enrollment import build_enrollment
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.manifest import Run
-from roundledger.protocol.recipe import CHUNK_PARAMETERS, Recipe
 from roundledger.protocol.replies import InvalidRequestError
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import SigningKey
 from roundledger.storage.disk import FileDisk
-from roundledger.training.codecs import create_codec
-from roundledger.training.registry import load_program, run_self_test
+from roundledger.training.registry import load_program
+from roundledger.training.self_test import verify_program
 
 
 @dataclass(frozen=True)
@@ -56,14 +55,6 @@ class ResourceLimits:
     @property
     def thread_count(self) -> int:
         return math.ceil(self.cpu_cores)
-
-
-def prepare_program(recipe: Recipe) -> None:
-    """Raise unless this machine computes the program's known answer, and load the run's kernels."""
-    run_self_test(recipe.program.name)
-    for codec in map(create_codec, (recipe.update_codec, recipe.delta_codec)):
-        payload = codec.generate(b"", CHUNK_PARAMETERS, recipe.norm_cap)
-        codec.encode(codec.decode(payload, CHUNK_PARAMETERS), recipe.norm_cap)
 
 
 @asynccontextmanager
@@ -138,7 +129,7 @@ async def _prepare_resources(
     except ConfigurationError as error:
         raise ConfigurationError(f"{error}; {UPGRADE_ADVICE}") from error
     resources = RunResources(run, node_urls, WeightsCache(recipe, limits.cache_bytes), device)
-    await asyncio.to_thread(prepare_program, recipe)
+    await asyncio.to_thread(verify_program, resources.program, run.manifest.program_digest)
     return resources
 
 

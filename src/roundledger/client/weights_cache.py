@@ -20,6 +20,7 @@ from roundledger.concurrency import compute_by_size, run_concurrently
 from roundledger.protocol.digests import Digest, hash_object
 from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.merkle import compute_merkle_root
 from roundledger.protocol.recipe import WEIGHT_BYTES, Recipe
 from roundledger.protocol.replies import Assignment, EpochSupersededError, NotFoundError
@@ -124,6 +125,12 @@ class WeightsCache:
         """
         target = Version(round_number, compute_merkle_root(stripe_digests))
         return await self._load_version(downloader, target, tuple(stripe_digests), {})
+
+    async def load_commit(self, downloader: Downloader, commit: CommittedRound) -> Weights:
+        """Return the weights that `commit` produced."""
+        self._lineage.add_commit(commit)
+        stripe_digests = [result.weights for result in commit.results]
+        return await self.load_weights(downloader, commit.round_number, stripe_digests)
 
     async def _load_version(
         self,

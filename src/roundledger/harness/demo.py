@@ -153,6 +153,8 @@ def _build_run_settings(settings: DemoSettings) -> RunSettings:
         name="demo",
         training=TrainingSettings(program_settings={"shard_count": host_count}),
         rounds=RoundSettings(
+            # A cold party's game stays prompt, so that the conviction names an operation.
+            move_timeout_seconds=60,
             round_seconds=max(MIN_ROUND_SECONDS, ROUND_SECONDS_PER_HOST * host_count),
             window_seconds=DEFAULT_WINDOW_ROUNDS * SLOT_DURATION_MS / 1000,
             last_round=settings.round_count,

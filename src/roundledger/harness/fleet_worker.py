@@ -13,7 +13,6 @@ import uvloop
 
 from roundledger.client.compute import ComputeEngine
 from roundledger.client.context import RunResources
-from roundledger.client.volunteer import prepare_program
 from roundledger.client.weights_cache import WeightsCache
 from roundledger.concurrency import TaskScope
 from roundledger.harness.fleet_messages import (
@@ -30,6 +29,8 @@ from roundledger.network.http_transport import HttpTransport
 from roundledger.network.runtime import scale_garbage_collector, tune_garbage_collector
 from roundledger.protocol.manifest import verify_manifest
 from roundledger.protocol.rpc import Transport
+from roundledger.training.registry import load_program
+from roundledger.training.self_test import verify_program
 
 REPORT_DELAY_SECONDS = 0.01
 CONNECTIONS_PER_PARTICIPANT = 2
@@ -126,7 +127,8 @@ async def serve_fleet(
 ) -> None:
     reader, writer = await asyncio.open_unix_connection(sock=socket.socket(fileno=descriptor))
     setup = await read_message(reader, WorkerSetup)
-    prepare_program(setup.manifest.body.recipe)
+    manifest = setup.manifest.body
+    verify_program(load_program(manifest.recipe), manifest.program_digest)
     async with TaskScope() as scope:
         worker = create_worker(setup, writer, scope)
         tune_garbage_collector()

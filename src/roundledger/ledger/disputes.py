@@ -175,7 +175,7 @@ def _iterate_offences(
             yield challenge.challenger_index, Offence.FALSE_CHALLENGE, None
 
 
-def _list_convictions(state: LedgerState, command: RecordVerdict) -> list[Conviction]:
+def list_convictions(state: LedgerState, command: RecordVerdict) -> list[Conviction]:
     convictions: dict[int, Conviction] = {}
     slot = command.verdict.header.body.slot
     for index, offence, operation_name in _iterate_offences(state, command):
@@ -219,7 +219,7 @@ def check_verdict(state: LedgerState, command: RecordVerdict) -> None:
         or (contribution.strike_index and contribution.finding is None)
         for contribution in _list_contributions(state, header)
     )
-    has_finding = _list_convictions(state, command) or _needs_advisory(state, command)
+    has_finding = list_convictions(state, command) or _needs_advisory(state, command)
     if not (has_finding or disputes or completes_audit):
         raise RejectedCommandError("the header is already settled")
 
@@ -227,7 +227,7 @@ def check_verdict(state: LedgerState, command: RecordVerdict) -> None:
 def record_verdict(state: LedgerState, command: RecordVerdict) -> None:
     check_verdict(state, command)
     verdict, header = command.verdict, command.verdict.header.body
-    convictions = _list_convictions(state, command)
+    convictions = list_convictions(state, command)
     if _needs_advisory(state, command):
         state.advisories.append(Advisory(state.log_index, header.slot, header.executor_index))
         state.certificate_link = state.link

@@ -3,14 +3,11 @@
 from typing import NamedTuple
 
 from roundledger.ledger.admission import is_eligible
-from roundledger.ledger.state import Dispute, LedgerState, Round
+from roundledger.ledger.state import LedgerState, Round
 from roundledger.protocol.api.participation import DisputeTask
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.replies import Assignment
-
-# In substitute timeouts, the time to re-derive a round: one for hosts and one for substitutes.
-REDERIVATION_TIMEOUT_COUNT = 2
 
 
 class StruckCheck(NamedTuple):
@@ -81,20 +78,3 @@ def list_dispute_tasks(state: LedgerState, participant_index: int) -> tuple[Disp
         in (dispute.header.executor_index, dispute.challenge.body.challenger_index)
     }
     return tuple(tasks.values())
-
-
-def find_round_to_complete(state: LedgerState, dispute: Dispute) -> Round | None:
-    """Return the open round if convicting the executor of `dispute` costs less after its seal.
-
-    An unsealed round reopens at full length, so it loses the time for which it has been open. A
-    sealed one is only re-derived. See journal/goodput.md.
-    """
-    round_, oldest = state.open_round, state.oldest_round
-    if round_ is None or oldest is None or round_.has_roster:
-        return None
-    # The verdict can convict auditors too, or add an advisory, so nothing may finalize before it.
-    if dispute.is_final or not dispute.holds_round(oldest):
-        return None
-    rederivation_ms = REDERIVATION_TIMEOUT_COUNT * state.policy.substitute_timeout_ms
-    is_cheaper = round_.opened_ms + rederivation_ms < min(state.time_ms, round_.deadline_ms)
-    return round_ if is_cheaper else None

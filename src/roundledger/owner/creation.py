@@ -15,6 +15,7 @@ from roundledger.owner.credentials import issue_peer_identities, issue_server_id
 from roundledger.owner.directory import ClusterUrls, RunDirectory
 from roundledger.owner.parent import ParentCheckpoint, load_parent_checkpoint
 from roundledger.owner.placement import Placement, plan_placement
+from roundledger.owner.program_trial import verify_plugin
 from roundledger.owner.settings import RunSettings
 from roundledger.owner.signing import Owner, create_owner_directory, generate_seed
 from roundledger.protocol.beacon import SEGMENT_LENGTH, BeaconChain, build_beacon_chain
@@ -30,6 +31,7 @@ from roundledger.training.aggregation import compute_initial_checkpoint, seriali
 from roundledger.training.dataset import load_default_text
 from roundledger.training.program import create_initial_stripe
 from roundledger.training.registry import find_program_class, load_program
+from roundledger.training.self_test import compute_program_digest
 
 # Every aggregator keeps the text in memory.
 MAX_TEXT_BYTES = 1024**3
@@ -95,7 +97,9 @@ def create_run(path: Path, settings: RunSettings, *, text: bytes | None = None) 
         beacon_commitment=beacon.commitment,
         policy=settings.build_policy(),
         parent=parent.link if parent else None,
+        program_digest=compute_program_digest(load_program(recipe)),
     )
+    verify_plugin(manifest)
     run = sign_manifest(manifest, owner_key)
 
     if not directory.run_file_path.exists():

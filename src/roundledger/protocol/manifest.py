@@ -135,6 +135,11 @@ class Manifest(Statement, frozen=True, tag_field="format_version", tag=1):
         return cast(int, self.__struct_config__.tag)
 
     @property
+    def program_digest(self) -> Digest | None:
+        """A version 1 manifest does not pin its program's behaviour."""
+        return None
+
+    @property
     def aggregator_count(self) -> int:
         return 1 + max(map(max, self.stripe_groups))
 
@@ -148,6 +153,8 @@ class Manifest(Statement, frozen=True, tag_field="format_version", tag=1):
 class ManifestV2(Manifest, frozen=True, tag=2):
     recipe: RecipeV2
     policy: PolicyV2
+    # `self_test.compute_program_digest` on the owner's machine. Nobody signs with another one.
+    program_digest: Digest | None = None
 
 
 class UnsupportedManifest(

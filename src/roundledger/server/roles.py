@@ -28,9 +28,11 @@ def build_node(directory: NodeDirectory, config: NodeConfig, context: NodeContex
         case NodeRole.AGGREGATOR:
             return _build_aggregator(directory, config, context)
         case NodeRole.REFEREE:
+            from roundledger.server.referee.confirmer import ProcessConfirmer
             from roundledger.server.referee.node import Referee
 
-            return Referee(context, config.settings.referee)
+            settings = config.settings.referee
+            return Referee(context, settings, ProcessConfirmer(context.run, settings))
 
 
 def _build_aggregator(directory: NodeDirectory, config: NodeConfig, context: NodeContext) -> Node:

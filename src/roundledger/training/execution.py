@@ -29,6 +29,16 @@ from roundledger.training.weights import Weights
 
 T = TypeVar("T")
 
+# No shortage of a resource raises these. PyTorch reports a lack of memory as a `RuntimeError`.
+_DEFECT_ERRORS = (
+    ArithmeticError,
+    AssertionError,
+    LookupError,
+    TypeError,
+    ValueError,
+    VerificationError,
+)
+
 
 class Progress(NamedTuple):
     """What a computation yields at each point where it can be suspended."""
@@ -44,6 +54,11 @@ Computation = Generator[Progress, None, T]
 
 class ExecutionFailedError(RoundledgerError):
     """The program raised an error that it does not declare, so there is nothing to sign."""
+
+    def __init__(self, message: str, is_program_defect: bool = False) -> None:
+        super().__init__(message)
+        # False if the machine may be the cause, as with a lack of memory.
+        self.is_program_defect = is_program_defect
 
 
 class CorruptInputError(VerificationError):
@@ -103,7 +118,8 @@ class Interpreter:
         except Exception as error:
             raise ExecutionFailedError(
                 f"program {self._program.recipe.program.name!r} raised {error!r} in round "
-                f"{self._slot.round_number} for host {self._slot.host_index}"
+                f"{self._slot.round_number} for host {self._slot.host_index}",
+                isinstance(error, _DEFECT_ERRORS),
             ) from error
         finally:
             if not isinstance(sys.exception(), GeneratorExit):

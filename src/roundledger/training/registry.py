@@ -23,6 +23,10 @@ _BUILT_IN_PROGRAMS = {
 _SELF_TEST_TEXT_BYTES = 65536
 
 
+def is_built_in(program_name: str) -> bool:
+    return program_name in _BUILT_IN_PROGRAMS
+
+
 def find_program_class(name: str) -> type[Program]:
     """Import the built-in or installed program `name`. A plug-in cannot replace a built-in."""
     if name in _BUILT_IN_PROGRAMS:
@@ -104,9 +108,13 @@ def build_initial_weights(program: Program) -> Weights:
     return Weights.from_stripes(create_initial_stripe(program, index) for index in stripe_indexes)
 
 
+def build_self_test_text() -> bytes:
+    return create_hasher("self-test").digest(_SELF_TEST_TEXT_BYTES)
+
+
 def compute_known_answer(program_name: str) -> str:
     """Return the hexadecimal digest of one contribution with default settings on a fixed text."""
-    text = create_hasher("self-test").digest(_SELF_TEST_TEXT_BYTES)
+    text = build_self_test_text()
     program = load_program(build_recipe(program_name, text=text))
     weights = build_initial_weights(program)
     slot = Slot(round_number=1, base_digest=weights.digest, host_index=0)

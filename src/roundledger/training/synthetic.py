@@ -5,8 +5,10 @@ from functools import partial
 from typing import ClassVar
 
 import numpy as np
+from msgspec.structs import replace
 
 from roundledger.protocol.digests import DIGEST_BYTES, hash_values
+from roundledger.protocol.recipe import CHUNK_PARAMETERS, Recipe
 from roundledger.training.codecs import Codec, create_codec
 from roundledger.training.graph import (
     Operation,
@@ -37,6 +39,13 @@ class SyntheticProgram(Program):
     @classmethod
     def get_tensor_shapes(cls, settings: Settings) -> dict[str, Shape]:
         return {"synthetic": (settings["parameter_count"],)}
+
+    def get_probe_recipe(self) -> Recipe:
+        parameter_count = min(self.parameter_count, 2 * CHUNK_PARAMETERS)
+        spec = replace(
+            self.recipe.program, settings={**self.settings, "parameter_count": parameter_count}
+        )
+        return replace(self.recipe, program=spec, stripe_bounds=(0, parameter_count))
 
     def build_steps(self) -> list[Step]:
         steps = []

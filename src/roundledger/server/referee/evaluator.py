@@ -1,30 +1,49 @@
-"""The referee's work on whole weights: re-executing a slot."""
+"""Establishes the true result of a slot, or that it has none."""
 
 import asyncio
+import logging
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager
 
 from roundledger.client.compute import ComputeEngine, ComputeJob, Purpose
 from roundledger.client.context import RunResources
 from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
+from roundledger.concurrency import run_concurrently
+from roundledger.protocol.audits import SlotResult
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest
-from roundledger.server.caching import LruCache
+from roundledger.protocol.errors import RoundledgerError
 from roundledger.server.node import NodeContext
+from roundledger.server.referee.cases import Case
+from roundledger.server.referee.confirmer import Confirmer
 from roundledger.server.referee.settings import RefereeSettings
-from roundledger.training.execution import Execution, iterate_contribution
+from roundledger.server.waiting import ChangeNotifier
+from roundledger.training.dataset import Dataset
+from roundledger.training.execution import Execution, ExecutionFailedError, iterate_contribution
+from roundledger.training.registry import is_built_in
+from roundledger.training.self_test import verify_program
+from roundledger.training.weights import Weights
 
-# Aggregators that lost an update ask for it once per stripe and copy.
-MAX_CACHED_EXECUTIONS = 8
+# After a disagreement, a result needs at least this many confirmations and no further one.
+MIN_RETRIAL_CONFIRMATIONS = 3
+
+logger = logging.getLogger(__name__)
+
+
+class NoResultError(RoundledgerError):
+    """The program gives no single result for a slot, on a machine that passes its self-test."""
 
 
 class Evaluator:
-    """Downloads its inputs on demand, so a referee that only bisects holds no weights."""
+    """Downloads its inputs on demand, and holds those of the most urgent slots only."""
 
     def __init__(
         self,
         context: NodeContext,
         settings: RefereeSettings,
         engine: ComputeEngine,
+        confirmer: Confirmer,
         retry_timeout_ms: int | None = None,
     ) -> None:
         manifest = context.run.manifest
@@ -32,21 +51,107 @@ class Evaluator:
         session.retry_timeout_ms = retry_timeout_ms
         self.downloader = Downloader(session, manifest)
         self.resources = RunResources(context.run, context.node_urls, device=settings.device)
+        self.reexecution_count = self.disagreement_count = 0
+        self._run = context.run
         self._engine = engine
-        self._execution_permits = asyncio.Semaphore(settings.max_reexecutions)
-        self._executions: LruCache[Slot, Execution] = LruCache(MAX_CACHED_EXECUTIONS)
-        self.program = self.resources.program
-        self.reexecution_count = 0
+        self._confirmer = confirmer
+        is_plugin = not is_built_in(manifest.recipe.program.name)
+        self._confirmation_count = settings.plugin_confirmations if is_plugin else 1
+        # One more than can run, so that a download overlaps the executions.
+        self._max_loaded_count = settings.max_reexecutions + 1
+        self._ranks: dict[Slot, int] = {}
+        self._requested_slots: list[Slot] = []
+        self._queue_changes = ChangeNotifier()
+
+    def rank_slot(self, slot: Slot) -> int:
+        """A slot of no case is a repair or a check of this machine, and others wait for those."""
+        return self._ranks.get(slot, -1)
+
+    def order_cases(self, cases: Sequence[Case]) -> None:
+        self._ranks = {case.slot: rank for rank, case in reversed(list(enumerate(cases)))}
+        self._queue_changes.notify()
+        self._engine.reschedule_jobs()
+
+    async def run_self_test(self) -> None:
+        program_digest = self._run.manifest.program_digest
+        await asyncio.to_thread(verify_program, self.resources.program, program_digest)
 
     async def execute_slot(self, slot: Slot, stripe_weights: tuple[Digest, ...]) -> Execution:
-        async with self._execution_permits:
-            if cached := self._executions.get(slot):
-                return cached
-            inputs = await self.resources.load_inputs(self.downloader, slot, stripe_weights)
-            with self.resources.discard_corrupt_inputs():
-                execution = await self._engine.run_computation(
-                    ComputeJob(Purpose.AUDIT, slot),
-                    iterate_contribution(self.program, slot, *inputs),
-                )
+        """Execute `slot` once. Only an equal result of somebody else confirms this one."""
+        async with self._load_inputs(slot, stripe_weights) as inputs:
+            return await self._execute_locally(slot, *inputs)
+
+    async def confirm_result(self, case: Case) -> list[SlotResult]:
+        """Return the equal results of independent executions, or raise `NoResultError`."""
+        slot, count = case.slot, self._confirmation_count
+        subject = f"the slot of host {slot.host_index} in round {slot.round_number}"
+        async with self._load_inputs(slot, case.stripe_weights) as inputs:
+            for confirmation_count in (count, max(count, MIN_RETRIAL_CONFIRMATIONS)):
+                outcomes = await self._run_trial(slot, *inputs, confirmation_count)
+                results = [outcome for outcome in outcomes if isinstance(outcome, SlotResult)]
+                if results and len(set(outcomes)) == 1:
+                    return results
+                logger.warning("the executions of %s gave no single result", subject)
+                self.disagreement_count += 1
+                await self._confirmer.discard_state()
+        try:
+            await self.run_self_test()
+        except RoundledgerError as error:
+            # It passed at the start, so a restart may replace what was damaged since.
+            raise RuntimeError(f"the referee no longer passes its self-test: {error}") from error
+        if failures := [outcome for outcome in outcomes if isinstance(outcome, str)]:
+            raise NoResultError(failures[0])
+        raise NoResultError(
+            f"{len(results)} executions of {subject} gave {len(set(results))} different results: "
+            f"program {self._run.manifest.recipe.program.name!r} is not deterministic"
+        )
+
+    async def _run_trial(
+        self, slot: Slot, weights: Weights, dataset: Dataset, confirmation_count: int
+    ) -> list[SlotResult | str]:
+        async def compute_result() -> SlotResult:
+            execution = await self._execute_locally(slot, weights, dataset)
+            return execution.compute_result(self._run.run_id, slot)
+
+        async def compute_outcome(index: int) -> SlotResult | str:
+            """Return the result, or the message of an error that the program's code caused."""
+            try:
+                if index == 0:
+                    return await compute_result()
+                program = self.resources.program
+                return await self._confirmer.execute_slot(program, slot, weights, dataset)
+            except ExecutionFailedError as error:
+                failures.append(error)
+                return str(error)
+
+        # A worker's failure waits for the local execution, which discards damaged inputs.
+        failures: list[ExecutionFailedError] = []
+        outcomes = await run_concurrently(map(compute_outcome, range(1 + confirmation_count)))
+        for failure in failures:
+            if not failure.is_program_defect:
+                raise failure
+        return outcomes
+
+    async def _execute_locally(self, slot: Slot, weights: Weights, dataset: Dataset) -> Execution:
+        computation = iterate_contribution(self.resources.program, slot, weights, dataset)
+        with self.resources.discard_corrupt_inputs():
+            job = ComputeJob(Purpose.AUDIT, slot)
+            execution = await self._engine.run_computation(job, computation)
         self.reexecution_count += 1
-        return self._executions.put(slot, execution)
+        return execution
+
+    @asynccontextmanager
+    async def _load_inputs(
+        self, slot: Slot, stripe_weights: tuple[Digest, ...]
+    ) -> AsyncIterator[tuple[Weights, Dataset]]:
+        def is_admitted() -> bool:
+            ordered = sorted(self._requested_slots, key=self.rank_slot)
+            return slot in ordered[: self._max_loaded_count]
+
+        self._requested_slots.append(slot)
+        try:
+            await self._queue_changes.wait_until(is_admitted, None)
+            yield await self.resources.load_inputs(self.downloader, slot, stripe_weights)
+        finally:
+            self._requested_slots.remove(slot)
+            self._queue_changes.notify()

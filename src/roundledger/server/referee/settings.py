@@ -8,6 +8,12 @@ from roundledger.protocol.encoding import Positive, Unsigned
 class RefereeSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # The number of whole contributions that are executed at once. Each holds its base weights.
     max_reexecutions: Positive = 2
+    # How many new processes must reproduce a plug-in's result before it convicts. A result with two
+    # equally likely values convicts with probability 2 ** -n. Built-in programs need one.
+    plugin_confirmations: Positive = 8
+    # A finished re-execution waits for the game's small proof until the dispute is this old.
+    # Default: a twentieth of the move timeout, and at most 5 seconds.
+    prompt_game_ms: Unsigned | None = None
     # "cpu", a device that the run's program supports, or "auto" for the best present.
     device: str = "auto"
     # Referee i starts a job after i times this delay, so that healthy referees repeat little work.

@@ -6,6 +6,7 @@ from functools import cached_property, partial
 from typing import ClassVar
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from roundledger.protocol.digests import create_hasher
@@ -97,6 +98,11 @@ class DecoderProgram(Program):
     def get_default_norm_cap(cls, settings: Settings) -> int:
         # STEP_SIZE bounds a whole tensor's step, and one of its chunks can move further.
         return 2 * STEP_SIZE * settings["local_steps"]
+
+    def get_probe_recipe(self) -> Recipe:
+        # Every step after the second has the same operations.
+        settings = {**self.settings, "local_steps": min(2, self.settings["local_steps"])}
+        return replace(self.recipe, program=replace(self.recipe.program, settings=settings))
 
     def build_steps(self) -> list[Step]:
         routine = build_training_routine(self.dimensions)

@@ -1,0 +1,124 @@
+"""A process that executes a run's program and shares no memory with the process that starts it.
+
+It answers requests on its standard input until that closes. `worker_process` is the other side.
+"""
+
+import os
+import sys
+from collections.abc import Iterator
+from typing import BinaryIO
+
+from roundledger.dispute.proofs import verify_fraud_proof
+from roundledger.protocol.contributions import Slot
+from roundledger.protocol.digests import Digest, hash_values
+from roundledger.protocol.encoding import Message, decode, encode
+from roundledger.protocol.errors import RoundledgerError
+from roundledger.protocol.evidence import FraudProof
+from roundledger.protocol.manifest import AnyManifest
+from roundledger.protocol.signatures import PublicKey
+from roundledger.training.aggregation import deserialize_weights
+from roundledger.training.dataset import DatasetChunk, PartialDataset
+from roundledger.training.execution import ExecutionFailedError, execute_contribution
+from roundledger.training.program import Program
+from roundledger.training.registry import load_program
+from roundledger.training.self_test import Probe, verify_program
+from roundledger.training.weights import Weights
+
+# A frame is its length as a big-endian integer of this size, and then its bytes.
+LENGTH_BYTES = 8
+
+
+class Setup(Message, frozen=True):
+    """The first frame."""
+
+    manifest: AnyManifest
+    device: str
+
+
+class ExecuteSlot(Message, frozen=True, tag=True):
+    """The reply has the update digest and the trace commitment. A frame per stripe follows."""
+
+    run_id: Digest
+    slot: Slot
+    stripe_digests: tuple[Digest, ...]
+    chunks: tuple[DatasetChunk, ...]
+
+
+class VerifyProof(Message, frozen=True, tag=True):
+    run_id: Digest
+    proof: FraudProof
+    public_key: PublicKey
+
+
+class VerifyProgram(Message, frozen=True, tag=True):
+    """Runs the self-test, which also loads the kernels."""
+
+
+class ProbeSlot(Message, frozen=True, tag=True):
+    """The reply has one digest of the trace of a slot of the probe."""
+
+    slot_index: int
+
+
+Task = ExecuteSlot | VerifyProof | VerifyProgram | ProbeSlot
+
+
+class WorkerRequest(Message, frozen=True):
+    task: Task
+
+
+class WorkerReply(Message, frozen=True):
+    digests: tuple[Digest, ...] = ()
+    error: str | None = None
+    # As in `ExecutionFailedError`.
+    is_program_defect: bool = False
+
+
+def _read_frames(stream: BinaryIO) -> Iterator[bytes]:
+    while length := stream.read(LENGTH_BYTES):
+        yield stream.read(int.from_bytes(length))
+
+
+def _perform_task(
+    setup: Setup, program: Program, task: Task, frames: Iterator[bytes]
+) -> tuple[Digest, ...]:
+    match task:
+        case ExecuteSlot(run_id, slot, stripe_digests, chunks):
+            stripes = None
+            if program.reads_weights:
+                stripes = tuple(deserialize_weights(next(frames)) for _ in stripe_digests)
+            inputs = (
+                Weights(stripe_digests, stripes),
+                PartialDataset(program.recipe.dataset, chunks),
+            )
+            result = execute_contribution(program, slot, *inputs).compute_result(run_id, slot)
+            return result.update_digest, result.trace_commitment
+        case VerifyProof(run_id, proof, public_key):
+            verify_fraud_proof(run_id, program, proof, public_key)
+        case VerifyProgram():
+            verify_program(program, setup.manifest.program_digest)
+        case ProbeSlot(slot_index):
+            return (hash_values("probe", Probe(program).compute_trace(slot_index)),)
+    return ()
+
+
+def main() -> None:
+    replies = os.fdopen(os.dup(sys.stdout.fileno()), "wb")
+    os.dup2(sys.stderr.fileno(), sys.stdout.fileno())  # A plug-in may print.
+    frames = _read_frames(sys.stdin.buffer)
+    setup = decode(next(frames), Setup)
+    program = load_program(setup.manifest.recipe, setup.device)
+    for frame in frames:
+        try:
+            task = decode(frame, WorkerRequest).task
+            reply = WorkerReply(_perform_task(setup, program, task, frames))
+        except RoundledgerError as error:
+            is_defect = isinstance(error, ExecutionFailedError) and error.is_program_defect
+            reply = WorkerReply(error=str(error), is_program_defect=is_defect)
+        data = encode(reply)
+        replies.write(len(data).to_bytes(LENGTH_BYTES) + data)
+        replies.flush()
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,92 @@
+"""Repeats the referee's computations in other processes. See journal/referee-confirmation.md."""
+
+import asyncio
+from collections.abc import Iterable
+from contextlib import suppress
+from typing import Protocol
+
+from roundledger.client.worker import ExecuteSlot, Setup, Task, VerifyProgram, VerifyProof
+from roundledger.client.worker_process import WorkerProcess
+from roundledger.protocol.audits import SlotResult
+from roundledger.protocol.contributions import Slot
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import Buffer
+from roundledger.protocol.evidence import FraudProof
+from roundledger.protocol.manifest import Run
+from roundledger.protocol.signatures import PublicKey
+from roundledger.server.referee.settings import RefereeSettings
+from roundledger.training.dataset import Dataset, list_chunk_indexes
+from roundledger.training.execution import ExecutionFailedError
+from roundledger.training.graph import serialize_value
+from roundledger.training.program import Program
+from roundledger.training.registry import is_built_in
+from roundledger.training.weights import Weights
+
+# The first process starts this late, so that it does not compete with the cluster's own start.
+WARM_UP_DELAY_MS = 10_000
+
+
+class Confirmer(Protocol):
+    """Both calls raise `ExecutionFailedError` if they obtain no result."""
+
+    async def run(self) -> None: ...
+
+    async def execute_slot(
+        self, program: Program, slot: Slot, weights: Weights, dataset: Dataset
+    ) -> SlotResult: ...
+
+    async def verify_proof(self, program: Program, proof: FraudProof, key: PublicKey) -> None: ...
+
+    async def discard_state(self) -> None:
+        """Make later calls share no memory with earlier ones either."""
+
+
+class ProcessConfirmer:
+    """A plug-in gets a new process, and so a new hash seed, for every call."""
+
+    def __init__(self, run: Run, settings: RefereeSettings) -> None:
+        self._run_id = run.run_id
+        self._setup = Setup(run.manifest, settings.device)
+        self._reuses_processes = is_built_in(run.manifest.recipe.program.name)
+        self._permits = asyncio.Semaphore(settings.max_reexecutions)
+        self._idle_workers: list[WorkerProcess] = []
+
+    async def run(self) -> None:
+        try:
+            await asyncio.sleep(WARM_UP_DELAY_MS / 1000)
+            if self._reuses_processes and not self._idle_workers:
+                with suppress(ExecutionFailedError):  # The first real call reports the cause.
+                    await self._call_worker(VerifyProgram())
+            await asyncio.Event().wait()
+        finally:
+            await self.discard_state()
+
+    async def execute_slot(
+        self, program: Program, slot: Slot, weights: Weights, dataset: Dataset
+    ) -> SlotResult:
+        byte_ranges = program.get_data_ranges(slot.round_number, slot.host_index)
+        chunks = tuple(map(dataset.get_chunk, list_chunk_indexes(dataset.spec, byte_ranges)))
+        task = ExecuteSlot(self._run_id, slot, weights.stripe_digests, chunks)
+        stripes = weights.get_stripes() if program.reads_weights else ()
+        return SlotResult(*await self._call_worker(task, map(serialize_value, stripes)))
+
+    async def verify_proof(self, program: Program, proof: FraudProof, key: PublicKey) -> None:
+        await self._call_worker(VerifyProof(self._run_id, proof, key))
+
+    async def discard_state(self) -> None:
+        while self._idle_workers:
+            await self._idle_workers.pop().stop()
+
+    async def _call_worker(self, task: Task, stripes: Iterable[Buffer] = ()) -> tuple[Digest, ...]:
+        async with self._permits:
+            idle_workers, is_reusable = self._idle_workers, False
+            worker = idle_workers.pop() if idle_workers else await WorkerProcess.start(self._setup)
+            try:
+                digests = await worker.call(task, stripes)
+                is_reusable = self._reuses_processes
+                return digests
+            finally:
+                if is_reusable:
+                    idle_workers.append(worker)
+                else:
+                    await worker.stop()

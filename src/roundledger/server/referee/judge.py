@@ -1,0 +1,205 @@
+"""Turns games and re-executions into verdicts. Whichever has a result first decides."""
+
+import asyncio
+import logging
+from collections import Counter
+from dataclasses import dataclass, field
+
+from roundledger.concurrency import get_monotonic_ms, wait_for_event
+from roundledger.dispute.credentials import GameCredentials
+from roundledger.dispute.game import Game
+from roundledger.ledger.authentication import get_public_key
+from roundledger.ledger.disputes import list_convictions, needs_reexecution
+from roundledger.protocol.audits import Challenge, SlotResult, get_claimed_result
+from roundledger.protocol.contributions import Header, hash_header
+from roundledger.protocol.entries import RecordVariation, RecordVerdict
+from roundledger.protocol.errors import RoundledgerError, VerificationError
+from roundledger.protocol.evidence import FraudProof, Verdict
+from roundledger.protocol.replies import UnavailableError
+from roundledger.server.follower import LedgerFollower
+from roundledger.server.node import NodeContext
+from roundledger.server.referee.cases import Case
+from roundledger.server.referee.confirmer import Confirmer
+from roundledger.server.referee.conviction_guard import ConvictionGuard
+from roundledger.server.referee.evaluator import Evaluator, NoResultError
+from roundledger.server.referee.exchanges import ExchangeRouter
+from roundledger.server.referee.settings import RefereeSettings
+from roundledger.training.registry import is_built_in
+
+# The default of `RefereeSettings.prompt_game_ms`.
+MAX_PROMPT_GAME_MS = 5_000
+PROMPT_GAME_TIMEOUT_SHARE = 1 / 20
+PROPOSAL_RETRY_MS = 50
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass
+class _GameProgress:
+    prompt_until_ms: int = 0
+    end_event: asyncio.Event = field(default_factory=asyncio.Event)
+    fraud_proofs: tuple[FraudProof, ...] = ()
+    exchange_count: int = 0
+    # A re-execution has ended, and its verdict will carry the proofs.
+    is_awaited: bool = False
+
+
+class Judge:
+    def __init__(
+        self,
+        context: NodeContext,
+        settings: RefereeSettings,
+        follower: LedgerFollower,
+        evaluator: Evaluator,
+        confirmer: Confirmer,
+    ) -> None:
+        self.router = ExchangeRouter(follower)
+        self.guard = ConvictionGuard(context, evaluator)
+        self.counts = Counter(games=0, aborted_games=0, verdicts=0)
+        self._run = context.run
+        self._problems = context.problems
+        self._follower = follower
+        self._evaluator = evaluator
+        self._confirmer = confirmer
+        default_ms = round(PROMPT_GAME_TIMEOUT_SHARE * context.run.manifest.policy.move_timeout_ms)
+        self._prompt_ms = min(default_ms, MAX_PROMPT_GAME_MS)
+        if settings.prompt_game_ms is not None:
+            self._prompt_ms = settings.prompt_game_ms
+        self._conviction_lock = asyncio.Lock()
+        self._games: dict[Header, _GameProgress] = {}
+
+    async def play_game(self, challenge: Challenge) -> None:
+        """Keep the game's proofs for `settle_case` until cancelled, when the dispute has closed."""
+        header, manifest = challenge.header.body, self._run.manifest
+        self._games[header] = progress = _GameProgress(get_monotonic_ms() + self._prompt_ms)
+        try:
+            try:
+                game = await self._obtain_proofs(challenge)
+                progress.fraud_proofs, progress.exchange_count = (
+                    game.fraud_proofs,
+                    game.exchange_count,
+                )
+                progress.end_event.set()
+                # A proof cannot tell fraud from a result that varies, as a plug-in's can.
+                if (
+                    is_built_in(manifest.recipe.program.name)
+                    and not progress.is_awaited
+                    and not needs_reexecution(self._follower.state, header, game.fraud_proofs)
+                ):
+                    verdict = Verdict(
+                        challenge.header, game.fraud_proofs, None, game.exchange_count
+                    )
+                    await self._propose_verdict(verdict)
+            except RoundledgerError as error:
+                logger.warning("the re-execution decides, because a game failed: %s", error)
+                progress.end_event.set()
+            await asyncio.Event().wait()
+        finally:
+            if self._games.get(header) is progress:
+                del self._games[header]
+
+    async def settle_case(self, case: Case) -> None:
+        """Re-execute the slot of `case`, and propose what follows from the result."""
+        header = case.header.body
+        try:
+            result, *confirmations = await self._obtain_results(case)
+        except NoResultError as error:
+            await self._record_variation(case, error)
+            return
+        progress = self._games.get(header) or _GameProgress()
+        progress.is_awaited = True
+        if header in self._games:
+            await wait_for_event(progress.end_event, progress.prompt_until_ms - get_monotonic_ms())
+        if any(confirmation != result for confirmation in confirmations):
+            raise VerificationError("a confirmed result changed in this machine's memory")
+        # No proof exists against a party with the true result, unless the program has a defect.
+        proofs = tuple(
+            proof
+            for proof in progress.fraud_proofs
+            if proof.party_index not in self._list_correct_parties(header, result)
+        )
+        await self._propose_verdict(Verdict(case.header, proofs, result, progress.exchange_count))
+
+    async def _obtain_proofs(self, challenge: Challenge) -> Game:
+        run, header, program = self._run, challenge.header.body, self._evaluator.resources.program
+        public_keys = {
+            index: get_public_key(self._follower.state, index)
+            for index in (header.executor_index, challenge.challenger_index)
+        }
+        # A party can forge its own credential, so only a short game is played again.
+        replay_deadline_ms = get_monotonic_ms() + run.manifest.policy.move_timeout_ms
+        for is_strict in (False, True):
+            game = Game(run, program, challenge, public_keys)
+            credentials = GameCredentials(run.run_id, game, public_keys, is_strict)
+            await self.router.play_game(hash_header(run.run_id, header), game, credentials)
+            if get_monotonic_ms() > replay_deadline_ms or not credentials.was_aborted_by_outsider():
+                break
+        self.counts["games"] += 1
+        if game.abort_reason:
+            self.counts["aborted_games"] += 1
+            logger.info(
+                "a game about executor %d ended: %s", header.executor_index, game.abort_reason
+            )
+        for proof in game.fraud_proofs:
+            await self._confirmer.verify_proof(program, proof, public_keys[proof.party_index])
+        return game
+
+    async def _obtain_results(self, case: Case) -> list[SlotResult]:
+        """Return at least two equal results that share no memory."""
+        claimed_result = get_claimed_result(case.header.body)
+        is_contested = case.header.body.executor_index in self._follower.state.convictions
+        if not (is_contested or self._count_convictions(Verdict(case.header, (), claimed_result))):
+            # The executor's own execution confirms a result that convicts nobody.
+            execution = await self._evaluator.execute_slot(case.slot, case.stripe_weights)
+            result = execution.compute_result(self._run.run_id, case.slot)
+            verdict = Verdict(case.header, (), result)
+            if result == claimed_result and not self._count_convictions(verdict):
+                return [result, claimed_result]
+        return await self._evaluator.confirm_result(case)
+
+    def _list_correct_parties(self, header: Header, result: SlotResult) -> list[int]:
+        challenges = [item.challenge.body for item in self._follower.state.list_disputes(header)]
+        results = {challenge.challenger_index: challenge.result for challenge in challenges}
+        results[header.executor_index] = get_claimed_result(header)
+        return [index for index, signed_result in results.items() if signed_result == result]
+
+    def _count_convictions(self, verdict: Verdict) -> int:
+        return len(list_convictions(self._follower.state, RecordVerdict(verdict)))
+
+    async def _record_variation(self, case: Case, error: NoResultError) -> None:
+        await self.guard.permit_convictions(self._follower.state, 0)
+        if self._run.manifest.format_version > 1:
+            self._problems.report_problem("varying_result", f"{error}; the slot is struck")
+            await self._propose_command(RecordVariation(case.header))
+            return
+        self._problems.report_problem(
+            "varying_result",
+            f"{error}; a version 1 run cannot strike the slot, so its round cannot become final: "
+            "fix the program and continue in a successor run",
+        )
+        # Further trials would end only when one of them agreed by chance.
+        await asyncio.Event().wait()
+
+    async def _propose_verdict(self, verdict: Verdict) -> None:
+        claimed_result = get_claimed_result(verdict.header.body)
+        if verdict.reexecution == claimed_result and not self._count_convictions(verdict):
+            await self._propose_command(RecordVerdict(verdict))
+            return
+        # One at a time, so that the guard counts the convictions of the previous verdict.
+        async with self._conviction_lock:
+            conviction_count = self._count_convictions(verdict)
+            await self.guard.permit_convictions(self._follower.state, conviction_count)
+            await self._propose_command(RecordVerdict(verdict))
+
+    async def _propose_command(self, command: RecordVerdict | RecordVariation) -> None:
+        """Retry through a failover, which must not cost another execution."""
+        while True:
+            try:
+                reply = await self._follower.propose(command)
+                break
+            except UnavailableError:
+                await asyncio.sleep(PROPOSAL_RETRY_MS / 1000)
+        if reply.rejection is None:
+            self.counts["verdicts"] += 1
+        else:
+            logger.info("the ledger rejected a verdict: %s", reply.rejection)
