@@ -15,7 +15,7 @@ from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.recipe import CHUNK_PARAMETERS, LARGE_MODEL_CODEC, CodecName, CodecSpec
 from roundledger.training.codecs import create_codec
 from roundledger.training.dataset import WholeDataset
-from roundledger.training.execution import execute_contribution, trace_step
+from roundledger.training.execution import execute_contribution
 from roundledger.training.graph import hash_value
 from roundledger.training.program import Program
 from roundledger.training.registry import (
@@ -24,6 +24,7 @@ from roundledger.training.registry import (
     load_program,
     run_self_test,
 )
+from roundledger.training.step_trace import trace_step
 from roundledger.training.weights import Weights
 
 PINNED_SLOT_COUNT = 4
