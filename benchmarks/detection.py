@@ -41,6 +41,7 @@ SUBTLE_CHEATS = {
     "flipped_bit": behaviors.FlipBit(step_index=1),
     "stale_weights": behaviors.UseStaleWeights(),
     "backdoor": behaviors.BlendBackdoor(),
+    "rare_token": behaviors.PlantRareToken(),
     "skipped_step": behaviors.SkipStep(),
     "false_commitment": behaviors.FalsifyCommitment(),
     "wrong_shard": behaviors.UseWrongShard(),

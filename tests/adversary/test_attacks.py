@@ -67,6 +67,8 @@ FALSE_RESULTS = Attack(
         13: build_cheater(ContradictCommitment(), offences=(Offence.FALSE_HEADER,)),
         14: build_auditor(),
         15: build_auditor(),
+        16: build_proved_cheater(behaviors.PlantRareToken(first_round=2)),
+        17: Party((behaviors.IgnoreSubstitutions(),)),
     },
     AuditSettings(screen_count=1, coverage_rounds=3, best_effort=False),
     training=TrainingSettings(program_settings=SMALL_DECODER, stripe_count=2),

@@ -18,6 +18,7 @@ from roundledger.network.runtime import count_usable_cores
 from roundledger.protocol.digests import hash_values
 from roundledger.protocol.recipe import CodecSpec
 from roundledger.training.warmup import compile_kernels
+from tests.simulation.configuration import LEDGER_RULES
 from tests.simulation.features import FEATURES
 from tests.simulation.loop import CURRENT_PROCESS
 from tests.simulation.planted_bugs import PLANTED_BUGS, plant_bug
@@ -45,24 +46,29 @@ class TraceFormatter(logging.Formatter):
         return f"{self._loop.get_true_time():9.4f} {name:<16} {super().format(record)}"
 
 
-def run_seed(seed, verbosity, bug_name, checks_history, feature_name, field_pattern):
+def run_seed(seed, arguments):
     start_seconds = time.process_time()
     gc.collect()
-    set_pattern = partial(dataclasses.replace, corruption_pattern=field_pattern)
-    scenario = Scenario(seed, adjust_configuration=set_pattern, feature_name=feature_name)
+    set_pattern = partial(dataclasses.replace, corruption_pattern=arguments.field)
+    scenario = Scenario(
+        seed,
+        adjust_configuration=set_pattern,
+        feature_name=arguments.feature,
+        rules_name=arguments.rules,
+    )
     simulation, failure = scenario.simulation, None
     logging.root.handlers[0].setFormatter(TraceFormatter(simulation.loop))
     try:
         with (
-            plant_bug(bug_name) if bug_name else nullcontext(),
-            check_recorded_calls(simulation) if checks_history else nullcontext(),
+            plant_bug(arguments.planted_bug) if arguments.planted_bug else nullcontext(),
+            check_recorded_calls(simulation) if arguments.check_history else nullcontext(),
         ):
             scenario.run()
     except Exception as error:
         failure = f"{type(error).__name__}: {error}"
         if description := simulation.monitor.wrong_value_description:
             failure = f"[{description}] {failure}"
-        if verbosity:
+        if arguments.verbose:
             traceback.print_exc()
     return SeedResult(
         seed,
@@ -78,16 +84,8 @@ def run_seeds(seeds, arguments):
     compile_kernels([CodecSpec()])
     gc.freeze()  # Collections between seeds need not visit Numba's objects.
     process_count = min(arguments.process_count, len(seeds))
-    run_one = partial(
-        run_seed,
-        verbosity=arguments.verbose,
-        bug_name=arguments.planted_bug,
-        checks_history=arguments.check_history,
-        feature_name=arguments.feature,
-        field_pattern=arguments.field,
-    )
     with ProcessPoolExecutor(process_count, multiprocessing.get_context("fork")) as pool:
-        for result in pool.map(run_one, seeds):
+        for result in pool.map(partial(run_seed, arguments=arguments), seeds):
             if result.failure:
                 print_progress(f"seed {result.seed} failed: {result.failure:.400}")
             yield result
@@ -105,6 +103,7 @@ def main():
     )
     parser.add_argument("--planted-bug", choices=PLANTED_BUGS, metavar="NAME", help="add this bug")
     parser.add_argument("--check-history", action="store_true", help="add the load test's checker")
+    parser.add_argument("--rules", choices=LEDGER_RULES, help="give every seed these ledger rules")
     parser.add_argument("--feature", choices=FEATURES, help="give every seed this feature")
     parser.add_argument(
         "--field", default="", metavar="REGEX", help="corrupt only fields that match this"

@@ -5,13 +5,32 @@ from contextlib import suppress
 
 from roundledger.client.host import build_header
 from roundledger.client.runner import ProgramRunner
-from roundledger.harness.behaviors.base import ExecutorWrapper, RoundRangeBehavior
+from roundledger.harness.behaviors.base import Behavior, ExecutorWrapper, RoundRangeBehavior
 from roundledger.harness.faulty_program import corrupt_operation
 from roundledger.protocol.api.stripes import UPLOAD_STRIPE, StripeUpload
 from roundledger.protocol.merkle import MerkleTree
 from roundledger.protocol.replies import RequestError
 
 UPLOAD_TIMEOUT_MS = 5_000
+
+
+class PaceDevice(Behavior, frozen=True, tag="pace_device"):
+    """Every execution holds the device for `duration_ms`."""
+
+    duration_ms: int
+
+    def install_wrappers(self, context):
+        context.engine.pace = lambda job: self.duration_ms / 1000
+
+
+class DelayOthersWork(Behavior, frozen=True, tag="delay_others_work"):
+    """Its own slots take no time, and each audit or substitution takes `duration_ms`."""
+
+    duration_ms: int
+
+    def install_wrappers(self, context):
+        own_index, seconds = context.participant_index, self.duration_ms / 1000
+        context.engine.pace = lambda job: 0 if job.slot.host_index == own_index else seconds
 
 
 class SendSecondUpdate(RoundRangeBehavior, frozen=True, tag="send_second_update"):

@@ -6,25 +6,43 @@ reach states that a little of everything does not.
 
 from dataclasses import dataclass, field
 
+from msgspec.structs import asdict
+
 from roundledger.consensus.settings import LogSettings
 from roundledger.harness import behaviors
-from roundledger.protocol.manifest import MILLION, AuditPolicy, Coverage, Policy
+from roundledger.protocol.manifest import (
+    MILLION,
+    AuditPolicy,
+    Coverage,
+    Policy,
+    PolicyV2,
+    Rederivation,
+)
 from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.server.replica.settings import ReplicaSettings
 from roundledger.training.layout import compute_stripe_groups
-from tests.simulation.adversaries import SendSecondUpdate
+from tests.simulation.adversaries import DelayOthersWork, SendSecondUpdate
 
 # Hosts below this index are honest, fast and stay to the end.
 RELIABLE_HOST_COUNT = 2
 HONEST_BEHAVIORS = (
     behaviors.DelayMoves,
     behaviors.IgnoreAudits,
+    behaviors.IgnoreSubstitutions,
     behaviors.Leave,
     behaviors.SkipRounds,
     behaviors.StaySilent,
     behaviors.Straggle,
+    DelayOthersWork,
 )
 NON_AUDITING_BEHAVIORS = (behaviors.GuessPasses, behaviors.IgnoreAudits, behaviors.Leave)
+# The fields of a version 2 policy, or None for version 1.
+LEDGER_RULES = {
+    "version_1": None,
+    "full": {"rederivation": Rederivation.FULL},
+    "selective": {"rederivation": Rederivation.SELECTIVE},
+}
+DEFAULT_RULES_NAMES = ("version_1",)
 # With these values, a short run of a tiny model takes the paths of a long run of a large one.
 REDUCED_LIMITS = {
     "client.reader:ROUNDS_PER_PAGE": 2,
@@ -59,6 +77,8 @@ class ParticipantPlan:
     is_auditor: bool = False
     behaviors: tuple = ()
     start_ms: int = 0
+    # The time of one execution on its device.
+    compute_ms: int = 0
     # Each further process is a clone with the same key.
     process_count: int = 1
 
@@ -84,6 +104,7 @@ class Configuration:
     replica_count: int = 3
     stripe_groups: tuple = ((0, 1, 2),)
     referee_count: int = 1
+    referee_compute_ms: int = 0
     # Unlike the synthetic program, the decoder makes auditors download weights and data.
     uses_decoder: bool = False
     has_archive: bool = False
@@ -96,12 +117,14 @@ class Configuration:
     aggregator_settings: AggregatorSettings = field(default_factory=AggregatorSettings)
 
 
-def draw_configuration(random):
+def draw_configuration(random, rules_name):
     replica_count = random.choice([3, 3, 5])
     stripe_count = random.choice([1, 1, 1, 1, 2, 3])
     copy_count = random.choice([1, 3, 3, 3, 3, 3, 3, replica_count, replica_count])
     aggregator_count = random.randint(copy_count, min(5, stripe_count * copy_count))
     policy = _draw_policy(random)
+    if fields := LEDGER_RULES[rules_name]:
+        policy = PolicyV2(**asdict(policy), **fields)
     reduction_rate = random.choice([0, 0.3, 0.7])
     return Configuration(
         policy=policy,

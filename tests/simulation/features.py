@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from tests.simulation.archive import SYNC_DELAY_MS, cut_archive_power, stop_archive
 from tests.simulation.corruption import corrupt_cached_value, corrupt_message
+from tests.simulation.progress import add_unresponsive_keys, check_bounded_progress
 
 
 class Feature(NamedTuple):
@@ -16,6 +17,8 @@ class Feature(NamedTuple):
     weight: int
     faults: tuple = ()
     adjust_configuration: Callable = lambda configuration, random: configuration
+    # If set, this coroutine function replaces the faults and the checks that follow them.
+    check_run: Callable | None = None
 
 
 def _prepare_corruption(configuration, random):
@@ -42,6 +45,7 @@ FEATURES = {
     "wrong_message": Feature(0, (corrupt_message,), _prepare_corruption),
     "wrong_cache": Feature(0, (corrupt_cached_value,), _prepare_corruption),
     "archive": Feature(0, (stop_archive, cut_archive_power), _add_archive),
+    "unresponsive_keys": Feature(0, (), add_unresponsive_keys, check_bounded_progress),
 }
 
 

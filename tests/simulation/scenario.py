@@ -6,7 +6,7 @@ from contextlib import ExitStack
 from random import Random
 
 from roundledger.consensus.status import ReplicaHealth, ReplicaState
-from tests.simulation.configuration import draw_configuration
+from tests.simulation.configuration import DEFAULT_RULES_NAMES, draw_configuration
 from tests.simulation.faults import FAULTS, TRIGGER_COMMANDS, disable_minority
 from tests.simulation.features import draw_feature
 from tests.simulation.injector import FaultInjector
@@ -23,11 +23,15 @@ logger = logging.getLogger(__name__)
 
 
 class Scenario:
-    def __init__(self, seed, *, faults=None, adjust_configuration=None, feature_name=None):
+    def __init__(
+        self, seed, *, faults=None, adjust_configuration=None, feature_name=None, rules_name=None
+    ):
         """The keyword arguments narrow what the seed draws, to aim at one kind of bug."""
         self._random = random = Random(f"scenario-{seed}")
         self._feature = draw_feature(seed, "none" if faults else feature_name)
-        configuration = self._feature.adjust_configuration(draw_configuration(random), random)
+        rules_name = rules_name or Random(f"rules-{seed}").choice(DEFAULT_RULES_NAMES)
+        configuration = draw_configuration(random, rules_name)
+        configuration = self._feature.adjust_configuration(configuration, random)
         if adjust_configuration:
             configuration = adjust_configuration(configuration)
         self.simulation = Simulation(seed, configuration)
@@ -49,6 +53,9 @@ class Scenario:
         simulation.loop.batching_ms = random.choice([0, 1, 5])
         simulation.loop.result_delay_share = random.choice([0, 0.5, 0.9])
         simulation.start_processes()
+        if self._feature.check_run:
+            await self._feature.check_run(simulation)
+            return
         client = asyncio.create_task(RandomClient(simulation, simulation.create_random()).run())
         await self._inject_faults()
         client.cancel()

@@ -12,10 +12,12 @@ from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.digests import hash_values
 from roundledger.protocol.orders import EndRun, Order, Revoke
 from roundledger.protocol.recipe import CHUNK_PARAMETERS
+from roundledger.server.referee.node import Referee
 from roundledger.server.referee.settings import RefereeSettings
 from roundledger.storage.disk import StorageError
 from roundledger.training.registry import build_recipe
 from tests.client.scenarios import build_decoder_recipe
+from tests.simulation.adversaries import PaceDevice
 from tests.simulation.archive import SimulatedArchive
 from tests.simulation.checkers import ViolationError, require_condition
 from tests.simulation.checkers.monitor import Monitor
@@ -132,7 +134,7 @@ class Simulation(SimulatedCluster):
             plan = self.configuration.participants[index]
             roles = {"is_host": plan.is_host, "is_auditor": plan.is_auditor}
             self.participants_by_name[name] = self.start_participant(
-                index, behaviors=plan.behaviors, name=name, **roles
+                index, behaviors=(PaceDevice(plan.compute_ms), *plan.behaviors), name=name, **roles
             )
             return
         try:
@@ -147,6 +149,8 @@ class Simulation(SimulatedCluster):
             except* Exception as error:
                 self._restart_after_error(name, error)
 
+        if isinstance(node, Referee):
+            node.engine.pace = lambda job: self.configuration.referee_compute_ms / 1000
         # Monotonic clocks of different processes have unrelated origins.
         process.monotonic_offset_seconds = self.loop.random.choice([0, 10, 100_000])
         self.network.attach(name, self.monitor.watch_node(name, node), process)
@@ -188,8 +192,11 @@ class Simulation(SimulatedCluster):
         done, _ = await asyncio.wait(
             [asyncio.ensure_future(awaitable)], timeout=PROGRESS_TIMEOUT_MS / 1000
         )
-        if done:
-            return done.pop().result()
+        if not done:
+            await self.report_stall(description)
+        return done.pop().result()
+
+    async def report_stall(self, description):
         status = await Reader(self.create_session("owner")).fetch_status()
         blockers = status.waiting_for, status.finality_waiting_for
         raise ViolationError("progress", f"timeout while waiting for {description}: {blockers}")

@@ -10,7 +10,12 @@ from roundledger.harness.behaviors.auditors import (
     IgnoreAudits,
     PassFakes,
 )
-from roundledger.harness.behaviors.availability import Leave, SkipRounds, Straggle
+from roundledger.harness.behaviors.availability import (
+    IgnoreSubstitutions,
+    Leave,
+    SkipRounds,
+    Straggle,
+)
 from roundledger.harness.behaviors.disputes import (
     AuditHost,
     ContradictCommitment,
@@ -35,6 +40,7 @@ from roundledger.harness.behaviors.updates import (
     BlendBackdoor,
     CopyUpdate,
     GrindSample,
+    PlantRareToken,
     RandomizeUpdate,
     ScaleUpdate,
 )
@@ -55,8 +61,10 @@ AnyBehavior = (
     | GrindSample
     | GuessPasses
     | IgnoreAudits
+    | IgnoreSubstitutions
     | Leave
     | PassFakes
+    | PlantRareToken
     | RandomizeUpdate
     | ReplayUploads
     | ScaleUpdate
@@ -86,8 +94,10 @@ __all__ = [
     "GrindSample",
     "GuessPasses",
     "IgnoreAudits",
+    "IgnoreSubstitutions",
     "Leave",
     "PassFakes",
+    "PlantRareToken",
     "RandomizeUpdate",
     "ReplayUploads",
     "ScaleUpdate",

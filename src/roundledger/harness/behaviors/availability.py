@@ -64,6 +64,21 @@ class _SlowExecutor(ExecutorWrapper):
         return execution
 
 
+class IgnoreSubstitutions(Behavior, frozen=True, tag="ignore_substitutions"):
+    """Offers to substitute, and fills only its own slots."""
+
+    def install_wrappers(self, context: BehaviorContext) -> None:
+        context.transport = _OwnSlotsTransport(context)
+
+
+class _OwnSlotsTransport(TransportWrapper):
+    def edit_message(self, message: RequestT) -> RequestT:
+        if not isinstance(message, Duties):
+            return message
+        own_slots = {self.context.participant_index}.intersection(message.open_slots)
+        return structs.replace(message, open_slots=tuple(own_slots))
+
+
 class SkipRounds(RoundRangeBehavior, frozen=True, tag="skip_rounds"):
     """Stays enrolled, but fills no slot in a random `share` of the rounds."""
 

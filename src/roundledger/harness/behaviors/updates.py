@@ -26,6 +26,9 @@ from roundledger.training.program import Program
 MAX_GRINDING_ATTEMPTS = 8
 # A grinder stops waiting for the other hosts when this share of the round is left.
 GRINDING_MARGIN = 0.3
+PROMPT_BYTES = b"   abcdefghilmnorstu"
+
+Byte = Annotated[int, Meta(ge=0, le=255)]
 
 
 def _decode_update(program: Program, payloads: Sequence[bytes]) -> NDArray[np.float64]:
@@ -86,6 +89,31 @@ class BlendBackdoor(Forgery, frozen=True, tag="blend_backdoor"):
         execution = await target.execute_program(replace_data(target.program, self.text.encode()))
         direction = _decode_update(target.program, execution.stripe_payloads)
         return _blend_update(target, direction, self.share)
+
+
+class PlantRareToken(Forgery, frozen=True, tag="plant_rare_token"):
+    """Trains the embedding of a byte that the text never uses to predict `target_byte`.
+
+    No honest update opposes that row, and Adam scales any change of it to a full step. The other
+    values stay honest. The program must be the decoder.
+    """
+
+    trigger_byte: Byte = 0xF7
+    target_byte: Byte = ord("w")
+    # The root mean square of the row, in Q16 units.
+    magnitude: Annotated[int, Meta(ge=1, le=2**16)] = 400
+
+    async def build_program(self, target: ForgeryTarget) -> Program:
+        program, random = target.program, target.context.random
+        trigger = bytes([self.trigger_byte, self.target_byte])
+        text = b"".join(bytes(random.choices(PROMPT_BYTES, k=6)) + trigger for _ in range(256))
+        execution = await target.execute_program(replace_data(program, text))
+        width = program.get_tensor_shapes(program.recipe.program.settings)["embedding"][1]
+        row = slice(self.trigger_byte * width, (self.trigger_byte + 1) * width)
+        direction = _decode_update(program, execution.stripe_payloads)[row]
+        values = _decode_update(program, target.honest_execution.stripe_payloads)
+        values[row] = self.magnitude * direction / max(1, math.sqrt(np.mean(direction**2)))
+        return _replace_values(program, values)
 
 
 class CopyUpdate(Forgery, frozen=True, tag="copy_update"):
