@@ -161,13 +161,14 @@ class Cluster:
         stripe_groups=((0, 1, 2),),
         screen_count=0,
         archive=None,
+        policy=POLICY,
         **settings,
     ):
         self.loop = asyncio.get_running_loop()
         self.recipe = build_recipe(
             "synthetic", {"parameter_count": parameter_count}, TEST_TEXT, 0, len(stripe_groups)
         )
-        policy = replace(POLICY, audit=replace(SAMPLE_ONLY, screen_count=screen_count))
+        policy = replace(policy, audit=replace(SAMPLE_ONLY, screen_count=screen_count))
         self.keyed_run = build_test_run(
             policy, recipe=self.recipe, replica_count=1, stripe_groups=stripe_groups
         )

@@ -94,9 +94,17 @@ class StripeState:
         return serialize_weights(self.weights), self._optimizer.data
 
 
+def count_optimizer_bytes(recipe: Recipe, parameter_count: int) -> int:
+    return _OPTIMIZER_HEADER.size + 2 * _count_optimizer_rows(recipe) * parameter_count
+
+
+def _count_optimizer_rows(recipe: Recipe) -> int:
+    return 3 if recipe.optimizer.error_feedback else 2
+
+
 def _allocate_optimizer(recipe: Recipe, parameter_count: int) -> ByteArray:
-    row_count = 3 if recipe.optimizer.error_feedback else 2
-    optimizer = allocate_array(_OPTIMIZER_HEADER.size + 2 * row_count * parameter_count, np.uint8)
+    row_count = _count_optimizer_rows(recipe)
+    optimizer = allocate_array(count_optimizer_bytes(recipe, parameter_count), np.uint8)
     optimizer.fill(0)
     _OPTIMIZER_HEADER.pack_into(optimizer.data, 0, OPTIMIZER_FORMAT_VERSION, row_count, 0)
     return optimizer

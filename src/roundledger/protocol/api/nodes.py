@@ -42,6 +42,8 @@ class AggregatorReport(Message, frozen=True):
     # Equal for aggregators that share their free space. Empty if it is not shared.
     file_system_id: str = ""
     reservation: DiskReservation = DiskReservation()
+    # Whether an upload that this aggregator received has long waited for its group's disks.
+    has_slow_writes: bool = False
 
 
 class ReportReply(Reply, frozen=True):

@@ -13,6 +13,9 @@ from roundledger.server.aggregator.settings import AggregatorSettings
 
 # Short, because the first commit after a failover waits for the reports.
 RETRY_INTERVAL_MS = 25
+# A quorum write is slow if it takes longer than both of these.
+MIN_SLOW_WRITE_MS = 250
+SLOW_WRITE_ROUND_FRACTION = 1 / 200
 
 
 class Reporter:
@@ -45,6 +48,11 @@ class Reporter:
             await asyncio.sleep(self._settings.report_interval_ms / 1000)
             await self._space.measure_disk()
 
+    def _has_slow_writes(self, now_ms: int) -> bool:
+        round_ms = self._ledger.state.policy.round_ms
+        max_start_ms = now_ms - max(MIN_SLOW_WRITE_MS, SLOW_WRITE_ROUND_FRACTION * round_ms)
+        return any(member.pending.has_unfinished_write(max_start_ms) for member in self._members)
+
     async def _send_report(self) -> None:
         leadership_id = max(self._leadership_id, self._ledger.leadership_id)
         # A new leader has none of the earlier reports, and a rollback discards them.
@@ -59,8 +67,9 @@ class Reporter:
             unreported += entries
             stripes.append(member.build_report(tuple(entry.header for entry in entries)))
         holdings = [(stripe.seal_results, stripe.held_seal_indexes) for stripe in stripes]
-        status = report_key, self._space.can_open_round(), holdings
         now_ms = get_monotonic_ms()
+        has_slow_writes = self._has_slow_writes(now_ms)
+        status = report_key, self._space.can_open_round(), has_slow_writes, holdings
         if not unreported and status == self._reported_status and now_ms < self._next_report_ms:
             return
         report = AggregatorReport(
@@ -70,6 +79,7 @@ class Reporter:
             leadership_id,
             self._context.file_system_id,
             self._space.compute_reservation(),
+            has_slow_writes,
         )
         self._reported_status = None  # A call that fails may still have reached the leader.
         reply = await self._ledger.call_replica(REPORT_STRIPES, report)

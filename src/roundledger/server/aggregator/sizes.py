@@ -2,6 +2,7 @@
 
 from roundledger.protocol.digests import DIGEST_BYTES
 from roundledger.protocol.recipe import WEIGHT_BYTES, Recipe
+from roundledger.training.aggregation import count_optimizer_bytes
 from roundledger.training.codecs import create_codec
 
 # One snapshot is of a final round, and the other of a later one.
@@ -25,9 +26,7 @@ class StripeSizes:
         self.delta_bytes = self.delta_codec.get_encoded_bytes(count)
         # A sum has the same size, unless its totals exceed 32 bits.
         self.weights_bytes = WEIGHT_BYTES * count
-        self.state_bytes = self.weights_bytes + count * (
-            6 if recipe.optimizer.error_feedback else 4
-        )
+        self.state_bytes = self.weights_bytes + count_optimizer_bytes(recipe, count)
         proof_bytes = SIBLING_BYTES * (recipe.stripe_count - 1).bit_length()
         self.record_bytes = self.payload_bytes + RECORD_OVERHEAD_BYTES + proof_bytes
         self.weights_interval_rounds = -(

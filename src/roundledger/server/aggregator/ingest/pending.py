@@ -1,5 +1,6 @@
 """One stripe's verified updates, from their arrival until the ledger accepts or excludes them."""
 
+import math
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
@@ -43,6 +44,8 @@ class PendingUpdate:
     # The header is not judged until the ledger state reaches this index.
     log_index: int
     stage: Stage = Stage.UNCONFIRMED
+    # When this node first began to write it to the group.
+    write_start_ms: float = math.inf
     # Identifies the leadership to which the header was last reported.
     report_key: object = None
     changes: ChangeNotifier = field(default_factory=ChangeNotifier)
@@ -81,6 +84,12 @@ class PendingUpdates:
         elif log_index > pending.log_index:
             pending.log_index = log_index
         return pending
+
+    def has_unfinished_write(self, max_start_ms: float) -> bool:
+        return any(
+            entry.write_start_ms <= max_start_ms and entry.stage is not Stage.DURABLE
+            for entry in self.updates.values()
+        )
 
     def confirm_signature(self, pending: PendingUpdate) -> bool:
         """Drop `pending` if its signature is wrong. Relayed headers are checked only when used."""

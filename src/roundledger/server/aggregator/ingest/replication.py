@@ -6,6 +6,7 @@ from contextlib import suppress
 from functools import partial
 from typing import NoReturn
 
+from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.contributions import Header
 from roundledger.server.aggregator.endpoints import RelayReply, RelayRequest
 from roundledger.server.aggregator.ingest.backpressure import WriteBacklog
@@ -52,6 +53,7 @@ class Replicator:
         Within `wait_ms`, a durable update also waits for its resolution.
         """
         if stored:
+            pending.write_start_ms = min(pending.write_start_ms, get_monotonic_ms())
             self._start_write(pending, stored)
         if wait_ms:
             await pending.wait_while_in(Stage.REPLICATING, Stage.DURABLE, timeout_ms=wait_ms)

@@ -13,6 +13,7 @@ from roundledger.ledger import conditions
 from roundledger.ledger.state import Contribution, LedgerState, Round
 from roundledger.ledger.transition import Outcome
 from roundledger.planning.audit_planner import AuditPlanner
+from roundledger.planning.slow_storage import SlowStorageGuard
 from roundledger.planning.substitutes import SubstitutePlanner
 from roundledger.planning.thin_rounds import ThinRoundGuard
 from roundledger.protocol import entries
@@ -70,6 +71,7 @@ class Planner:
         self._presence_expiry_ms: dict[Presence, int] = {}
         self._substitutes = SubstitutePlanner(state)
         self._thin_rounds = ThinRoundGuard(state, settings.min_round_share_percent)
+        self._slow_storage = SlowStorageGuard(state, settings.report_timeout_ms)
         self._reconnect_end_ms = 0
         # None until a majority of each group has reported, and again after any outage.
         self._grace_end_ms: int | None = None
@@ -83,6 +85,7 @@ class Planner:
         for stripe in report.stripes:
             for signed_header in stripe.durable_headers:
                 self._headers.add_durable_stripe(signed_header, stripe.stripe_index)
+        self._slow_storage.add_report(report, self.clock.time_ms)
         # Until then, the aggregator may hold durable headers that only an earlier leader saw.
         if report.leadership_id == self.leadership_id:
             self._check_group_quorums(now_ms)
@@ -195,7 +198,7 @@ class Planner:
             time_ms = round_.opened_ms if is_in_grace else self.clock.time_ms
             if blocker := self._thin_rounds.find_seal_blocker(
                 round_, time_ms, self._count_live_hosts
-            ):
+            ) or self._slow_storage.find_seal_blocker(round_, self.clock.time_ms):
                 self.round_blocker = blocker
             elif conditions.find_seal_blocker(state, round_, time_ms) is None:
                 self._commit_wait_end_ms = now_ms + MAX_COMMIT_WAIT_MS

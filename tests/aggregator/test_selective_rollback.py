@@ -1,0 +1,74 @@
+"""Rounds that are summed again, on bases that are no longer their parents."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import asdict
+
+from roundledger.protocol import entries
+from roundledger.protocol.api.stripes import GET_STRUCK_UPDATE, ObjectRead
+from roundledger.protocol.manifest import PolicyV2, Rederivation
+from roundledger.protocol.replies import NotFoundError
+from roundledger.training.aggregation import StripeSum
+from tests.aggregator.cluster import Cluster, create_archive, run_simulated
+from tests.ledger.script import POLICY
+from tests.simulation.loop import wait_until
+
+SELECTIVE = PolicyV2(**asdict(POLICY), rederivation=Rederivation.SELECTIVE)
+
+
+async def sum_rounds_again(cluster):
+    cluster.replica.convict_participant(0)
+    round_count = len(cluster.state.open_rounds)
+    for round_ in cluster.state.open_rounds:
+        cluster.replica.apply(entries.Seal(round_.open_index))
+    reports = cluster.replica.list_stripe_reports
+    await wait_until(lambda: all(len(item.seal_results) == round_count for item in reports(0)))
+
+
+async def commit_sealed_rounds(cluster):
+    while cluster.state.sealed_rounds:
+        await cluster.close_round(vote_count=3)
+
+
+@pytest.mark.parametrize("cache_bytes", [1, 2**20])
+@run_simulated
+async def test_consecutive_rounds_are_summed_again_in_one_step_by_subtraction(
+    cache_bytes, monkeypatch
+):
+    cluster = await Cluster(12, policy=SELECTIVE, cache_bytes=cache_bytes).start()
+    await cluster.run_rounds(4)
+    await asyncio.sleep(1)
+    cluster.restart_nodes()
+    await cluster.wait_until_ready()
+    added = []
+    with monkeypatch.context() as patch:
+        patch.setattr(StripeSum, "add_payloads", lambda _, payloads: added.extend(payloads))
+        await sum_rounds_again(cluster)
+    assert not added
+    await commit_sealed_rounds(cluster)
+    await cluster.run_rounds(1)
+    for commit in cluster.state.rollbacks[0].abandoned:
+        await cluster.check_objects(0, commit)
+
+
+@pytest.mark.parametrize("wiped_indexes", [(0,), (0, 1, 2)])
+@run_simulated
+async def test_struck_updates_are_served_and_restored(wiped_indexes):
+    cluster = await Cluster(policy=SELECTIVE, archive=create_archive()).start()
+    await cluster.run_rounds(2)
+    await sum_rounds_again(cluster)
+    await commit_sealed_rounds(cluster)
+    await asyncio.sleep(1)
+    cluster.restart_nodes(wiped_indexes)
+    await cluster.wait_until_ready()
+    await wait_until(
+        lambda: len(cluster.nodes[0].members[0].build_report(()).held_seal_indexes) > 1
+    )
+    for number, round_ in cluster.state.rounds.items():
+        [digest] = [item.header.update_digest for item in round_.struck.values()]
+        reply = await cluster.call(0, GET_STRUCK_UPDATE, ObjectRead(0, number, digest))
+        assert reply.data == cluster.payloads[digest][0]
+        kept_digest = round_.contributions[1].header.update_digest
+        with pytest.raises(NotFoundError):
+            await cluster.call(0, GET_STRUCK_UPDATE, ObjectRead(0, number, kept_digest))
