@@ -47,12 +47,19 @@ def check_continued_run(tmp_path, key):
     init = ("init", path, "--from", tmp_path / "model", *key, *options)
     assert "not trained on the default text; give --text" in run_failing(*init)
     assert not path.exists()
-    run_json(*init, "--text", tmp_path / "export/dataset.bin")
+    assert "Not checked" in run_command(*init, "--text", tmp_path / "export/dataset.bin").stdout
     owner_key = RunDirectory(path).read_run().manifest.owner_key.hex()
     with start_cluster(path) as cluster:
         run_json("join", run_command("invite", path).stdout, "--state-directory", tmp_path / "host")
         url = cluster["node_urls"]["replica-0"]
         run_json("export", export, "--url", url, "--owner-key", owner_key)
+        model, child_key = tmp_path / "continued-model", ("--owner-key", owner_key)
+        fetched = run_json("fetch", url, *child_key, "--output", model)
+        assert fetched["checks_not_run"] == ["ancestors"]
+        verify = ("verify", model, *child_key, "--url", url)
+        result = run_command(*verify)
+        assert result.returncode == 5 and "does not account for ancestor run" in result.stdout
+        assert "ancestors" in run_json(*verify, "--skip-ancestors")["checks_not_run"]
     assert run_json("replay", export, "--reexecute")["final_rounds"] == 1
     (export / "initial-weights/0000.bin").unlink()
     assert "initial-weights/0000.bin: No such file" in run_failing("replay", export)
@@ -76,7 +83,7 @@ def test_download_everything_and_check_it_offline(tmp_path):
     checkpoint_digest = asyncio.run(train_and_download(owner, download_files))
     findings = run_command("verify", proof, *key).stdout
     assert "false result of operation load_weights" in findings
-    assert "Not checked: the ledger convicted" in findings
+    assert "Checked: the ledger convicted" in findings
     replay = run_json("replay", export, *key, "--reexecute")
     assert (replay["final_rounds"], replay["final_checkpoint_digest"]) == (2, checkpoint_digest)
     text = run_json("generate", model, "--prompt", "line", "--length", 8)["text"]

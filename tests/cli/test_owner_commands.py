@@ -86,7 +86,7 @@ def test_draft_init_and_bulk_invites(tmp_path):
     assert manifest["policy"]["round_ms"] == 2500
     assert manifest["recipe"]["dataset"]["byte_count"] == len(TEST_TEXT)
     assert "own comment" in (path / "run.toml").read_text()
-    assert "choose a new run directory" in run_failing("init", path, "--replicas", 5)
+    assert "choose a new directory" in run_failing("init", path, "--replicas", 5)
 
     output = tmp_path / "invites.csv"
     run_json("invite", path, "--count", 600, "--role", "Both", "--output", output)

@@ -54,6 +54,11 @@ def test_file_verifies(root, key_option, name):
     assert run_json("verify", root / name, *key_option)["run_id"] == run_id.hex()
 
 
+def test_proof_without_a_conviction_notice_accuses_no_participant(root, key_option):
+    report = run_json("verify", root / "equivocation.proof", *key_option)
+    assert report["statement"].startswith("A signer") and "conviction" in report["checks_not_run"]
+
+
 def test_run_file_describes_the_same_run(root):
     directory = RunDirectory(root / "run")
     settings = read_settings(directory.run_file_path, RunSettings)

@@ -1,4 +1,6 @@
+import codecs
 import dataclasses
+import shutil
 from functools import partial
 
 import numpy as np
@@ -18,6 +20,7 @@ from roundledger.protocol.orders import AmendAuditPolicy, Order
 from roundledger.protocol.replies import Position
 from roundledger.training.program import split_tensors
 from roundledger.training.registry import load_program
+from roundledger.verify.checkpoint_directory import FILE_NAMES
 from roundledger.verify.checkpoint_files import load_checkpoint
 from roundledger.verify.fetch import CheckpointRefusedError, Selection, fetch_checkpoint
 from roundledger.verify.findings import verify_file
@@ -26,6 +29,7 @@ from roundledger.verify.model_card import format_model_card
 from tests.client.scenarios import ROUND_MS, create_cluster, start_auditors
 from tests.referee.scenarios import ManualAuditor
 from tests.support.commands import run_command
+from tests.support.interruptions import interrupt_rename
 from tests.support.mutation import flip_bit
 from tests.support.runs import derive_key
 from tests.verify.conftest import FAKE_ROUND, ROUND_COUNT, SAMPLE_ONLY
@@ -134,7 +138,7 @@ def test_fetch_selects_by_finality_and_audit_coverage(tmp_path):
 
     cluster.loop.run(play_scenario())
     with pytest.raises(VerificationError, match="no certificate"):
-        verify_file(tmp_path / "head", cluster.run.manifest.owner_key)
+        load_checkpoint(tmp_path / "head", cluster.run.manifest.owner_key)
     with pytest.raises(ConfigurationError, match="generates no text"):
         generate_text(load_checkpoint(tmp_path / "head", None), b"", 1, temperature=1, seed=0)
 
@@ -191,3 +195,28 @@ def test_model_card_escapes_only_invisible_characters_and_markup(checkpoint_path
     run = sign_manifest(manifest, derive_key("owner"))
     card = format_model_card(dataclasses.replace(loaded, run=run))
     assert r'| Run name | `"Modèle 模型 \u0060\u007c\n\u202e\u009b"` |' in card
+
+
+def test_verify_checks_every_file_of_the_directory(finished_run, checkpoint_path, tmp_path):
+    directory, owner_key = tmp_path / "copy", finished_run.owner_key
+    shutil.copytree(checkpoint_path.parent, directory, ignore=shutil.ignore_patterns("mutated*"))
+    card = (directory / "README.md").read_bytes()
+    (directory / "README.md").write_bytes(codecs.BOM_UTF8 + card.replace(b"\n", b"\r\n"))
+    assert "other_files" not in verify_file(directory, owner_key).checks_not_run
+    (directory / "pytorch_model.bin").touch()
+    assert "other_files" in verify_file(directory, owner_key).checks_not_run
+    (directory / "README.md").write_bytes(card.replace(b"re-executed ", b"re-executed 1"))
+    with pytest.raises(VerificationError, match="is not the model card"):
+        verify_file(directory, owner_key)
+    shutil.copy(finished_run.export / "certificate.proof", directory)
+    with pytest.raises(VerificationError, match="is not the certificate in"):
+        verify_file(directory, owner_key)
+
+
+@pytest.mark.parametrize("name", ["publishing", *FILE_NAMES])
+def test_interrupted_fetch_can_be_repeated(finished_run, tmp_path, name):
+    with interrupt_rename(name):
+        finished_run.query_cluster(fetch_checkpoint, tmp_path, Selection(1))
+    finished_run.query_cluster(fetch_checkpoint, tmp_path, Selection(2))
+    assert verify_file(tmp_path, finished_run.owner_key).certificate.finalization.round_number == 2
+    assert {path.name for path in tmp_path.iterdir()} == set(FILE_NAMES)

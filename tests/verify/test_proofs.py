@@ -11,8 +11,10 @@ from roundledger.protocol.api.disputes import ClaimsQuestion, WitnessQuestion
 from roundledger.protocol.certificates import Cosignature
 from roundledger.protocol.contributions import Header
 from roundledger.protocol.encoding import decode, encode
+from roundledger.protocol.enrollment import build_enrollment
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.evidence import EquivocationProof, FraudProof
+from roundledger.protocol.manifest import PolicyV2, sign_manifest
 from roundledger.protocol.orders import Order, Pause, ReplaceReplicaKey
 from roundledger.protocol.replies import NotFoundError
 from roundledger.verify import downloads
@@ -22,7 +24,7 @@ from roundledger.verify.proof_files import ProofFile, read_proof_file, write_pro
 from tests.dispute.test_game import get_decoder_fixture
 from tests.support.games import EXECUTOR
 from tests.support.mutation import mutate_message
-from tests.support.runs import derive_key
+from tests.support.runs import build_test_run, derive_key
 from tests.verify.conftest import CHEATER, EQUIVOCATOR, FAKE_ROUND, HONEST_HOST, LATE_CHEATER
 
 STATEMENTS = {
@@ -63,8 +65,10 @@ def normalize_evidence(evidence):
     tree = msgpack.decode(encode(evidence))
     if tree[0] in ("certificate", "inclusion"):
         (tree[1] if tree[0] == "certificate" else tree[2][0]).pop()
-    if tree[0] == "equivocation":
-        tree[3].sort()  # The two signed headers prove the same in either order.
+    if tree[0] == "conviction":
+        tree[2].pop()
+        if tree[1][0] == "equivocation":
+            tree[1][3].sort()  # The two signed headers prove the same in either order.
     return tree
 
 
@@ -174,3 +178,62 @@ def test_refresh_finds_an_advisory_that_the_file_predates(finished_run):
 def test_missing_conviction_proof_is_explained(finished_run, index, expected):
     with pytest.raises(NotFoundError, match=expected):
         finished_run.query_cluster(downloads.fetch_conviction_evidence, index)
+
+
+def test_holder_of_a_redeemed_invite_cannot_frame_its_participant(finished_run, evidence_by_kind):
+    keyed_run, forger = finished_run.cluster.keyed_run, derive_key("forger")
+    genuine, owner_key = evidence_by_kind["equivocation"], finished_run.owner_key
+    invite, invite_key = keyed_run.sign_invite(EQUIVOCATOR), derive_key("invite", EQUIVOCATOR)
+    headers = genuine.offence.proof.first, genuine.offence.proof.second
+    offence = replace(
+        genuine.offence,
+        enrollment=build_enrollment(keyed_run.run, invite, invite_key, forger),
+        proof=EquivocationProof(
+            *(forger.sign(keyed_run.run.run_id, item.body) for item in headers)
+        ),
+    )
+    notice = replace(
+        genuine.notice, body=replace(genuine.notice.body, public_key=forger.public_key)
+    )
+    for evidence, expected in [
+        (
+            replace(offence, manifest=build_test_run(PolicyV2()).run.signed_manifest),
+            "does not show that the ledger enrolled",
+        ),
+        (replace(genuine, offence=offence), "did not enroll key"),
+        (replace(genuine, offence=offence, notice=notice), "conviction signature"),
+    ]:
+        with pytest.raises(VerificationError, match=expected):
+            verify_evidence(evidence, owner_key)
+
+
+def test_reply_about_another_round_host_or_participant_is_refused(finished_run, evidence_by_kind):
+    replacements = {
+        "certificate": evidence_by_kind["certificate"].certificate,
+        "proof": evidence_by_kind["inclusion"].proof,
+        "notice": evidence_by_kind["fraud"].notice,
+    }
+
+    def replace_reply(endpoint, request, reply):
+        return replace(reply, **{k: v for k, v in replacements.items() if hasattr(reply, k)})
+
+    def fetch_inclusion(session, _, *slot):
+        return downloads.fetch_inclusion_evidence(session, *slot)
+
+    for query, *arguments in [
+        (downloads.fetch_verified_certificate, 1),
+        (fetch_inclusion, 1, HONEST_HOST),
+        (fetch_inclusion, 2, HONEST_HOST + 1),
+        (downloads.fetch_conviction_evidence, EQUIVOCATOR),
+    ]:
+        with pytest.raises(VerificationError, match="the server sent"):
+            finished_run.query_mirror(replace_reply, query, *arguments)
+
+
+def test_certificate_of_another_run_of_the_same_owner_is_refused(finished_run):
+    keyed_run = finished_run.cluster.keyed_run
+    other = sign_manifest(replace(keyed_run.run.manifest, name="other"), keyed_run.owner_key)
+    with pytest.raises(VerificationError, match="not requested"):
+        finished_run.query_cluster(
+            lambda session, _: downloads.fetch_verified_certificate(session, other)
+        )

@@ -7,7 +7,15 @@ from typing import Annotated
 
 import typer
 
-from roundledger.cli.downstream import OwnerKeyOption, UrlArgument, query_run, show_progress
+from roundledger.cli.downstream import (
+    AncestorKeysOption,
+    AncestorUrlsOption,
+    OwnerKeyOption,
+    UrlArgument,
+    parse_ancestor_sources,
+    query_run,
+    show_progress,
+)
 from roundledger.cli.options import JsonOption
 from roundledger.cli.output import print_report
 
@@ -30,13 +38,17 @@ def download_checkpoint(
     allow_non_final: Annotated[
         bool, typer.Option("--allow-non-final", help="Accept a round that can be rolled back.")
     ] = False,
+    ancestor_urls: AncestorUrlsOption = None,
+    ancestor_keys: AncestorKeysOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Download a checkpoint as safetensors, with its certificate and a model card."""
     from roundledger.verify.fetch import Selection, fetch_checkpoint
-    from roundledger.verify.model_card import NON_FINAL_WARNING, describe_audits
+    from roundledger.verify.findings import CHECK_DESCRIPTIONS
+    from roundledger.verify.model_card import NON_FINAL_WARNING, describe_ancestry, describe_audits
 
-    selection = Selection(round_number, allow_non_final, allow_advisory, fully_verified)
+    ancestors = parse_ancestor_sources(ancestor_urls, ancestor_keys)
+    selection = Selection(round_number, allow_non_final, allow_advisory, fully_verified, ancestors)
     fetch = partial(fetch_checkpoint, output_directory=output, selection=selection)
     with show_progress("Downloading weights", counts_bytes=True) as report_progress:
         loaded = query_run(url, owner_key, partial(fetch, report_progress=report_progress))
@@ -46,11 +58,14 @@ def download_checkpoint(
         "round_number": loaded.round_number,
         "checkpoint_digest": loaded.checkpoint.compute_digest(),
         "finalization": finalization,
+        "checks_not_run": loaded.checks_not_run,
     }
     print_report(
         report,
         f"Wrote the checkpoint of round {loaded.round_number} to {output}.",
         *(describe_audits(finalization) if finalization else [NON_FINAL_WARNING]),
+        *describe_ancestry(loaded.ancestry),
+        *(f"Not checked: {CHECK_DESCRIPTIONS[name]}." for name in loaded.checks_not_run),
         as_json=as_json,
     )
 

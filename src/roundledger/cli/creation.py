@@ -24,6 +24,11 @@ if TYPE_CHECKING:
     from roundledger.owner.settings import RunSettings
     from roundledger.owner.signing import Owner
 
+_UNCHECKED_PARENT = (
+    "Not checked: advisories that the parent run logged after the download (--parent-url). "
+    "`fetch` and `verify` will say that they cannot account for that run."
+)
+
 
 class InviteRole(StrEnum):
     HOST = "host"
@@ -37,7 +42,9 @@ def initialize_run(
         bool, typer.Option("--draft", help="Only write run.toml, to edit it before signing.")
     ] = False,
     name: Annotated[str | None, typer.Option(help="The run's name.")] = None,
-    text: Annotated[Path | None, typer.Option(help="The training text.")] = None,
+    text: Annotated[
+        list[Path] | None, typer.Option(help="The training text. Repeat it to concatenate files.")
+    ] = None,
     machines: MachinesOption = None,
     replicas: Annotated[int | None, typer.Option(help="The number of replicas.")] = None,
     round_seconds: Annotated[float | None, typer.Option(help="The length of a round.")] = None,
@@ -48,6 +55,10 @@ def initialize_run(
     ] = None,
     owner_key: Annotated[
         str | None, typer.Option(help="With --from: the public key of that checkpoint's owner.")
+    ] = None,
+    parent_urls: Annotated[
+        list[str] | None,
+        typer.Option("--parent-url", help="With --from: a replica to ask for newer advisories."),
     ] = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -63,10 +74,14 @@ def initialize_run(
 
     if (checkpoint is None) != (owner_key is None):
         raise ConfigurationError("--from and --owner-key must be given together")
+    if parent_urls and checkpoint is None:
+        raise ConfigurationError("--parent-url needs --from")
+    text_files = [str(path.absolute()) for path in text or ()]
+    parent = {"owner_key": owner_key, "urls": parent_urls or []}
     options: dict[str, object] = {
         "name": name,
-        "parent": checkpoint and {"checkpoint": str(checkpoint.absolute()), "owner_key": owner_key},
-        "training.text_file": text and str(text.absolute()),
+        "parent": checkpoint and {"checkpoint": str(checkpoint.absolute()), **parent},
+        "training.text_file": text_files[0] if len(text_files) == 1 else text_files or None,
         "cluster.machines": machines or None,
         "cluster.replica_count": replicas,
         "cluster.first_port": first_port,
@@ -77,13 +92,16 @@ def initialize_run(
     run_directory = RunDirectory(directory)
     run_directory.check_unused()
     run_file_path = run_directory.run_file_path
-    if not run_file_path.exists():
+    if overrides or draft or not run_file_path.exists():
         settings = _apply_overrides(_build_defaults(checkpoint, owner_key), overrides)
-    elif overrides or draft:
-        raise ConfigurationError(
-            f"{run_file_path} already exists; edit it and repeat the command without "
-            f"{'--draft' if draft else 'the options for ' + ', '.join(overrides)}"
-        )
+        # An interrupted attempt with the same options has written an equal file.
+        if run_file_path.exists() and (
+            draft or run_file_path.read_bytes() != format_run_file(settings).encode()
+        ):
+            raise ConfigurationError(
+                f"{run_file_path} already exists; edit it and repeat the command without "
+                f"{'--draft' if draft else 'the options for ' + ', '.join(overrides)}"
+            )
     else:
         settings = read_settings(run_file_path, RunSettings)
     if draft:
@@ -135,6 +153,8 @@ def _report_run(owner: Owner, as_json: bool) -> None:
         f"  run id     {owner.run.run_id.hex()}",
         f"  owner key  {manifest.owner_key.hex()}",
         *(f"  {name:<13} {url}" for name, url in urls.items()),
+        *([_UNCHECKED_PARENT] if manifest.parent and not manifest.parent_urls else []),
+        "The training data will be public: anyone who reaches the servers can download it.",
         f"Publish the owner key. Back up {owner.directory.owner_path}; no server needs it.",
         f"Start all nodes here:  roundledger up {path}",
         f"Or each on its server: roundledger node {path}/nodes/NAME",

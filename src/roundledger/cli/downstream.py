@@ -14,6 +14,7 @@ from roundledger.cli.output import create_retry_printer
 if TYPE_CHECKING:
     from roundledger.client.session import Session
     from roundledger.protocol.manifest import Run
+    from roundledger.verify.ancestry import AncestorSources
     from roundledger.verify.reporting import ProgressCallback
 
 T = TypeVar("T")
@@ -23,6 +24,23 @@ OwnerKeyOption = Annotated[str, typer.Option(help="The owner's public key, from 
 OptionalOwnerKeyOption = Annotated[
     str | None, typer.Option(help="Require that this owner signed the manifest.")
 ]
+AncestorUrlsOption = Annotated[
+    list[str] | None,
+    typer.Option("--ancestor-url", help="A replica of a run that this one continues. Repeatable."),
+]
+AncestorKeysOption = Annotated[
+    list[str] | None,
+    typer.Option("--ancestor-key", help="That run's owner key, if no manifest names it."),
+]
+
+
+def parse_ancestor_sources(urls: list[str] | None, keys: list[str] | None) -> AncestorSources:
+    from roundledger.network.tls import normalize_url
+    from roundledger.protocol.signatures import parse_public_key
+    from roundledger.verify.ancestry import AncestorSources
+
+    owner_keys = [parse_public_key(key, "--ancestor-key") for key in keys or ()]
+    return AncestorSources(list(map(normalize_url, urls or ())), owner_keys)
 
 
 def query_run(url: str, owner_key: str, query: Callable[[Session, Run], Awaitable[T]]) -> T:

@@ -39,7 +39,7 @@ def run_loadtest(
 
     from roundledger.harness.loadtest.runner import create_scenario_run, run_scenario
     from roundledger.harness.loadtest.scenario import read_scenario
-    from roundledger.owner.creation import read_text
+    from roundledger.owner.creation import read_text_files
     from roundledger.protocol.encoding import convert_to_json
 
     if attach and (create_only or directory is None):
@@ -48,7 +48,7 @@ def run_loadtest(
         scenario_file, replica_count=replicas, seed=seed, machines=machines or None
     )
     text_file = None if attach else scenario.run.training.text_file
-    text = read_text(scenario_file.parent / text_file) if text_file else None
+    text = read_text_files(scenario_file.parent, text_file) if text_file else None
     directory = directory or Path(tempfile.mkdtemp(prefix="roundledger-loadtest-"))
     if create_only:
         create_scenario_run(scenario, directory, text)

@@ -6,9 +6,10 @@ Importing Typer alone takes about 0.2 s, so the list of commands is printed with
 import importlib
 import io
 import sys
+from typing import Any
 
 from roundledger.cli.output import ExitStatus, print_error
-from roundledger.protocol.errors import ForkError, RoundledgerError
+from roundledger.protocol.errors import ConfigurationError, ForkError, RoundledgerError
 
 _DESCRIPTION = "Auditable, replayable and undoable training rounds on untrusted volunteer machines."
 _DOWNSTREAM_SECTION = "Use and check its checkpoints"
@@ -58,6 +59,16 @@ def _format_help() -> str:
     return "\n".join([*lines, "", "`roundledger COMMAND --help` lists a command's options."])
 
 
+def _check_repeated_options(command: Any, arguments: list[str]) -> None:
+    """Typer would silently keep only the last value."""
+    if arguments and arguments[0] in getattr(command, "commands", ()):
+        command = command.commands[arguments[0]]
+    names = [argument.partition("=")[0] for argument in arguments if argument.startswith("--")]
+    for option in command.params:
+        if sum(map(names.count, option.opts)) > 1 and not (option.multiple or option.is_flag):
+            raise ConfigurationError(f"{option.opts[0]} can be given only once")
+
+
 def _run_command(name: str, arguments: list[str]) -> None:
     import typer
 
@@ -76,6 +87,7 @@ def _run_command(name: str, arguments: list[str]) -> None:
     else:
         app.command(name)(target)
     try:
+        _check_repeated_options(typer.main.get_command(app), arguments)
         app(arguments, prog_name=f"roundledger {name}", help_option_names=["-h", "--help"])
     except (RoundledgerError, OSError) as error:
         print_error(error, as_json="--json" in arguments)

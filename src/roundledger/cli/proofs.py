@@ -7,42 +7,52 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from roundledger.cli.downstream import OwnerKeyOption, UrlArgument, query_run
+from roundledger.cli.downstream import (
+    AncestorKeysOption,
+    AncestorUrlsOption,
+    OwnerKeyOption,
+    UrlArgument,
+    parse_ancestor_sources,
+    query_run,
+)
 from roundledger.cli.options import JsonOption, check_new_file, parse_owner_key
-from roundledger.cli.output import print_report
-from roundledger.protocol.errors import ConfigurationError
+from roundledger.cli.output import ExitStatus, print_error, print_report
+from roundledger.protocol.errors import ForkError, RoundledgerError
 
 if TYPE_CHECKING:
     from roundledger.client.session import Session
     from roundledger.protocol.manifest import Run
+    from roundledger.verify.ancestry import AncestorSources
+    from roundledger.verify.findings import Findings
     from roundledger.verify.proof_files import Evidence
-
-ADVISORY_EXIT_STATUS = 3
 
 
 def check_file(
     file: Annotated[Path, typer.Argument(help="A proof file, or a checkpoint from `fetch`.")],
     owner_key: OwnerKeyOption,
     url: Annotated[str | None, typer.Option(help="Ask this replica for newer advisories.")] = None,
+    ancestor_urls: AncestorUrlsOption = None,
+    ancestor_keys: AncestorKeysOption = None,
+    skip_ancestors: Annotated[
+        bool, typer.Option("--skip-ancestors", help="With --url: ask about this run only.")
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Check a file, trusting only the owner's key.
 
-    The exit status is 1 if it is not valid, and 3 if it is valid but its round has an advisory.
+    The exit status is 1 if it is not valid, 3 if its round has an advisory, 4 if the server has a
+    fork of its ledger, and 5 if no majority of replicas answered --url.
     """
-    from roundledger.verify import downloads
     from roundledger.verify.findings import CHECK_DESCRIPTIONS, verify_file
-    from roundledger.verify.model_card import describe_audits
+    from roundledger.verify.model_card import describe_ancestry, describe_audits
 
-    findings = verify_file(file, parse_owner_key(owner_key))
+    findings, failure = verify_file(file, parse_owner_key(owner_key)), None
+    sources = parse_ancestor_sources(ancestor_urls, ancestor_keys)
     if url is not None:
-        if (known := findings.certificate) is None:
-            raise ConfigurationError(f"--url does not apply to a proof of {findings.kind}")
-        findings = findings.replace_certificate(
-            query_run(
-                url, owner_key, lambda session, _: downloads.refresh_certificate(session, known)
-            )
-        )
+        findings, failure = _ask_replicas(findings, url)
+    if (url is not None or ancestor_urls) and not skip_ancestors:
+        findings, ancestor_failure = _ask_ancestors(findings, sources)
+        failure = failure or ancestor_failure
     finalization = findings.certificate.finalization if findings.certificate else None
     report = {
         "kind": findings.kind,
@@ -51,18 +61,55 @@ def check_file(
         "checks_run": findings.checks_run,
         "checks_not_run": findings.checks_not_run,
         "finalization": finalization,
+        "ancestors": {
+            item.run.run_id: item.finalization for item in findings.ancestry.certificates
+        },
+        **({"error": str(failure)} if failure else {}),
     }
     print_report(
         report,
         findings.statement,
         f"Run: {findings.run.run_id.hex()}",
         *(describe_audits(finalization) if finalization else ()),
+        *describe_ancestry(findings.ancestry),
         *(f"Checked: {CHECK_DESCRIPTIONS[name]}." for name in findings.checks_run),
         *(f"Not checked: {CHECK_DESCRIPTIONS[name]}." for name in findings.checks_not_run),
         as_json=as_json,
     )
-    if finalization and finalization.advisories:
-        raise typer.Exit(ADVISORY_EXIT_STATUS)
+    if failure:
+        print_error(failure, as_json=False)
+    if isinstance(failure, ForkError):
+        raise typer.Exit(ExitStatus.FORK)
+    if findings.has_advisory or failure:
+        raise typer.Exit(ExitStatus.ADVISORY if findings.has_advisory else ExitStatus.UNAVAILABLE)
+
+
+def _ask_replicas(findings: Findings, url: str) -> tuple[Findings, RoundledgerError | None]:
+    """Return a server's failure instead of raising it: what the file proves still holds."""
+    from roundledger.verify.findings import refresh_findings
+
+    owner_key = findings.run.manifest.owner_key.hex()
+    try:
+        current = query_run(url, owner_key, lambda session, _: refresh_findings(session, findings))
+    except RoundledgerError as error:
+        return findings, error
+    return current, None
+
+
+def _ask_ancestors(
+    findings: Findings, sources: AncestorSources
+) -> tuple[Findings, RoundledgerError | None]:
+    import asyncio
+
+    from roundledger.verify.ancestry import fetch_ancestry
+
+    findings = findings.add_ancestry(asyncio.run(fetch_ancestry(findings.run.manifest, sources)))
+    if link := findings.ancestry.unchecked:
+        return findings, RoundledgerError(
+            f"no replica of ancestor run {link.run_id.hex()} answered; pass --ancestor-url, or "
+            "--skip-ancestors if its servers are gone"
+        )
+    return findings, None
 
 
 def download_proof(

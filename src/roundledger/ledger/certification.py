@@ -7,7 +7,8 @@ from roundledger.protocol.certificates import Finalization
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.entries import FinalSlot
 from roundledger.protocol.history import CommittedRound, FinalContribution, FinalRound
-from roundledger.protocol.orders import ReplaceReplicaKey
+from roundledger.protocol.orders import Order, ReplaceReplicaKey
+from roundledger.protocol.signatures import Signed
 
 
 def add_unaudited_counts(unaudited_counts: dict[int, int], final_round: FinalRound) -> None:
@@ -43,10 +44,12 @@ def build_finalization(
             for advisory in state.advisories
             if advisory.slot.round_number <= commit.round_number
         ),
-        key_replacements=tuple(
-            order for order in state.orders if isinstance(order.body.action, ReplaceReplicaKey)
-        ),
+        key_replacements=list_key_replacements(state),
     )
+
+
+def list_key_replacements(state: LedgerState) -> tuple[Signed[Order], ...]:
+    return tuple(item for item in state.orders if isinstance(item.body.action, ReplaceReplicaKey))
 
 
 def build_final_slot(

@@ -27,6 +27,7 @@ from roundledger.protocol.signatures import KeySeed, SigningKey, parse_public_ke
 from roundledger.server.config import NodeConfig, TlsSettings, write_manifest
 from roundledger.storage.local_files import read_file, write_file
 from roundledger.storage.settings_files import convert_settings, format_settings
+from roundledger.storage.staging import stage_files
 from roundledger.training.aggregation import compute_initial_checkpoint, serialize_weights
 from roundledger.training.dataset import load_default_text
 from roundledger.training.program import create_initial_stripe
@@ -44,7 +45,27 @@ def read_text(path: Path) -> bytes:
     text = read_file(path, MAX_TEXT_BYTES)
     if text.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
         raise ConfigurationError(f"{path} is UTF-16 text; save it as UTF-8")
+    try:
+        text.decode()
+    except UnicodeDecodeError as error:
+        raise ConfigurationError(
+            f"{path} is not UTF-8 text at byte {error.start}; decompress or convert it first"
+        ) from error
+    if b"\0" in text:
+        raise ConfigurationError(f"{path} has NUL bytes, so it is an archive or not UTF-8 text")
     return text.removeprefix(codecs.BOM_UTF8).replace(b"\r\n", b"\n")
+
+
+def read_text_files(directory: Path, names: str | Sequence[str]) -> bytes:
+    """Return the concatenated files of `training.text_file`, each starting on a new line."""
+    text = bytearray()
+    for name in [names] if isinstance(names, str) else names:
+        if text and not text.endswith(b"\n"):
+            text += b"\n"
+        text += read_text(directory / name)
+        if len(text) > MAX_TEXT_BYTES:
+            raise ConfigurationError(f"with {name}, the text exceeds {MAX_TEXT_BYTES} bytes")
+    return bytes(text)
 
 
 def format_run_file(settings: RunSettings) -> str:
@@ -69,11 +90,13 @@ def create_run(path: Path, settings: RunSettings, *, text: bytes | None = None) 
     parent = None
     if settings.parent:
         parent_key = parse_public_key(settings.parent.owner_key, "parent.owner_key")
-        parent = load_parent_checkpoint(path / settings.parent.checkpoint, parent_key)
+        parent = load_parent_checkpoint(
+            path / settings.parent.checkpoint, parent_key, settings.parent.urls
+        )
     text_file = settings.training.text_file
     is_default_text = text is None and text_file is None
     if text is None:
-        text = load_default_text() if text_file is None else read_text(path / text_file)
+        text = load_default_text() if text_file is None else read_text_files(path, text_file)
     recipe = settings.training.build_recipe(text)
     if parent and is_default_text and recipe.dataset != parent.recipe.dataset:
         raise ConfigurationError(
@@ -98,22 +121,26 @@ def create_run(path: Path, settings: RunSettings, *, text: bytes | None = None) 
         policy=settings.build_policy(),
         parent=parent.link if parent else None,
         program_digest=compute_program_digest(load_program(recipe)),
+        parent_owner_key=parent.manifest.owner_key if parent else None,
+        parent_urls=parent.urls if parent else (),
     )
     verify_plugin(manifest)
     run = sign_manifest(manifest, owner_key)
 
     if not directory.run_file_path.exists():
         write_file(directory.run_file_path, format_run_file(settings).encode())
-    urls = ClusterUrls(1, settings.cluster.own_certificates, placement.build_urls())
-    urls.write(directory.urls_path)
-    create_owner_directory(directory.owner_path, owner_seed)
-    _write_nodes(directory, run, settings, placement, text, replica_seeds, beacon)
-    hosts = {node.name: node.host for node in placement.nodes}
-    issue_peer_identities(directory, hosts, {})
-    issue_server_identities(directory, RunAuthority(run.run_id, owner_seed), hosts)
-    if parent:
-        _write_initial_weights(directory, manifest, get_stripe)
-    write_manifest(path, run)  # Last, because it marks the directory as complete.
+    with stage_files(path, directory.list_created_names()) as staging_path:
+        staged = RunDirectory(staging_path)
+        urls = ClusterUrls(1, settings.cluster.own_certificates, placement.build_urls())
+        urls.write(staged.urls_path)
+        create_owner_directory(staged.owner_path, owner_seed)
+        _write_nodes(staged, run, settings, placement, text, replica_seeds, beacon)
+        hosts = {node.name: node.host for node in placement.nodes}
+        issue_peer_identities(staged, hosts, {})
+        issue_server_identities(staged, RunAuthority(run.run_id, owner_seed), hosts)
+        if parent:
+            _write_initial_weights(staged, manifest, get_stripe)
+        write_manifest(staging_path, run)
     return Owner(path)
 
 
@@ -121,6 +148,7 @@ def _select_initial_weights(recipe: Recipe, parent: ParentCheckpoint | None) -> 
     if parent is None:
         return partial(create_initial_stripe, load_program(recipe))
     parent.check_shapes(recipe)
+    parent.check_seed(recipe)
     bounds = recipe.stripe_bounds
     return lambda stripe_index: parent.weights[bounds[stripe_index] : bounds[stripe_index + 1]]
 

@@ -15,6 +15,7 @@ from roundledger.protocol.manifest import Run
 from roundledger.server.config import MANIFEST_FILE, NodeDirectory, read_manifest
 from roundledger.storage.local_files import write_file
 from roundledger.storage.settings_files import format_settings, read_settings
+from roundledger.storage.staging import check_unused
 
 
 class ClusterUrls(Struct, frozen=True, forbid_unknown_fields=True):
@@ -44,18 +45,14 @@ class RunDirectory:
         self.nodes_path = path / "nodes"
         self.logs_path = path / "logs"
 
+    def list_created_names(self) -> list[str]:
+        """Return what `init` creates. The manifest is last, and marks the directory as complete."""
+        paths = self.peers_path, self.authority_path, self.urls_path, self.nodes_path
+        return [*(path.name for path in (*paths, self.owner_path)), MANIFEST_FILE]
+
     def check_unused(self) -> None:
         """Raise if creating a run here would replace a file."""
-        for path in (
-            self.path / MANIFEST_FILE,
-            self.owner_path,
-            self.nodes_path,
-            self.urls_path,
-            self.authority_path,
-            self.peers_path,
-        ):
-            if path.exists():
-                raise ConfigurationError(f"{path} already exists; choose a new run directory")
+        check_unused(self.path, self.list_created_names())
 
     def read_run(self) -> Run:
         if not (self.path / MANIFEST_FILE).exists():

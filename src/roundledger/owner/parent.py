@@ -1,5 +1,7 @@
 """The checkpoint of an earlier run from which a new run continues."""
 
+import asyncio
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -7,13 +9,18 @@ import numpy as np
 from msgspec.structs import asdict
 from numpy.typing import NDArray
 
+from roundledger.client.connection import connect_run
+from roundledger.network.tls import normalize_url
 from roundledger.owner.settings import CodecSettings, TrainingSettings
 from roundledger.protocol.errors import ConfigurationError
-from roundledger.protocol.manifest import ParentLink
+from roundledger.protocol.manifest import Manifest, ParentLink
 from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.signatures import PublicKey
 from roundledger.training.registry import find_program_class
+from roundledger.verify.ancestry import AncestorSources, Ancestry, fetch_ancestry
+from roundledger.verify.certificates import VerifiedCertificate
 from roundledger.verify.checkpoint_files import load_checkpoint
+from roundledger.verify.downloads import refresh_certificate
 from roundledger.verify.model_card import describe_first_fake
 
 
@@ -22,8 +29,13 @@ class ParentCheckpoint:
     """A verified final checkpoint. The new run takes its weights and starts a new optimizer."""
 
     link: ParentLink
-    recipe: Recipe
+    manifest: Manifest
     weights: NDArray[np.int32]
+    urls: tuple[str, ...]
+
+    @property
+    def recipe(self) -> Recipe:
+        return self.manifest.recipe
 
     def build_training_settings(self) -> TrainingSettings:
         """Return the parent's settings with the next seed, so that no data order repeats."""
@@ -39,6 +51,16 @@ class ParentCheckpoint:
             **asdict(recipe.optimizer),
         )
 
+    def check_seed(self, recipe: Recipe) -> None:
+        """Round numbers restart, so an ancestor's seed would repeat its order of the data."""
+        # Seeds increase from the second generation on.
+        used_seeds = range(0 if self.manifest.parent else self.recipe.seed, self.recipe.seed + 1)
+        if recipe.seed in used_seeds and recipe.dataset == self.recipe.dataset:
+            raise ConfigurationError(
+                f"training.seed={recipe.seed} can repeat the order in which an earlier run read "
+                f"the data; set seed = {self.recipe.seed + 1} under [training]"
+            )
+
     def check_shapes(self, recipe: Recipe) -> None:
         shapes, parent_shapes = (
             list(find_program_class(spec.name).get_tensor_shapes(spec.settings).items())
@@ -51,22 +73,40 @@ class ParentCheckpoint:
             )
 
 
-def load_parent_checkpoint(path: Path, owner_key: PublicKey) -> ParentCheckpoint:
-    """Verify a fetched checkpoint. Refuse it unless it is final and free of advisories."""
-    loaded = load_checkpoint(path, owner_key)
-    certificate = loaded.get_certificate()
-    if advisories := certificate.finalization.advisories:
-        raise ConfigurationError(
-            f"{path} has an advisory: {describe_first_fake(advisories)}; "
-            "fetch the checkpoint of an earlier round"
-        )
-    return ParentCheckpoint(
-        ParentLink(
-            loaded.run.run_id,
-            loaded.round_number,
-            loaded.checkpoint.compute_digest(),
-            certificate.unaudited_count,
-        ),
-        loaded.run.manifest.recipe,
-        np.concatenate(list(loaded.weights.get_stripes())),
+async def _refresh_certificates(
+    known: VerifiedCertificate, urls: Sequence[str]
+) -> tuple[VerifiedCertificate, Ancestry]:
+    manifest = known.run.manifest
+    async with connect_run(urls, manifest.owner_key, system_roots=True) as connection:
+        current = await refresh_certificate(connection.session, known)
+    return current, await fetch_ancestry(manifest, AncestorSources())
+
+
+def build_parent_link(certificate: VerifiedCertificate, ancestry: Ancestry) -> ParentLink:
+    """Refuse a checkpoint with an advisory, in its own run or in an ancestor."""
+    for item in (certificate, *ancestry.certificates):
+        if advisories := item.finalization.advisories:
+            raise ConfigurationError(
+                f"the parent checkpoint has an advisory: in run {item.run.run_id.hex()}, "
+                f"{describe_first_fake(advisories)}; fetch the checkpoint of an earlier round"
+            )
+    finalization = certificate.finalization
+    return ParentLink(
+        certificate.run.run_id,
+        finalization.round_number,
+        finalization.checkpoint.compute_digest(),
+        finalization.unaudited_count + ancestry.unaudited_count,
     )
+
+
+def load_parent_checkpoint(
+    path: Path, owner_key: PublicKey, urls: Sequence[str] = ()
+) -> ParentCheckpoint:
+    """Verify a fetched, final checkpoint, and ask the replicas at `urls` for newer advisories."""
+    loaded, urls = load_checkpoint(path, owner_key), tuple(map(normalize_url, urls))
+    certificate, manifest = loaded.get_certificate(), loaded.run.manifest
+    ancestry = Ancestry(unchecked=manifest.parent)
+    if urls:
+        certificate, ancestry = asyncio.run(_refresh_certificates(certificate, urls))
+    weights = np.concatenate(list(loaded.weights.get_stripes()))
+    return ParentCheckpoint(build_parent_link(certificate, ancestry), manifest, weights, urls)

@@ -57,7 +57,8 @@ class TrainingSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # "decoder", "synthetic" or the name of an installed plug-in.
     program: Label = "decoder"
     # The UTF-8 training text, relative to this file. Default: the Python language reference.
-    text_file: str | None = None
+    # A list of files is concatenated.
+    text_file: str | Annotated[tuple[str, ...], Meta(min_length=1)] | None = None
     # Determines the initial weights and the order of the data.
     seed: Unsigned = 0
     # The number of parameter ranges that are stored and summed separately.
@@ -196,6 +197,8 @@ class ParentSettings(Struct, frozen=True, forbid_unknown_fields=True):
     checkpoint: str
     # The public key of that checkpoint's owner.
     owner_key: str
+    # Replicas of that run. `init`, and later `fetch` and `verify`, ask them for newer advisories.
+    urls: Annotated[tuple[str, ...], Meta(max_length=MAX_REPLICA_COUNT)] = ()
 
 
 class RunSettings(Struct, frozen=True, forbid_unknown_fields=True):

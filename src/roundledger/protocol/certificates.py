@@ -1,14 +1,21 @@
 """What replicas cosign about a final round, and the proofs that rest on it."""
 
+from typing import Annotated, Generic
+
+import msgspec
+
 from roundledger.protocol.checkpoints import Checkpoint
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Positive, Record, Unsigned
-from roundledger.protocol.history import Advisory, ChainLink
+from roundledger.protocol.history import Advisory, ChainLink, Conviction
 from roundledger.protocol.manifest import SignedManifest
 from roundledger.protocol.merkle import MerkleProof
 from roundledger.protocol.orders import Order
-from roundledger.protocol.signatures import Signature, Signed, Statement
+from roundledger.protocol.signatures import PublicKey, Signature, Signed, Statement, StatementT
+
+NONCE_BYTES = 16
+Nonce = Annotated[bytes, msgspec.Meta(min_length=NONCE_BYTES, max_length=NONCE_BYTES)]
 
 
 class Finalization(Statement, frozen=True):
@@ -30,6 +37,10 @@ class Finalization(Statement, frozen=True):
     advisories: tuple[Advisory, ...]
     key_replacements: tuple[Signed[Order], ...]
 
+    @property
+    def unaudited_count(self) -> int:
+        return self.lineage_contribution_count - self.lineage_reexecuted_count
+
 
 class Cosignature(Record, frozen=True):
     replica_index: Unsigned
@@ -48,3 +59,34 @@ class InclusionProof(Record, frozen=True):
     certificate: Certificate
     header: SignedHeader
     merkle_proof: MerkleProof
+
+
+class Cosigned(Record, Generic[StatementT], frozen=True):
+    """Valid with cosignatures of a majority of replicas."""
+
+    body: StatementT
+    cosignatures: tuple[Cosignature, ...]
+
+
+class Attestation(Statement, frozen=True):
+    """A finalization was current at some time after a reader had chosen `nonce`."""
+
+    DOMAIN = "attestation"
+
+    nonce: Nonce
+    # A commit index that a quorum confirmed after the nonce had arrived.
+    log_index: Unsigned
+    finalization: Finalization
+
+
+class ConvictionNotice(Statement, frozen=True):
+    """The ledger enrolled `public_key` for a participant, and convicted it.
+
+    An enrollment does not show that: whoever holds a redeemed invite can sign further ones.
+    """
+
+    DOMAIN = "conviction"
+
+    public_key: PublicKey
+    conviction: Conviction
+    key_replacements: tuple[Signed[Order], ...]

@@ -140,6 +140,14 @@ class Manifest(Statement, frozen=True, tag_field="format_version", tag=1):
         return None
 
     @property
+    def parent_owner_key(self) -> PublicKey | None:
+        return None
+
+    @property
+    def parent_urls(self) -> tuple[str, ...]:
+        return ()
+
+    @property
     def aggregator_count(self) -> int:
         return 1 + max(map(max, self.stripe_groups))
 
@@ -155,6 +163,9 @@ class ManifestV2(Manifest, frozen=True, tag=2):
     policy: PolicyV2
     # `self_test.compute_program_digest` on the owner's machine. Nobody signs with another one.
     program_digest: Digest | None = None
+    # Where readers ask for the parent run's later advisories.
+    parent_owner_key: PublicKey | None = None
+    parent_urls: Annotated[tuple[str, ...], msgspec.Meta(max_length=MAX_REPLICA_COUNT)] = ()
 
 
 class UnsupportedManifest(

@@ -1,22 +1,35 @@
 """Verification of certificates and inclusion proofs from the owner's public key alone."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 
-from roundledger.protocol.certificates import Certificate, Finalization, InclusionProof
+from roundledger.protocol.certificates import (
+    Attestation,
+    Certificate,
+    Cosigned,
+    Finalization,
+    InclusionProof,
+)
 from roundledger.protocol.contributions import hash_header
 from roundledger.protocol.errors import ForkError, VerificationError
 from roundledger.protocol.manifest import Run, compute_majority, verify_manifest
 from roundledger.protocol.merkle import verify_merkle_proof
 from roundledger.protocol.orders import Order, ReplaceReplicaKey
 from roundledger.protocol.replies import UnavailableError
-from roundledger.protocol.signatures import PublicKey, Signed, parse_public_key, verify_signature
+from roundledger.protocol.signatures import (
+    PublicKey,
+    Signed,
+    StatementT,
+    parse_public_key,
+    verify_signature,
+)
 
 
 @dataclass(frozen=True)
 class VerifiedCertificate:
     run: Run
     certificate: Certificate
+    attestation: Cosigned[Attestation] | None = field(default=None, compare=False)
 
     @property
     def finalization(self) -> Finalization:
@@ -25,9 +38,8 @@ class VerifiedCertificate:
     @property
     def unaudited_count(self) -> int:
         """The contributions that nobody re-executed, including those of parent runs."""
-        finalization, parent = self.finalization, self.run.manifest.parent
-        own_count = finalization.lineage_contribution_count - finalization.lineage_reexecuted_count
-        return own_count + (parent.unaudited_count if parent else 0)
+        parent = self.run.manifest.parent
+        return self.finalization.unaudited_count + (parent.unaudited_count if parent else 0)
 
 
 def _derive_replica_keys(run: Run, key_replacements: Sequence[Signed[Order]]) -> list[PublicKey]:
@@ -50,20 +62,38 @@ def verify_certificate(certificate: Certificate, owner_key: PublicKey | str) -> 
     owner_key = parse_public_key(owner_key)
     run = verify_manifest(certificate.manifest, owner_key)
     finalization = certificate.finalization
-    replica_keys = _derive_replica_keys(run, finalization.key_replacements)
+    cosigned = Cosigned(finalization, certificate.cosignatures)
+    verify_cosignatures(run, cosigned, finalization.key_replacements)
+    return VerifiedCertificate(run, certificate)
+
+
+def verify_cosignatures(
+    run: Run, cosigned: Cosigned[StatementT], key_replacements: Sequence[Signed[Order]]
+) -> StatementT:
+    replica_keys = _derive_replica_keys(run, key_replacements)
     signer_keys = set()
-    for cosignature in certificate.cosignatures:
+    for cosignature in cosigned.cosignatures:
         index = cosignature.replica_index
         if index >= len(replica_keys) or replica_keys[index] in signer_keys:
             raise VerificationError(f"cosigner replica_index={index} is unknown or repeated")
-        signed = Signed(finalization, cosignature.signature)
+        signed = Signed(cosigned.body, cosignature.signature)
         verify_signature(run.run_id, signed, replica_keys[index])
         signer_keys.add(replica_keys[index])
     if len(signer_keys) < (majority := compute_majority(len(replica_keys))):
         raise VerificationError(
-            f"the certificate has {len(signer_keys)} cosignatures and needs {majority}"
+            f"the {cosigned.body.DOMAIN} has {len(signer_keys)} cosignatures and needs {majority}"
         )
-    return VerifiedCertificate(run, certificate)
+    return cosigned.body
+
+
+def verify_attestation(
+    certificate: VerifiedCertificate, attestation: Cosigned[Attestation]
+) -> VerifiedCertificate:
+    """Return `certificate` with `attestation`. Only whoever chose its nonce knows its age."""
+    if attestation.body.finalization != certificate.finalization:
+        raise VerificationError("the attestation is that of another certificate")
+    verify_cosignatures(certificate.run, attestation, certificate.finalization.key_replacements)
+    return replace(certificate, attestation=attestation)
 
 
 def check_succession(held: Finalization, current: Finalization) -> None:

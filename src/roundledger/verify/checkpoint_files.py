@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from safetensors import SafetensorError, safe_open
 from safetensors.numpy import save_file
 
+from roundledger.protocol.certificates import Attestation, Certificate, Cosigned
 from roundledger.protocol.checkpoints import Checkpoint
 from roundledger.protocol.encoding import Positive, Record, decode_canonical, encode
 from roundledger.protocol.errors import ConfigurationError, DecodingError, VerificationError
@@ -27,9 +28,13 @@ from roundledger.training.optimizer import WEIGHT_FRACTION_BITS
 from roundledger.training.program import Program, split_tensors
 from roundledger.training.registry import load_program
 from roundledger.training.weights import Weights
-from roundledger.verify.certificates import VerifiedCertificate, verify_certificate
+from roundledger.verify.certificates import (
+    VerifiedCertificate,
+    verify_attestation,
+    verify_certificate,
+)
 from roundledger.verify.proof_files import CertificateEvidence
-from roundledger.verify.reporting import label_errors
+from roundledger.verify.reporting import label_errors, require_regular_file
 
 METADATA_KEY = "roundledger"
 WEIGHTS_NAME = "model.safetensors"
@@ -44,9 +49,14 @@ class _NonFinalClaim(Record, frozen=True, tag="non_final"):
     checkpoint: Checkpoint
 
 
+class _AttestedCertificate(Record, frozen=True, tag="attested"):
+    certificate: Certificate
+    attestation: Cosigned[Attestation]
+
+
 class CheckpointMetadata(Record, frozen=True):
     format_version: Literal[1]
-    source: CertificateEvidence | _NonFinalClaim
+    source: CertificateEvidence | _AttestedCertificate | _NonFinalClaim
 
 
 @dataclass(frozen=True)
@@ -81,12 +91,7 @@ def save_checkpoint(path: Path, loaded: LoadedCheckpoint) -> None:
         values[:] = _convert_to_float(stripe)
         if not np.array_equal(values * _WEIGHT_SCALE, stripe):
             raise ConfigurationError(f"stripe {index} has weights that float32 cannot hold exactly")
-    metadata = CheckpointMetadata(
-        1,
-        CertificateEvidence(loaded.certificate.certificate)
-        if loaded.certificate
-        else _NonFinalClaim(loaded.run.signed_manifest, loaded.round_number, loaded.checkpoint),
-    )
+    metadata = _build_metadata(loaded)
     tensors = split_tensors(load_program(recipe).tensor_shapes, parameters)
     header = {METADATA_KEY: b16encode(encode(metadata)).decode()}
     with replace_file(path) as partial_path:
@@ -98,26 +103,39 @@ def save_checkpoint(path: Path, loaded: LoadedCheckpoint) -> None:
         partial_path.chmod(mode)  # safetensors replaces the file with one of mode 0600.
 
 
-def load_checkpoint(path: Path | str, owner_key: PublicKey | str | None) -> LoadedCheckpoint:
-    """Read and verify a checkpoint file, or the directory that `fetch` wrote.
+def _build_metadata(loaded: LoadedCheckpoint) -> CheckpointMetadata:
+    if (verified := loaded.certificate) is None:
+        claim = _NonFinalClaim(loaded.run.signed_manifest, loaded.round_number, loaded.checkpoint)
+        return CheckpointMetadata(1, claim)
+    if verified.attestation is None:
+        return CheckpointMetadata(1, CertificateEvidence(verified.certificate))
+    return CheckpointMetadata(1, _AttestedCertificate(verified.certificate, verified.attestation))
 
-    With `owner_key` None, the manifest is verified against the key that it names itself.
+
+def load_checkpoint(path: Path | str, owner_key: PublicKey | str | None) -> LoadedCheckpoint:
+    """Read a checkpoint file, or that of a directory, and verify that the owner's run certified it.
+
+    `owner_key` None only checks that the file is consistent. Only then may it be non-final, since
+    nobody signs the weights of such a round.
     """
     path = Path(path)
     owner_key = None if owner_key is None else parse_public_key(owner_key)
     path = path / WEIGHTS_NAME if path.is_dir() else path
-    if not path.exists():
+    if not require_regular_file(path).exists():
         raise ConfigurationError(
             f"{path} does not exist; expected a checkpoint that `roundledger fetch` writes"
         )
     with label_errors(path):
         try:
             with safe_open(path, framework="numpy") as file:
-                return _read_checkpoint(file, owner_key)
+                loaded = _read_checkpoint(file, owner_key)
         except SafetensorError as error:
             raise DecodingError(f"malformed safetensors file: {error}") from error
         except FormatVersionError as error:
             raise DecodingError(str(error)) from error
+        if owner_key is not None:
+            loaded.get_certificate()
+    return loaded
 
 
 def _read_checkpoint(file: Any, owner_key: PublicKey | None) -> LoadedCheckpoint:
@@ -127,9 +145,11 @@ def _read_checkpoint(file: Any, owner_key: PublicKey | None) -> LoadedCheckpoint
         raise DecodingError(f"the file has no hexadecimal metadata {METADATA_KEY}") from error
     check_encoded_version("the checkpoint", metadata, CheckpointMetadata)
     source = decode_canonical(metadata, CheckpointMetadata).source
-    if isinstance(source, CertificateEvidence):
+    if not isinstance(source, _NonFinalClaim):
         owner_key = owner_key or source.certificate.manifest.body.owner_key
         certificate = verify_certificate(source.certificate, owner_key)
+        if isinstance(source, _AttestedCertificate):
+            certificate = verify_attestation(certificate, source.attestation)
         run, finalization = certificate.run, certificate.finalization
         round_number, checkpoint = finalization.round_number, finalization.checkpoint
     else:

@@ -1,15 +1,37 @@
 """Downloads certificates, and assembles the evidence of proof files from the ledger."""
 
+import secrets
+
+from roundledger.client.connection import DEFAULT_RETRY_TIMEOUT_MS
 from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.protocol import entries
+from roundledger.protocol.api.attestations import (
+    GET_ATTESTATION,
+    GET_CONVICTION,
+    AttestationRead,
+    AttestationReply,
+)
+from roundledger.protocol.api.reads import ParticipantRead
+from roundledger.protocol.certificates import NONCE_BYTES, Certificate, ConvictionNotice, Cosigned
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.enrollment import Enrollment
-from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.errors import ForkError, VerificationError
+from roundledger.protocol.history import Conviction
 from roundledger.protocol.manifest import Run
-from roundledger.protocol.replies import NotFoundError, Position
-from roundledger.verify.certificates import VerifiedCertificate, verify_certificate
-from roundledger.verify.proof_files import EquivocationEvidence, FraudEvidence, InclusionEvidence
+from roundledger.protocol.replies import NotFoundError, RequestError, UnavailableError
+from roundledger.verify.certificates import (
+    VerifiedCertificate,
+    check_succession,
+    verify_attestation,
+    verify_certificate,
+)
+from roundledger.verify.proof_files import (
+    ConvictionEvidence,
+    EquivocationEvidence,
+    FraudEvidence,
+    InclusionEvidence,
+)
 
 
 async def fetch_verified_certificate(
@@ -17,6 +39,12 @@ async def fetch_verified_certificate(
 ) -> VerifiedCertificate:
     """Return the certificate of a final round of `run`, by default the latest."""
     certificate = await Reader(session).fetch_certificate(round_number)
+    return _verify_requested_certificate(certificate, run, round_number)
+
+
+def _verify_requested_certificate(
+    certificate: Certificate, run: Run, round_number: int | None
+) -> VerifiedCertificate:
     verified = verify_certificate(certificate, run.manifest.owner_key)
     if verified.run != run or round_number not in (None, verified.finalization.round_number):
         raise VerificationError(
@@ -26,17 +54,44 @@ async def fetch_verified_certificate(
     return verified
 
 
+async def fetch_current_certificate(
+    session: Session, run: Run, round_number: int
+) -> VerifiedCertificate:
+    """Return a certificate that has every advisory logged before this call.
+
+    Raise `UnavailableError` unless a majority of the replicas signs that.
+    """
+    nonce = secrets.token_bytes(NONCE_BYTES)
+
+    def verify_reply(reply: AttestationReply) -> VerifiedCertificate:
+        if reply.attestation.body.nonce != nonce:
+            raise VerificationError("the server replayed the attestation of an earlier request")
+        certificate = _verify_requested_certificate(reply.certificate, run, round_number)
+        return verify_attestation(certificate, reply.attestation)
+
+    # The caller's session may retry without limit, and a mirror can never answer this request.
+    timeout_ms = session.retry_timeout_ms or DEFAULT_RETRY_TIMEOUT_MS
+    names, request = session.replica_names, AttestationRead(round_number, nonce)
+    bounded = Session(session.transport, names, session.random, retry_timeout_ms=timeout_ms)
+    bounded.on_retry = session.on_retry
+    try:
+        reply = await bounded.call(names, GET_ATTESTATION, request, verify_reply=verify_reply)
+    except RequestError as error:
+        raise UnavailableError(
+            f"no majority of replicas signed that the certificate is current: {error}"
+        ) from error
+    return verify_reply(reply)
+
+
 async def refresh_certificate(session: Session, known: VerifiedCertificate) -> VerifiedCertificate:
     """Return the current certificate of the same checkpoint, with any advisory since `known`."""
     old = known.finalization
-    session.observe_position(Position(epoch=0, log_index=old.as_of.log_index))
-    current = await fetch_verified_certificate(session, known.run, old.round_number)
-    if current.finalization.checkpoint != old.checkpoint:
-        raise VerificationError(
-            f"the replicas certified two checkpoints of round {old.round_number}"
-        )
+    current = await fetch_current_certificate(session, known.run, old.round_number)
     if current.finalization.as_of.log_index < old.as_of.log_index:
-        raise VerificationError("the server's certificate is older than the one in the file")
+        raise ForkError(
+            f"the server's ledger is a fork: it lacks the certified log_index={old.as_of.log_index}"
+        )
+    check_succession(old, current.finalization)
     return current
 
 
@@ -45,17 +100,34 @@ async def fetch_inclusion_evidence(
 ) -> InclusionEvidence:
     reader = Reader(session)
     proof = await reader.fetch_inclusion_proof(round_number, host_index)
+    slot = proof.header.body.slot
+    if (slot.round_number, slot.host_index) != (round_number, host_index):
+        raise VerificationError("the server sent the inclusion proof of another slot")
     enrollment = await _fetch_enrollment(reader, proof.header.body.executor_index)
     return InclusionEvidence(enrollment, proof)
 
 
 async def fetch_conviction_evidence(
     session: Session, run: Run, participant_index: int
+) -> ConvictionEvidence:
+    notice = await fetch_conviction_notice(session, participant_index)
+    conviction = notice.body.conviction
+    return ConvictionEvidence(await _fetch_offence(Reader(session), run, conviction), notice)
+
+
+async def fetch_conviction_notice(
+    session: Session, participant_index: int
+) -> Cosigned[ConvictionNotice]:
+    notice = (await session.call_replica(GET_CONVICTION, ParticipantRead(participant_index))).notice
+    if notice.body.conviction.participant_index != participant_index:
+        raise VerificationError("the server sent the conviction of another participant")
+    return notice
+
+
+async def _fetch_offence(
+    reader: Reader, run: Run, conviction: Conviction
 ) -> FraudEvidence | EquivocationEvidence:
-    reader = Reader(session)
-    conviction = (await reader.fetch_participant(participant_index)).conviction
-    if conviction is None:
-        raise NotFoundError(f"participant {participant_index} is not convicted")
+    participant_index = conviction.participant_index
     enrollment = await _fetch_enrollment(reader, participant_index)
     match await _fetch_command(reader, conviction.log_index):
         case entries.RecordEquivocation(proof):

@@ -2,7 +2,8 @@
 
 import asyncio
 from collections.abc import Sequence
-from dataclasses import dataclass
+from contextlib import suppress
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from roundledger.client.reader import Reader
@@ -16,16 +17,16 @@ from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.history import Advisory, CommittedRound
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.recipe import WEIGHT_BYTES
+from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport
-from roundledger.storage.local_files import write_file
+from roundledger.storage.staging import check_unused
+from roundledger.verify.ancestry import AncestorSources, Ancestry, fetch_ancestry
 from roundledger.verify.certificates import VerifiedCertificate
-from roundledger.verify.checkpoint_files import WEIGHTS_NAME, LoadedCheckpoint, save_checkpoint
-from roundledger.verify.downloads import fetch_verified_certificate
-from roundledger.verify.model_card import describe_first_fake, format_model_card
-from roundledger.verify.proof_files import CERTIFICATE_NAME, CertificateEvidence, write_proof_file
+from roundledger.verify.checkpoint_directory import FILE_NAMES, write_checkpoint_directory
+from roundledger.verify.checkpoint_files import LoadedCheckpoint
+from roundledger.verify.downloads import fetch_verified_certificate, refresh_certificate
+from roundledger.verify.model_card import describe_first_fake
 from roundledger.verify.reporting import ProgressCallback, ignore_progress
-
-MODEL_CARD_NAME = "README.md"
 
 
 class CheckpointRefusedError(RoundledgerError):
@@ -40,10 +41,23 @@ class Selection:
     allow_advisory: bool = False
     # Require that every contribution of the lineage was re-executed.
     fully_verified: bool = False
+    ancestors: AncestorSources = field(default_factory=AncestorSources)
 
     def __post_init__(self) -> None:
         if self.fully_verified and self.allow_non_final:
             raise ConfigurationError("--fully-verified excludes --allow-non-final")
+
+
+@dataclass(frozen=True)
+class FetchedCheckpoint(LoadedCheckpoint):
+    ancestry: Ancestry
+
+    @property
+    def checks_not_run(self) -> tuple[str, ...]:
+        """Those of `findings.CHECK_DESCRIPTIONS` that need a server and that none answered."""
+        is_current = self.certificate and self.certificate.attestation
+        own_checks = () if is_current else ("newer_advisories",)
+        return own_checks + (("ancestors",) if self.ancestry.unchecked else ())
 
 
 @dataclass
@@ -75,12 +89,12 @@ async def fetch_checkpoint(
     output_directory: Path | str,
     selection: Selection,
     report_progress: ProgressCallback = ignore_progress,
-) -> LoadedCheckpoint:
+) -> FetchedCheckpoint:
     """Write the selected checkpoint to `output_directory`. Progress counts bytes."""
     output_directory = Path(output_directory)
-    for name in (WEIGHTS_NAME, MODEL_CARD_NAME, CERTIFICATE_NAME):
-        if (output_directory / name).exists():
-            raise ConfigurationError(f"{output_directory / name} exists; choose another directory")
+    check_unused(output_directory, FILE_NAMES)
+    ancestry = await fetch_ancestry(run.manifest, selection.ancestors)
+    _check_ancestry(ancestry, selection)
     round_number, checkpoint, certificate = await _select_checkpoint(session, run, selection)
     recipe = run.manifest.recipe
     transport = _MeteredTransport(
@@ -93,28 +107,29 @@ async def fetch_checkpoint(
     weights = await WeightsCache(recipe, max_bytes=0).load_weights(
         Downloader(metered_session, run.manifest), round_number, checkpoint.stripe_weights
     )
-    loaded = LoadedCheckpoint(run, round_number, checkpoint, certificate, weights)
-    await asyncio.to_thread(_write_files, output_directory, loaded)
-    return loaded
+    fetched = FetchedCheckpoint(run, round_number, checkpoint, certificate, weights, ancestry)
+    await asyncio.to_thread(write_checkpoint_directory, output_directory, fetched)
+    return fetched
 
 
-def _write_files(directory: Path, loaded: LoadedCheckpoint) -> None:
-    save_checkpoint(directory / WEIGHTS_NAME, loaded)
-    write_file(directory / MODEL_CARD_NAME, format_model_card(loaded).encode())
-    if loaded.certificate:
-        evidence = CertificateEvidence(loaded.certificate.certificate)
-        write_proof_file(directory / CERTIFICATE_NAME, evidence)
+def _check_ancestry(ancestry: Ancestry, selection: Selection) -> None:
+    if selection.fully_verified and ancestry.unaudited_count:
+        raise CheckpointRefusedError(
+            f"the run continues from a checkpoint with {ancestry.unaudited_count} contributions "
+            "that nobody re-executed, so none of its rounds is fully verified"
+        )
+    for item in ancestry.certificates:
+        if (advisories := item.finalization.advisories) and not selection.allow_advisory:
+            raise CheckpointRefusedError(
+                f"ancestor run {item.run.run_id.hex()} has an advisory: "
+                f"{describe_first_fake(advisories)}; pass --allow-advisory to accept that"
+            )
 
 
 async def _select_checkpoint(
     session: Session, run: Run, selection: Selection
 ) -> tuple[int, Checkpoint, VerifiedCertificate | None]:
     reader, round_number = Reader(session), selection.round_number
-    if selection.fully_verified and (parent := run.manifest.parent) and parent.unaudited_count:
-        raise CheckpointRefusedError(
-            f"the run continues from a checkpoint with {parent.unaudited_count} contributions "
-            "that nobody re-executed, so none of its rounds is fully verified"
-        )
     if round_number is None and selection.allow_non_final:
         round_number = (await reader.fetch_status()).head_round or None
     if round_number and (commit := await _find_non_final_commit(reader, round_number)):
@@ -130,10 +145,12 @@ async def _select_checkpoint(
     certificate = await fetch_verified_certificate(session, run, round_number)
     if selection.fully_verified and round_number is None:
         certificate = await _find_fully_verified(session, certificate)
+    with suppress(UnavailableError):  # `FetchedCheckpoint.checks_not_run` then says so.
+        certificate = await refresh_certificate(session, certificate)
     finalization = certificate.finalization
-    if selection.fully_verified and certificate.unaudited_count:
+    if selection.fully_verified and finalization.unaudited_count:
         raise CheckpointRefusedError(
-            f"nobody re-executed {certificate.unaudited_count} of the "
+            f"nobody re-executed {finalization.unaudited_count} of the "
             f"{finalization.lineage_contribution_count} contributions up to round "
             f"{finalization.round_number}, so neither it nor a later round is fully verified"
         )
@@ -165,7 +182,9 @@ async def _find_fully_verified(
     lowest, highest = 1, latest.finalization.round_number
     while lowest < highest:
         middle = (lowest + highest + 1) // 2
-        if (await fetch_verified_certificate(session, latest.run, middle)).unaudited_count:
+        if (
+            await fetch_verified_certificate(session, latest.run, middle)
+        ).finalization.unaudited_count:
             highest = middle - 1
         else:
             lowest = middle

@@ -1,8 +1,9 @@
 """What `roundledger verify` establishes about a file, and what it leaves unchecked."""
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
+from roundledger.client.session import Session
 from roundledger.dispute.proofs import verify_equivocation_proof, verify_fraud_proof
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.enrollment import Enrollment, verify_enrollment
@@ -11,25 +12,32 @@ from roundledger.protocol.manifest import Run, verify_manifest
 from roundledger.protocol.signatures import PublicKey, verify_signature
 from roundledger.training.registry import load_program
 from roundledger.verify import proof_files
+from roundledger.verify.ancestry import Ancestry
 from roundledger.verify.certificates import (
     VerifiedCertificate,
     verify_certificate,
+    verify_cosignatures,
     verify_inclusion_proof,
 )
+from roundledger.verify.checkpoint_directory import list_other_files, verify_companion_files
 from roundledger.verify.checkpoint_files import is_checkpoint_path, load_checkpoint
+from roundledger.verify.downloads import fetch_conviction_notice, refresh_certificate
 from roundledger.verify.reporting import label_errors
 
 CHECK_DESCRIPTIONS = {
     "manifest": "the owner's key signed the manifest",
     "cosignatures": "a majority of the replicas certified the round as final",
     "weights": "the tensors match the certified digests",
+    "companion_files": "the model card and certificate.proof agree with the weights file",
+    "other_files": "the directory's files that `fetch` does not write",
     "inclusion": "the header is in the certified contribution set",
     "enrollment": "the signer's key redeemed an invite that the owner signed",
     "signatures": "that key signed the statements in the file",
     "operation": "executing the operation contradicts the signer's claims",
     "conflict": "the two headers are different results for one slot",
-    "conviction": "the ledger convicted the signer (replay an export)",
+    "conviction": "the ledger convicted the signer, and had enrolled that key for the participant",
     "newer_advisories": "advisories logged after the file was written (with --url)",
+    "ancestors": "the advisories and audits of the runs that this one continues (--ancestor-url)",
     "derivation": "the checkpoint follows from the signed updates (replay an export)",
     "contributions": "every contribution is correct (replay an export with --reexecute)",
 }
@@ -45,26 +53,54 @@ class Findings:
     checks_run: tuple[str, ...]
     checks_not_run: tuple[str, ...]
     certificate: VerifiedCertificate | None = None
+    ancestry: Ancestry = field(default_factory=Ancestry)
+    # The offence of a proof of release 0.1.0, which does not show whose key committed it.
+    unattributed: proof_files.FraudEvidence | proof_files.EquivocationEvidence | None = None
 
-    def replace_certificate(self, current: VerifiedCertificate) -> "Findings":
-        """Return the findings after `current` was obtained from a server."""
-        return replace(
-            self,
-            checks_run=(*self.checks_run, "newer_advisories"),
-            checks_not_run=tuple(
-                name for name in self.checks_not_run if name != "newer_advisories"
-            ),
-            certificate=current,
-        )
+    @property
+    def has_advisory(self) -> bool:
+        certificates = filter(None, (self.certificate, *self.ancestry.certificates))
+        return any(item.finalization.advisories for item in certificates)
+
+    def add_check(self, name: str) -> "Findings":
+        not_run = tuple(item for item in self.checks_not_run if item != name)
+        return replace(self, checks_run=(*self.checks_run, name), checks_not_run=not_run)
+
+    def add_ancestry(self, ancestry: Ancestry) -> "Findings":
+        is_checked = ancestry.certificates and not ancestry.unchecked
+        return replace(self.add_check("ancestors") if is_checked else self, ancestry=ancestry)
+
+
+async def refresh_findings(session: Session, findings: Findings) -> Findings:
+    """Add what only the replicas can say. Raise `RequestError` unless a majority signs it."""
+    if findings.certificate:
+        current = await refresh_certificate(session, findings.certificate)
+        return replace(findings.add_check("newer_advisories"), certificate=current)
+    if offence := findings.unattributed:
+        participant_index = offence.enrollment.invite.body.participant_index
+        notice = await fetch_conviction_notice(session, participant_index)
+        evidence = proof_files.ConvictionEvidence(offence, notice)
+        return verify_evidence(evidence, findings.run.manifest.owner_key)
+    return findings
 
 
 def verify_file(path: Path, owner_key: PublicKey) -> Findings:
     """Verify a proof file, a checkpoint file or the directory of a fetched checkpoint."""
     if is_checkpoint_path(path):
-        findings = _describe_certificate(load_checkpoint(path, owner_key).get_certificate())
-        return replace(findings, kind="checkpoint", checks_run=(*findings.checks_run, "weights"))
+        return _verify_checkpoint(path, owner_key)
     with label_errors(path):
         return verify_evidence(proof_files.read_proof_file(path), owner_key)
+
+
+def _verify_checkpoint(path: Path, owner_key: PublicKey) -> Findings:
+    loaded = load_checkpoint(path, owner_key)
+    findings = _describe_certificate(loaded.get_certificate()).add_check("weights")
+    if path.is_dir():
+        verify_companion_files(path, loaded)
+        findings = findings.add_check("companion_files")
+        if list_other_files(path):
+            findings = replace(findings, checks_not_run=(*findings.checks_not_run, "other_files"))
+    return replace(findings, kind="checkpoint")
 
 
 def verify_evidence(evidence: proof_files.Evidence, owner_key: PublicKey) -> Findings:
@@ -73,10 +109,40 @@ def verify_evidence(evidence: proof_files.Evidence, owner_key: PublicKey) -> Fin
             return _describe_certificate(verify_certificate(certificate, owner_key))
         case proof_files.InclusionEvidence():
             return _verify_inclusion(evidence, owner_key)
-        case proof_files.FraudEvidence():
-            return _verify_fraud(evidence, verify_manifest(evidence.manifest, owner_key))
-        case proof_files.EquivocationEvidence():
-            return _verify_equivocation(evidence, verify_manifest(evidence.manifest, owner_key))
+        case proof_files.ConvictionEvidence():
+            return _verify_conviction(evidence, owner_key)
+        case proof_files.FraudEvidence() | proof_files.EquivocationEvidence():
+            if evidence.manifest.body.format_version > 1:
+                raise VerificationError("the proof does not show that the ledger enrolled its key")
+            findings = _verify_offence(evidence, owner_key, "A signer")
+            statement = (
+                f"{findings.statement} This file accuses no participant, because anyone who holds "
+                "a used invite can write one like it; add --url to learn whose key it is."
+            )
+            return replace(findings, statement=statement, unattributed=evidence)
+
+
+def _verify_conviction(evidence: proof_files.ConvictionEvidence, owner_key: PublicKey) -> Findings:
+    enrollment, notice = evidence.offence.enrollment, evidence.notice.body
+    index = enrollment.invite.body.participant_index
+    findings = _verify_offence(evidence.offence, owner_key, f"Participant {index}")
+    verify_cosignatures(findings.run, evidence.notice, notice.key_replacements)
+    if (notice.conviction.participant_index, notice.public_key) != (index, enrollment.public_key):
+        raise VerificationError(
+            f"the ledger did not enroll key {enrollment.public_key.hex()} for participant {index}"
+        )
+    return findings.add_check("conviction")
+
+
+def _verify_offence(
+    evidence: proof_files.FraudEvidence | proof_files.EquivocationEvidence,
+    owner_key: PublicKey,
+    signer_name: str,
+) -> Findings:
+    run = verify_manifest(evidence.manifest, owner_key)
+    if isinstance(evidence, proof_files.FraudEvidence):
+        return _verify_fraud(evidence, run, signer_name)
+    return _verify_equivocation(evidence, run, signer_name)
 
 
 def _verify_signer(run: Run, enrollment: Enrollment, participant_index: int) -> PublicKey:
@@ -93,14 +159,16 @@ def _describe_slot(slot: Slot) -> str:
 
 
 def _describe_certificate(certificate: VerifiedCertificate) -> Findings:
-    finalization = certificate.finalization
+    finalization, parent = certificate.finalization, certificate.run.manifest.parent
+    online_checks = ("newer_advisories", "ancestors") if parent else ("newer_advisories",)
     return Findings(
         "certificate",
         certificate.run,
         f"Checkpoint {finalization.checkpoint.compute_digest().hex()} is final in round "
         f"{finalization.round_number}.",
         checks_run=("manifest", "cosignatures"),
-        checks_not_run=("newer_advisories", "derivation", "contributions"),
+        checks_not_run=(*online_checks, "derivation", "contributions"),
+        ancestry=Ancestry(unchecked=parent),
         certificate=certificate,
     )
 
@@ -119,28 +187,30 @@ def _verify_inclusion(evidence: proof_files.InclusionEvidence, owner_key: Public
     )
 
 
-def _verify_fraud(evidence: proof_files.FraudEvidence, run: Run) -> Findings:
+def _verify_fraud(evidence: proof_files.FraudEvidence, run: Run, signer_name: str) -> Findings:
     proof = evidence.proof
     public_key = _verify_signer(run, evidence.enrollment, proof.party_index)
     verify_fraud_proof(run.run_id, load_program(run.manifest.recipe), proof, public_key)
     return Findings(
         "fraud",
         run,
-        f"Participant {proof.party_index} (key {public_key.hex()}) signed a false result of "
+        f"{signer_name} (key {public_key.hex()}) signed a false result of "
         f"operation {proof.operation_name} for {_describe_slot(proof.claim.body.slot)}.",
         checks_run=("manifest", "enrollment", "signatures", "operation"),
         checks_not_run=("conviction",),
     )
 
 
-def _verify_equivocation(evidence: proof_files.EquivocationEvidence, run: Run) -> Findings:
+def _verify_equivocation(
+    evidence: proof_files.EquivocationEvidence, run: Run, signer_name: str
+) -> Findings:
     header = evidence.proof.first.body
     public_key = _verify_signer(run, evidence.enrollment, header.executor_index)
     verify_equivocation_proof(run.run_id, evidence.proof, public_key)
     return Findings(
         "equivocation",
         run,
-        f"Participant {header.executor_index} (key {public_key.hex()}) signed two different "
+        f"{signer_name} (key {public_key.hex()}) signed two different "
         f"headers for {_describe_slot(header.slot)}.",
         checks_run=("manifest", "enrollment", "signatures", "conflict"),
         checks_not_run=("conviction",),

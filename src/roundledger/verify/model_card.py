@@ -5,6 +5,8 @@ from collections.abc import Sequence
 
 from roundledger.protocol.certificates import Finalization
 from roundledger.protocol.history import Advisory
+from roundledger.verify.ancestry import Ancestry
+from roundledger.verify.certificates import VerifiedCertificate
 from roundledger.verify.checkpoint_files import WEIGHTS_NAME, LoadedCheckpoint
 
 NON_FINAL_WARNING = "Not final: it has no certificate, and an audit can still roll it back."
@@ -35,14 +37,39 @@ def describe_audits(finalization: Finalization) -> list[str]:
     return [*sentences, *map(describe_advisory, finalization.advisories)]
 
 
+def describe_ancestry(ancestry: Ancestry) -> list[str]:
+    sentences = [
+        f"Ancestor run {item.run.run_id.hex()}, to round {item.finalization.round_number}: {text}"
+        for item in ancestry.certificates
+        for text in describe_audits(item.finalization)
+    ]
+    if link := ancestry.unchecked:
+        sentences.append(
+            f"This does not account for ancestor run {link.run_id.hex()}. Its round "
+            f"{link.round_number} had {link.unaudited_count:,} unaudited contributions when it was "
+            "downloaded, and can have an advisory by now."
+        )
+    return sentences
+
+
 def _format_code(value: object) -> str:
     """Return `value` as a code span that its own characters cannot end or disguise."""
     text = "".join(
         character if character.isprintable() else json.dumps(character)[1:-1]
-        for character in json.dumps(value, ensure_ascii=False)
+        for character in json.dumps(value, ensure_ascii=False, sort_keys=True)
     )
     text = text.replace("`", r"\u0060").replace("|", r"\u007c")
     return f"`{text}`"
+
+
+def _describe_attestation(certificate: VerifiedCertificate) -> list[str]:
+    """`verify` compares cards, so that of a file without an attestation must never change."""
+    if certificate.attestation is None:
+        return []
+    return [
+        f"No other advisory existed at ledger entry {certificate.attestation.body.log_index}.",
+        *describe_ancestry(Ancestry(unchecked=certificate.run.manifest.parent)),
+    ]
 
 
 def _describe_trust(loaded: LoadedCheckpoint) -> list[str]:
@@ -55,6 +82,7 @@ def _describe_trust(loaded: LoadedCheckpoint) -> list[str]:
         f"{finalization.as_of.log_index}.",
         "",
         *(f"- {sentence}" for sentence in describe_audits(finalization)),
+        *(f"- {sentence}" for sentence in _describe_attestation(loaded.certificate)),
         "",
         "A contribution that nobody re-executed can be a fake. Obtain the owner's key from the",
         "owner, and add `--url` to look for newer advisories:",

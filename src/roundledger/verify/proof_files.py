@@ -2,7 +2,12 @@
 
 from pathlib import Path
 
-from roundledger.protocol.certificates import Certificate, InclusionProof
+from roundledger.protocol.certificates import (
+    Certificate,
+    ConvictionNotice,
+    Cosigned,
+    InclusionProof,
+)
 from roundledger.protocol.encoding import Record
 from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.evidence import EquivocationProof, FraudProof
@@ -34,7 +39,20 @@ class EquivocationEvidence(Record, frozen=True, tag="equivocation"):
     proof: EquivocationProof
 
 
-Evidence = CertificateEvidence | InclusionEvidence | FraudEvidence | EquivocationEvidence
+class ConvictionEvidence(Record, frozen=True, tag="conviction"):
+    """An offence proves what a key did. The notice proves whose key it is."""
+
+    offence: FraudEvidence | EquivocationEvidence
+    notice: Cosigned[ConvictionNotice]
+
+
+Evidence = (
+    CertificateEvidence
+    | InclusionEvidence
+    | FraudEvidence
+    | EquivocationEvidence
+    | ConvictionEvidence
+)
 
 
 class ProofFile(Record, frozen=True):

@@ -1,15 +1,28 @@
 """Certificates, cosigned on demand, and the inclusion proofs that rest on them."""
 
-import asyncio
 from collections.abc import Sequence
 
-from roundledger.ledger.certification import build_finalization
+from roundledger.ledger.certification import build_finalization, list_key_replacements
 from roundledger.protocol.api import reads
-from roundledger.protocol.certificates import Certificate, Cosignature, Finalization, InclusionProof
-from roundledger.protocol.errors import VerificationError
-from roundledger.protocol.manifest import Run, compute_majority
-from roundledger.protocol.replies import NotFoundError, RequestError, UnavailableError
-from roundledger.protocol.signatures import Signed, SigningKey, verify_signature
+from roundledger.protocol.api.attestations import (
+    GET_ATTESTATION,
+    GET_CONVICTION,
+    AttestationRead,
+    AttestationReply,
+    ConvictionReply,
+)
+from roundledger.protocol.certificates import (
+    Attestation,
+    Certificate,
+    ConvictionNotice,
+    Finalization,
+    InclusionProof,
+)
+from roundledger.protocol.manifest import Run
+from roundledger.protocol.replies import NotFoundError, UnavailableError
+from roundledger.protocol.rpc import Service
+from roundledger.protocol.signatures import SigningKey
+from roundledger.server.replica.api.cosigning import COSIGN_ATTESTATION, COSIGN_CONVICTION, Cosigner
 from roundledger.server.replica.cluster import Cluster
 from roundledger.server.replica.peer_api import COSIGN_ROUND, CosignReply
 from roundledger.server.replica.state.applier import Applier
@@ -29,12 +42,20 @@ class CertificateService:
         final_rounds: FinalRounds,
     ) -> None:
         self._run = run
-        self._keys = {key.public_key: key for key in keys}
-        self._cluster = cluster
+        self._cosigner = Cosigner(keys, cluster, applier.state)
         self._applier = applier
         self._state = applier.state
         self._final_rounds = final_rounds
         self._certificates: SharedCache[Certificate] = SharedCache(CACHED_CERTIFICATE_COUNT)
+
+    def bind_endpoints(self, service: Service) -> None:
+        service.bind(reads.GET_CERTIFICATE, self.get_certificate)
+        service.bind(reads.GET_INCLUSION_PROOF, self.get_inclusion_proof)
+        service.bind(GET_ATTESTATION, self.get_attestation)
+        service.bind(GET_CONVICTION, self.get_conviction)
+        service.bind(COSIGN_ROUND, self.cosign_round)
+        service.bind(COSIGN_ATTESTATION, self.cosign_attestation)
+        service.bind(COSIGN_CONVICTION, self.cosign_conviction)
 
     async def get_certificate(self, request: reads.CertificateRead) -> reads.CertificateReply:
         await self._applier.prepare_read(request)
@@ -55,22 +76,57 @@ class CertificateService:
         proof = InclusionProof(certificate, loaded.headers[leaf_index], merkle_proof)
         return reads.InclusionReply(position, proof)
 
-    async def cosign_round(self, request: reads.RoundRead) -> CosignReply:
-        """The request carries no statement: a replica signs only what it derives itself."""
+    async def get_attestation(self, request: AttestationRead) -> AttestationReply:
+        await self._applier.synchronize()
         await self._applier.prepare_read(request)
-        self._check_final(request.round_number)
+        position, round_number, nonce = self._state.position, request.round_number, request.nonce
+        certificate = await self._get_certificate(round_number)
+        attestation = await self._cosigner.collect_signatures(
+            Attestation(nonce, position.log_index, certificate.finalization),
+            COSIGN_ATTESTATION,
+            AttestationRead(round_number, nonce, min_log_index=position.log_index),
+        )
+        return AttestationReply(position, certificate, attestation)
+
+    async def get_conviction(self, request: reads.ParticipantRead) -> ConvictionReply:
+        await self._applier.synchronize()
+        await self._applier.prepare_read(request)
+        position, index = self._state.position, request.participant_index
+        notice = await self._cosigner.collect_signatures(
+            self._derive_notice(index),
+            COSIGN_CONVICTION,
+            reads.ParticipantRead(index, min_log_index=position.log_index),
+        )
+        return ConvictionReply(position, notice)
+
+    async def cosign_round(self, request: reads.RoundRead) -> CosignReply:
+        await self._applier.prepare_read(request)
+        return self._cosigner.sign_statement(await self._derive_finalization(request.round_number))
+
+    async def cosign_attestation(self, request: AttestationRead) -> CosignReply:
+        """The caller has confirmed `min_log_index` as the commit index since it got the nonce."""
+        await self._applier.prepare_read(request)
         finalization = await self._derive_finalization(request.round_number)
-        node_name = self._cluster.node_name
-        public_key = self._state.replica_keys[self._cluster.replica_names.index(node_name)]
-        if public_key not in self._keys:
-            raise UnavailableError(f"{node_name} lacks the secret half of key {public_key.hex()}")
-        return CosignReply(self._keys[public_key].sign(self._run.run_id, finalization).signature)
+        attestation = Attestation(request.nonce, request.min_log_index, finalization)
+        return self._cosigner.sign_statement(attestation)
+
+    async def cosign_conviction(self, request: reads.ParticipantRead) -> CosignReply:
+        await self._applier.prepare_read(request)
+        return self._cosigner.sign_statement(self._derive_notice(request.participant_index))
+
+    def _derive_notice(self, participant_index: int) -> ConvictionNotice:
+        state = self._state
+        if (conviction := state.convictions.get(participant_index)) is None:
+            raise NotFoundError(f"participant {participant_index} is not convicted")
+        public_key = state.participants[participant_index].public_key
+        return ConvictionNotice(public_key, conviction, list_key_replacements(state))
 
     def _check_final(self, round_number: int) -> None:
         if round_number > self._state.final_round:
             raise NotFoundError(f"round {round_number} is not final")
 
     async def _derive_finalization(self, round_number: int) -> Finalization:
+        self._check_final(round_number)
         loaded = await self._final_rounds.get_round(round_number)
         return build_finalization(
             self._state, loaded.final_round, loaded.tree.root, loaded.unaudited_counts
@@ -90,47 +146,6 @@ class CertificateService:
 
     async def _build_certificate(self, round_number: int) -> Certificate:
         finalization = await self._derive_finalization(round_number)
-        replica_count = len(self._cluster.replica_names)
-        majority = compute_majority(replica_count)
-        replies: asyncio.Queue[Cosignature | str] = asyncio.Queue()
-        cosignatures: list[Cosignature] = []
-        failures: list[str] = []
-        async with asyncio.TaskGroup() as group:
-            tasks = [
-                group.create_task(self._request_cosignature(index, finalization, replies))
-                for index in range(replica_count)
-            ]
-            while len(cosignatures) < majority <= replica_count - len(failures):
-                if isinstance(reply := await replies.get(), Cosignature):
-                    cosignatures.append(reply)
-                else:
-                    failures.append(reply)
-            for task in tasks:
-                task.cancel()
-        if len(cosignatures) < majority:
-            raise UnavailableError(
-                f"no majority signed round {round_number}: {'; '.join(failures)}"
-            )
-        cosignatures.sort(key=lambda cosignature: cosignature.replica_index)
-        return Certificate(self._run.signed_manifest, finalization, tuple(cosignatures))
-
-    async def _request_cosignature(
-        self,
-        replica_index: int,
-        finalization: Finalization,
-        replies: asyncio.Queue[Cosignature | str],
-    ) -> None:
-        node_name = self._cluster.replica_names[replica_index]
-        public_key = self._state.replica_keys[replica_index]
-        request = reads.RoundRead(
-            round_number=finalization.round_number, min_log_index=finalization.as_of.log_index
-        )
-        try:
-            reply = await self._cluster.call_replica(node_name, COSIGN_ROUND, request)
-            verify_signature(self._run.run_id, Signed(finalization, reply.signature), public_key)
-        except RequestError as error:
-            replies.put_nowait(str(error))
-        except VerificationError:
-            replies.put_nowait(f"{node_name} signed a later state of the ledger")
-        else:
-            replies.put_nowait(Cosignature(replica_index, reply.signature))
+        request = reads.RoundRead(round_number, min_log_index=finalization.as_of.log_index)
+        cosigned = await self._cosigner.collect_signatures(finalization, COSIGN_ROUND, request)
+        return Certificate(self._run.signed_manifest, finalization, cosigned.cosignatures)

@@ -1,0 +1,46 @@
+import gzip
+
+import pytest
+
+from tests.support.commands import run_command, run_failing, run_json
+from tests.support.interruptions import interrupt_rename
+from tests.support.runs import TEST_TEXT
+
+RUN_FILE = "format_version = 1\n[cluster]\nbeacon_length = 1024\nreplica_count = 1\n"
+
+
+@pytest.mark.parametrize(
+    "data",
+    [gzip.compress(TEST_TEXT), TEST_TEXT.decode().encode("utf-16-le")],
+    ids=["gzip", "utf16"],
+)
+def test_file_that_is_not_text_is_refused(tmp_path, data):
+    (tmp_path / "text").write_bytes(data)
+    assert "not UTF-8 text" in run_failing("init", tmp_path / "run", "--text", tmp_path / "text")
+
+
+def test_repeated_text_is_concatenated_and_options_can_be_repeated_after_an_interruption(tmp_path):
+    (tmp_path / "a").write_bytes(b"first")
+    (tmp_path / "b").write_bytes(TEST_TEXT)
+    command = ("init", tmp_path / "run", "--text", tmp_path / "a", "--text", tmp_path / "b")
+    run_json(*command, "--draft")  # The first write of `init`.
+    assert "data will be public" in run_command(*command).stdout
+    assert (tmp_path / "run/nodes/aggregator-0/dataset.txt").read_bytes() == b"first\n" + TEST_TEXT
+
+
+def test_repeated_option_with_one_value_is_refused(tmp_path):
+    assert "--name can be given only once" in run_failing(
+        "init", tmp_path, "--name=a", "--name", "b"
+    )
+    assert "only once" in run_failing("amend", "beacon", tmp_path, "--output=a", "--output=b")
+
+
+@pytest.mark.parametrize("name", ["publishing", "nodes", "manifest.bin"])
+def test_interrupted_init_can_be_repeated(tmp_path, name):
+    (tmp_path / "run.toml").write_text(RUN_FILE)
+    with interrupt_rename(name):
+        run_command("init", tmp_path)
+    run_json("init", tmp_path)
+    assert run_json("invite", tmp_path)["participant_indexes"] == [0]
+    assert not list(tmp_path.rglob(".*"))
+    assert "manifest.bin already exists" in run_failing("init", tmp_path)

@@ -1,0 +1,120 @@
+"""Only signatures over the reader's nonce show that a certificate is current."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from roundledger.protocol.api.attestations import GET_ATTESTATION
+from roundledger.protocol.api.reads import GET_CERTIFICATE
+from roundledger.protocol.errors import ForkError
+from roundledger.protocol.history import ChainLink
+from roundledger.protocol.replies import UnavailableError
+from roundledger.verify.certificates import VerifiedCertificate, check_succession
+from roundledger.verify.downloads import fetch_verified_certificate, refresh_certificate
+from roundledger.verify.export_directory import open_export
+from roundledger.verify.fetch import CheckpointRefusedError, Selection, fetch_checkpoint
+from tests.client.scenarios import create_cluster, start_auditors
+
+
+def refresh_known(session, run, known):
+    return refresh_certificate(session, known)
+
+
+@pytest.fixture
+def early(finished_run):
+    return open_export(finished_run.early_export, None).read_certificate()
+
+
+@pytest.fixture
+def late(finished_run):
+    return open_export(finished_run.export, None).read_certificate()
+
+
+def test_replayed_attestation_is_refused(finished_run, early):
+    replies = {}
+
+    def replay_reply(endpoint, request, reply):
+        return replies.setdefault(endpoint, reply)
+
+    assert finished_run.query_mirror(replay_reply, refresh_known, early).attestation
+    with pytest.raises(UnavailableError, match="replayed the attestation"):
+        finished_run.query_mirror(replay_reply, refresh_known, early)
+
+
+@pytest.mark.parametrize("expected", ["another certificate", "attestation signature", "needs 2"])
+def test_edited_attestation_is_refused(finished_run, early, expected):
+    def edit_reply(endpoint, request, reply):
+        attestation = reply.attestation
+        if expected == "needs 2":
+            return replace(
+                reply, attestation=replace(attestation, cosignatures=attestation.cosignatures[:1])
+            )
+        if expected == "attestation signature":
+            body = replace(attestation.body, finalization=early.finalization)
+            attestation = replace(attestation, body=body)
+        return replace(reply, certificate=early.certificate, attestation=attestation)
+
+    with pytest.raises(UnavailableError, match=expected):
+        finished_run.query_mirror(edit_reply, refresh_known, early)
+
+
+def test_fetch_finds_the_advisory_or_lists_the_check_as_not_run(finished_run, early, tmp_path):
+    stale_endpoints = {GET_CERTIFICATE}
+
+    def edit_reply(endpoint, request, reply):
+        is_stale = endpoint in stale_endpoints
+        return replace(reply, certificate=early.certificate) if is_stale else reply
+
+    with pytest.raises(CheckpointRefusedError, match="has an advisory"):
+        finished_run.query_mirror(edit_reply, fetch_checkpoint, tmp_path, Selection())
+    stale_endpoints.add(GET_ATTESTATION)
+    fetched = finished_run.query_mirror(edit_reply, fetch_checkpoint, tmp_path, Selection())
+    assert fetched.checks_not_run == ("newer_advisories",)
+
+
+def test_fork_is_told_apart_from_a_later_state(early, late):
+    held, later_link = late.finalization, ChainLink(10**6, bytes(32))
+    check_succession(early.finalization, held)
+    check_succession(held, held)
+    with pytest.raises(UnavailableError, match="older"):
+        check_succession(held, early.finalization)
+    with pytest.raises(ForkError):
+        check_succession(replace(held, key_replacements=("order",)), held)
+    for changes in [
+        {"as_of": later_link, "advisories": ()},
+        {"as_of": later_link, "round_number": held.round_number - 1},
+        {"as_of": replace(held.as_of, chain_digest=bytes(32))},
+        {"contribution_root": bytes(32)},
+        {"checkpoint": late.run.manifest.initial_checkpoint},
+    ]:
+        with pytest.raises(ForkError):
+            check_succession(held, replace(held, **changes))
+
+
+def test_current_ledger_that_lacks_a_certified_entry_is_a_fork(finished_run, late):
+    finalization = replace(late.finalization, as_of=ChainLink(10**6, bytes(32)))
+    known = VerifiedCertificate(late.run, replace(late.certificate, finalization=finalization))
+    with pytest.raises(ForkError, match="lacks the certified"):
+        finished_run.query_cluster(refresh_known, known)
+
+
+def test_minority_cannot_attest_its_cached_certificate():
+    cluster = create_cluster(start_host_count=1, last_round=1)
+
+    async def play_scenario():
+        cluster.start_nodes()
+        start_auditors(cluster)
+        cluster.start_participant(0)
+        await cluster.wait_for_state(lambda state: state.is_run_complete)
+        await asyncio.sleep(1)
+        session = cluster.create_session("user")
+        session.replica_names = ["replica-0"]
+        known = await fetch_verified_certificate(session, cluster.run)
+        await refresh_certificate(session, known)
+        for name in ("replica-1", "replica-2"):
+            cluster.kill_process(name)
+        with pytest.raises(UnavailableError, match="no majority of replicas signed"):
+            await refresh_certificate(session, known)
+
+    cluster.loop.run(play_scenario())
