@@ -4,30 +4,44 @@ import asyncio
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import suppress
 from functools import partial
+from io import BytesIO
 from pathlib import Path
+from typing import BinaryIO, TypeVar
+
+from msgspec.structs import replace
 
 from roundledger.client.lineage import Lineage
 from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
 from roundledger.concurrency import run_concurrently
-from roundledger.protocol.api.stripes import GET_UPDATES, UpdatesRead
+from roundledger.protocol.api.stripes import (
+    GET_STRUCK_UPDATE,
+    GET_UPDATES,
+    ByteRange,
+    ObjectRead,
+    UpdatesRead,
+)
+from roundledger.protocol.contributions import Header
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.entries import Commit, Finalize, RecordVerdict
 from roundledger.protocol.errors import ConfigurationError, VerificationError
-from roundledger.protocol.history import CommittedRound
+from roundledger.protocol.history import CommittedRound, FinalRound
 from roundledger.protocol.manifest import Run
-from roundledger.protocol.replies import Position
+from roundledger.protocol.replies import NotFoundError, Position
+from roundledger.protocol.rpc import Endpoint
 from roundledger.storage.local_files import replace_file, write_file
 from roundledger.training.dataset import PartialDataset
 from roundledger.training.layout import get_update_bytes
 from roundledger.training.registry import load_program
+from roundledger.verify.bases import describe_bases
 from roundledger.verify.certificates import VerifiedCertificate, check_succession
 from roundledger.verify.downloads import fetch_verified_certificate
 from roundledger.verify.export_directory import (
     MANIFEST_NAME,
     ExportDirectory,
     open_export,
+    split_update,
     sum_update_file,
 )
 from roundledger.verify.export_index import hash_content, read_index, write_index
@@ -42,6 +56,7 @@ UPDATES_RANGE_BYTES = 4 * 1024 * 1024
 
 # What reading a missing or damaged file of the export raises.
 _FILE_ERRORS = (ConfigurationError, VerificationError)
+_ReadT = TypeVar("_ReadT", ObjectRead, UpdatesRead)
 _Job = Callable[[], Awaitable[None]]
 
 
@@ -114,7 +129,7 @@ class _Exporter:
         # The updates up to this round are unchanged since an earlier export verified them.
         self._intact_round = intact_round
         self.snapshots: list[Snapshot] = []
-        self._delta_digests: set[Digest] = set()
+        self._object_digests: set[Digest] = set()
         self._session = session
         self._directory = directory
         self._manifest = directory.run.manifest
@@ -142,21 +157,34 @@ class _Exporter:
             match item.effective_command:
                 case Commit() if state.head_commit:
                     lineage.add_commit(state.head_commit)
-                case Finalize() if state.final_commit:
+                case Finalize() if final_round := item.outcome.final_round:
                     if state.final_round > self._intact_round:
-                        for index in stripe_indexes:
-                            yield partial(self._ensure_updates, state.final_commit, index)
+                        yield from self._iterate_update_jobs(final_round)
                     report_progress(state.final_round, finalization.round_number)
                 case RecordVerdict(verdict) if verdict.reexecution and reads_weights:
                     slot = verdict.header.body.slot
                     path = find_base_path(self._manifest, lineage, state.final_commit, slot)
                     yield from self._iterate_delta_jobs(path)
 
+    def _iterate_update_jobs(self, final_round: FinalRound) -> Iterator[_Job]:
+        for index in range(self._manifest.recipe.stripe_count):
+            yield partial(self._ensure_updates_unless_pruned, final_round, index)
+        retained = describe_bases(final_round, ()).retained
+        for header in (header for item in retained for header in item.struck_headers):
+            if (digest := header.update_digest) not in self._object_digests:
+                self._object_digests.add(digest)
+                yield partial(
+                    _ensure_file,
+                    self._directory.get_struck_path(digest),
+                    partial(self._directory.read_struck_update, digest),
+                    partial(self._fetch_struck_update, header),
+                )
+
     def _iterate_delta_jobs(self, path: BasePath) -> Iterator[_Job]:
         for step in path.steps:
             for index, digest in enumerate(step.stripe_deltas):
-                if digest not in self._delta_digests:
-                    self._delta_digests.add(digest)
+                if digest not in self._object_digests:
+                    self._object_digests.add(digest)
                     yield partial(self._ensure_delta, index, step.round_number, digest)
 
     async def _ensure_snapshot(self, file: SnapshotFile) -> None:
@@ -188,6 +216,33 @@ class _Exporter:
             partial(self._downloader.fetch_delta, stripe_index, round_number, digest),
         )
 
+    async def _fetch_struck_update(self, header: Header) -> bytes:
+        round_number, digest = header.slot.round_number, header.update_digest
+        recipe = self._manifest.recipe
+        for rotation in range(max(map(len, self._manifest.stripe_groups))):
+            file = BytesIO()
+            for index in range(recipe.stripe_count):
+                request, size = (
+                    ObjectRead(index, round_number, digest),
+                    get_update_bytes(recipe, index),
+                )
+                await self._download_ranges(file, GET_STRUCK_UPDATE, request, size, rotation)
+            with suppress(VerificationError):
+                split_update(recipe, file.getvalue(), digest)
+                return file.getvalue()
+        raise VerificationError(f"no aggregator sent the struck update {digest.hex()}")
+
+    async def _ensure_updates_unless_pruned(
+        self, final_round: FinalRound, stripe_index: int
+    ) -> None:
+        """Servers may delete the updates of a round only if audits re-executed them all."""
+        try:
+            await self._ensure_updates(final_round.commit, stripe_index)
+        except NotFoundError:
+            if not all(item.is_reexecuted for item in final_round.contributions):
+                raise
+            self._directory.get_pruned_path(final_round.commit.round_number).touch()
+
     async def _ensure_updates(self, commit: CommittedRound, stripe_index: int) -> None:
         path = self._directory.get_updates_path(commit.round_number, stripe_index)
         with suppress(VerificationError):
@@ -205,17 +260,30 @@ class _Exporter:
     async def _download_updates(
         self, path: Path, commit: CommittedRound, stripe_index: int, rotation: int
     ) -> None:
-        """Write range by range, because a round's updates can be larger than memory."""
-        names = self._manifest.list_group_names(stripe_index)
-        update_bytes = get_update_bytes(self._manifest.recipe, stripe_index)
-        total_bytes = commit.contribution_count * update_bytes
-        target = (stripe_index, commit.round_number, commit.results[stripe_index].aggregate)
+        total_bytes = commit.contribution_count * get_update_bytes(
+            self._manifest.recipe, stripe_index
+        )
+        request = UpdatesRead(
+            stripe_index, commit.round_number, commit.results[stripe_index].aggregate
+        )
         with path.open("wb") as file:
-            for offset in range(0, total_bytes, UPDATES_RANGE_BYTES):
-                byte_count = min(UPDATES_RANGE_BYTES, total_bytes - offset)
-                request = UpdatesRead(*target, offset=offset, max_bytes=byte_count)
-                reply = await self._session.call(names, GET_UPDATES, request, rotation=rotation)
-                await asyncio.to_thread(file.write, reply.data[:byte_count])
+            await self._download_ranges(file, GET_UPDATES, request, total_bytes, rotation)
+
+    async def _download_ranges(
+        self,
+        file: BinaryIO,
+        endpoint: Endpoint[_ReadT, ByteRange],
+        request: _ReadT,
+        total_bytes: int,
+        rotation: int,
+    ) -> None:
+        """Write range by range, because a round's updates can be larger than memory."""
+        names = self._manifest.list_group_names(request.stripe_index)
+        for offset in range(0, total_bytes, UPDATES_RANGE_BYTES):
+            byte_count = min(UPDATES_RANGE_BYTES, total_bytes - offset)
+            request = replace(request, offset=offset, max_bytes=byte_count)
+            reply = await self._session.call(names, endpoint, request, rotation=rotation)
+            await asyncio.to_thread(file.write, reply.data[:byte_count])
 
     def _verify_updates(self, path: Path, commit: CommittedRound, stripe_index: int) -> None:
         recipe = self._manifest.recipe

@@ -6,6 +6,7 @@ docs/checkpoints.md describes the layout.
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from functools import reduce
+from itertools import accumulate, pairwise
 from pathlib import Path
 from typing import Annotated
 
@@ -17,6 +18,7 @@ from roundledger.protocol.entries import extend_chain
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.history import ChainLink
 from roundledger.protocol.manifest import Run, SignedManifest, verify_manifest
+from roundledger.protocol.merkle import compute_merkle_root
 from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.signatures import PublicKey
 from roundledger.storage.local_files import read_file, read_record_file, write_record_file
@@ -69,6 +71,23 @@ def sum_update_file(
     return stripe_sum, digests
 
 
+def _list_payload_bounds(recipe: Recipe) -> list[int]:
+    sizes = (get_update_bytes(recipe, index) for index in range(recipe.stripe_count))
+    return list(accumulate(sizes, initial=0))
+
+
+def split_update(recipe: Recipe, data: bytes, update_digest: Digest) -> list[memoryview]:
+    """Return the verified payloads of the concatenated stripes of one update."""
+    bounds = pairwise(_list_payload_bounds(recipe))
+    payloads = [memoryview(data)[start:stop] for start, stop in bounds]
+    if compute_merkle_root(list(map(hash_object, payloads))) != update_digest:
+        raise VerificationError(f"the content does not match digest {update_digest.hex()}")
+    codec = create_codec(recipe.update_codec)
+    for index, payload in enumerate(payloads):
+        codec.validate(payload, len(recipe.get_stripe_range(index)), recipe.norm_cap)
+    return payloads
+
+
 def read_object(path: Path, digest: Digest, byte_count: int) -> bytes:
     with label_errors(path):
         data = read_file(require_regular_file(path), byte_count)
@@ -103,6 +122,13 @@ class ExportDirectory:
 
     def get_updates_path(self, round_number: int, stripe_index: int) -> Path:
         return self.root / "updates" / f"{round_number:08}-{stripe_index:04}.bin"
+
+    def get_pruned_path(self, round_number: int) -> Path:
+        """Return the empty file which says that the servers have deleted a round's updates."""
+        return self.root / "updates" / f"{round_number:08}.pruned"
+
+    def get_struck_path(self, update_digest: Digest) -> Path:
+        return self.root / "struck" / f"{update_digest.hex()}.bin"
 
     def get_delta_path(self, digest: Digest) -> Path:
         return self.root / "deltas" / f"{digest.hex()}.bin"
@@ -145,6 +171,12 @@ class ExportDirectory:
     def read_delta(self, stripe_index: int, digest: Digest) -> bytes:
         byte_count = get_delta_bytes(self.run.manifest.recipe, stripe_index)
         return read_object(self.get_delta_path(digest), digest, byte_count)
+
+    def read_struck_update(self, update_digest: Digest) -> list[memoryview]:
+        path, recipe = self.get_struck_path(update_digest), self.run.manifest.recipe
+        with label_errors(path):
+            data = read_file(require_regular_file(path), _list_payload_bounds(recipe)[-1])
+            return split_update(recipe, data, update_digest)
 
     def read_initial_weights(self, stripe_index: int) -> Int32Array:
         manifest, path = self.run.manifest, self.get_initial_weights_path(stripe_index)

@@ -10,7 +10,6 @@ from roundledger.protocol.enrollment import Enrollment, verify_enrollment
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.manifest import Run, verify_manifest
 from roundledger.protocol.signatures import PublicKey, verify_signature
-from roundledger.training.registry import load_program
 from roundledger.verify import proof_files
 from roundledger.verify.ancestry import Ancestry
 from roundledger.verify.certificates import (
@@ -22,6 +21,7 @@ from roundledger.verify.certificates import (
 from roundledger.verify.checkpoint_directory import list_other_files, verify_companion_files
 from roundledger.verify.checkpoint_files import is_checkpoint_path, load_checkpoint
 from roundledger.verify.downloads import fetch_conviction_notice, refresh_certificate
+from roundledger.verify.programs import load_verified_program
 from roundledger.verify.reporting import label_errors
 
 CHECK_DESCRIPTIONS = {
@@ -190,7 +190,7 @@ def _verify_inclusion(evidence: proof_files.InclusionEvidence, owner_key: Public
 def _verify_fraud(evidence: proof_files.FraudEvidence, run: Run, signer_name: str) -> Findings:
     proof = evidence.proof
     public_key = _verify_signer(run, evidence.enrollment, proof.party_index)
-    verify_fraud_proof(run.run_id, load_program(run.manifest.recipe), proof, public_key)
+    verify_fraud_proof(run.run_id, load_verified_program(run.manifest), proof, public_key)
     return Findings(
         "fraud",
         run,

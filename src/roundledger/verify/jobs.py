@@ -1,10 +1,12 @@
 """The bulk of a replay's work, as encodable jobs that any process can run on the export."""
 
+import os
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import groupby
 from operator import itemgetter
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -87,13 +89,14 @@ class SumResult(Struct, frozen=True):
 
 
 class SumJob(Struct, frozen=True, tag=True):
-    round_number: int
+    # From `os.fsencode`.
+    path: bytes
     stripe_index: int
     update_count: int
 
     def run(self, context: JobContext) -> SumResult:
         recipe = context.directory.run.manifest.recipe
-        path = context.directory.get_updates_path(self.round_number, self.stripe_index)
+        path = Path(os.fsdecode(self.path))
         stripe_sum, digests = sum_update_file(path, recipe, self.stripe_index, self.update_count)
         return SumResult(stripe_sum.totals.tobytes(), stripe_sum.totals.dtype.name, digests)
 
@@ -126,13 +129,20 @@ class ReexecutionJob(Struct, frozen=True, tag=True):
     stripe_digests: tuple[Digest, ...]
     # The serialized base weights.
     stripes: tuple[memoryview, ...]
+    # For a pruned round: the update file of each stripe, and the offset of `items` in the round.
+    output_paths: list[bytes]
+    first_offset: int
 
     def run(self, context: JobContext) -> list[Mismatch]:
         weights = Weights(self.stripe_digests, tuple(map(deserialize_weights, self.stripes)))
         run_id, mismatches = context.directory.run.run_id, []
-        for item in self.items:
+        for offset, item in enumerate(self.items, self.first_offset):
             header, slot = item.header, item.header.slot
             execution = execute_contribution(context.program, slot, weights, context.dataset)
+            for path, payload in zip(self.output_paths, execution.stripe_payloads, strict=False):
+                with Path(os.fsdecode(path)).open("r+b") as file:
+                    file.seek(offset * len(payload))
+                    file.write(payload)
             descriptions = [
                 f"auditor {index} signed a pass without the true step digests"
                 for index, digests in item.knowledge_digests.items()

@@ -5,8 +5,10 @@ waits for the stripe's previous state.
 """
 
 from collections.abc import Sequence
-from concurrent.futures import Future
+from concurrent.futures import Future, wait
 from dataclasses import dataclass
+from itertools import chain
+from pathlib import Path
 
 from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.digests import Digest
@@ -16,8 +18,16 @@ from roundledger.protocol.history import CommittedRound
 from roundledger.training.aggregation import StripeState, advance_stripe, serialize_weights
 from roundledger.training.codecs import create_codec
 from roundledger.training.execution import execute_contribution
+from roundledger.training.layout import get_update_bytes
 from roundledger.training.program import create_initial_stripe
 from roundledger.training.weights import Weights
+from roundledger.verify.bases import (
+    INITIAL_COMMIT_INDEX,
+    RetainedCommit,
+    RoundBases,
+    find_parent_index,
+)
+from roundledger.verify.export_directory import ExportDirectory
 from roundledger.verify.job_runner import JobRunner
 from roundledger.verify.jobs import (
     AuditedHeader,
@@ -44,6 +54,21 @@ class _DerivedStripe:
 _Checkpoint = Sequence[Future[_DerivedStripe]]
 
 
+@dataclass(frozen=True)
+class _UpdateFiles:
+    # By stripe index.
+    paths: Sequence[Path]
+    update_count: int
+    # The files are complete once these tasks are.
+    writers: Sequence[Future[None]]
+
+
+def _delete_files(paths: Sequence[Path], readers: _Checkpoint) -> None:
+    wait(readers)
+    for path in paths:
+        path.unlink()
+
+
 def _wait_for_weights(checkpoint: _Checkpoint) -> Weights:
     states = [stripe.result().state for stripe in checkpoint]
     digests = tuple(state.weights_digest for state in states)
@@ -53,7 +78,7 @@ def _wait_for_weights(checkpoint: _Checkpoint) -> Weights:
 class Recomputation:
     """Each method submits tasks that start from the latest checkpoint submitted before it."""
 
-    def __init__(self, runner: JobRunner, window: TaskWindow) -> None:
+    def __init__(self, runner: JobRunner, window: TaskWindow, scratch_path: Path) -> None:
         directory, program = runner.context.directory, runner.context.program
         # Complete once `window` has closed.
         self.mismatches: list[Mismatch] = []
@@ -63,27 +88,59 @@ class Recomputation:
         self._window = window
         self._runner = runner
         self._dataset = runner.context.dataset
+        # Holds the updates of pruned rounds between their re-execution and their sum.
+        self._scratch = ExportDirectory(scratch_path, directory.run)
         self._checkpoint: _Checkpoint = [
             window.submit_task(self._load_initial_stripe, stripe_index)
             for stripe_index in range(program.recipe.stripe_count)
         ]
+        # By log index: `_checkpoint`, and those of its round's retained commits.
+        self._checkpoints = {INITIAL_COMMIT_INDEX: self._checkpoint}
 
     def submit_round(
         self,
         commit: CommittedRound,
         update_digests: dict[int, Digest],
+        bases: RoundBases,
         reexecuted: Sequence[AuditedHeader],
+        is_pruned: bool,
     ) -> None:
-        """Derive the round's checkpoint, and execute the slots of `reexecuted` on its base."""
-        base = self._checkpoint
-        self._checkpoint = [
-            self._window.submit_task(self._derive_stripe, commit, stripe_index, previous)
-            for stripe_index, previous in enumerate(base)
+        """Derive the round's checkpoints, and execute the slots of `reexecuted` on its base."""
+        submit_task, previous = self._window.submit_task, self._checkpoints
+        source = self._scratch if is_pruned else self._directory
+        stripe_indexes = range(len(self._checkpoint))
+        paths = [source.get_updates_path(commit.round_number, index) for index in stripe_indexes]
+        output_paths = paths if is_pruned else []
+        base = previous[bases.base_commit_index] if bases.base_commit_index else self._checkpoint
+        executions = self._submit_executions(reexecuted, base, output_paths)
+        files = _UpdateFiles(paths, commit.contribution_count, executions if is_pruned else [])
+
+        def submit_commit(item: RetainedCommit, parent: _Checkpoint) -> _Checkpoint:
+            checkpoint = self._checkpoints[item.commit.commit_index] = [
+                submit_task(self._derive_stripe, files, item, index, stripe)
+                for index, stripe in enumerate(parent)
+            ]
+            submit_task(self._verify_round, item.commit, update_digests, checkpoint)
+            return checkpoint
+
+        self._checkpoints = {}
+        self._checkpoint = submit_commit(RetainedCommit(commit, [], []), self._checkpoint)
+        for item in bases.retained:
+            parent_index = find_parent_index(item.commit, list(previous))
+            submit_commit(item, previous[parent_index or INITIAL_COMMIT_INDEX])
+        if is_pruned:
+            submit_task(_delete_files, paths, list(chain.from_iterable(self._checkpoints.values())))
+
+    def _submit_executions(
+        self, headers: Sequence[AuditedHeader], base: _Checkpoint, output_paths: Sequence[Path]
+    ) -> list[Future[None]]:
+        for path in output_paths:
+            path.parent.mkdir(exist_ok=True)
+            path.touch()
+        return [
+            self._window.submit_task(self._reexecute_headers, headers, start, base, output_paths)
+            for start in range(0, len(headers), REEXECUTIONS_PER_TASK)
         ]
-        for start in range(0, len(reexecuted), REEXECUTIONS_PER_TASK):
-            batch = reexecuted[start : start + REEXECUTIONS_PER_TASK]
-            self._window.submit_task(self._reexecute_headers, batch, base)
-        self._window.submit_task(self._verify_round, commit, update_digests, self._checkpoint)
 
     def submit_verdict(self, log_index: int, verdict: Verdict, path: BasePath) -> None:
         self._window.submit_task(self._verify_verdict, log_index, verdict, path, self._checkpoint)
@@ -104,13 +161,27 @@ class Recomputation:
         return _DerivedStripe(state)
 
     def _derive_stripe(
-        self, commit: CommittedRound, stripe_index: int, previous: Future[_DerivedStripe]
+        self,
+        files: _UpdateFiles,
+        item: RetainedCommit,
+        stripe_index: int,
+        previous: Future[_DerivedStripe],
     ) -> _DerivedStripe:
-        recipe = self._program.recipe
-        job = SumJob(commit.round_number, stripe_index, commit.contribution_count)
+        recipe, path = self._program.recipe, files.paths[stripe_index]
+        for writer in files.writers:
+            writer.result()
+        job = SumJob(bytes(path), stripe_index, files.update_count)
         summed = self._runner.run_job(job, SumResult)
         stripe_sum, digests = summed.build_sum(recipe, stripe_index), summed.payload_digests
         del summed
+        size = get_update_bytes(recipe, stripe_index)
+        for offset in item.excluded_offsets:
+            with path.open("rb") as file:
+                file.seek(offset * size)
+                stripe_sum.subtract_payloads([file.read(size)])
+        for header in item.struck_headers:
+            payloads = self._directory.read_struck_update(header.update_digest)
+            stripe_sum.add_payloads([payloads[stripe_index]])
         state, _, result = advance_stripe(recipe, previous.result().state, stripe_sum)
         return _DerivedStripe(state, result, digests)
 
@@ -140,10 +211,15 @@ class Recomputation:
             f"{commit.round_number} committed"
         )
 
-    def _reexecute_headers(self, batch: Sequence[AuditedHeader], base: _Checkpoint) -> None:
+    def _reexecute_headers(
+        self, headers: Sequence[AuditedHeader], start: int, base: _Checkpoint, paths: Sequence[Path]
+    ) -> None:
+        batch = headers[start : start + REEXECUTIONS_PER_TASK]
         weights = _wait_for_weights(base)
         stripes = tuple(map(serialize_weights, weights.get_stripes()))
-        job = ReexecutionJob(list(batch), weights.stripe_digests, stripes)
+        job = ReexecutionJob(
+            list(batch), weights.stripe_digests, stripes, list(map(bytes, paths)), start
+        )
         self.mismatches.extend(self._runner.run_job(job, list[Mismatch]))
 
     def _verify_verdict(

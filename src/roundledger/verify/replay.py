@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from functools import partial
 from itertools import pairwise
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 from roundledger.client.lineage import Lineage
 from roundledger.dispute.proofs import verify_fraud_proof
@@ -32,11 +33,13 @@ from roundledger.protocol.history import (
 )
 from roundledger.protocol.signatures import PublicKey, parse_public_key
 from roundledger.verify import spans
+from roundledger.verify.bases import TaintCheck
 from roundledger.verify.export_directory import ExportDirectory, open_export
 from roundledger.verify.export_index import read_snapshot_index
 from roundledger.verify.job_runner import JobRunner, choose_process_count
 from roundledger.verify.jobs import AuditedHeader, JobContext, Mismatch
 from roundledger.verify.ledger_scan import find_base_path, scan_ledger
+from roundledger.verify.programs import load_verified_program
 from roundledger.verify.recomputation import Recomputation
 from roundledger.verify.reporting import ProgressCallback, ignore_progress, label_errors
 from roundledger.verify.task_window import TaskWindow
@@ -98,11 +101,12 @@ def replay_export(
     jobs = (spans.SpanJob(*ends, as_of, reexecute) for ends in pairwise([None, *snapshots, None]))
     with (
         _verify_chain_on_error(directory, as_of),
+        TemporaryDirectory(prefix="roundledger-replay-") as scratch_name,
         JobRunner(JobContext(directory), process_count, reexecute) as runner,
         # The further threads keep the workers busy while tasks wait for each other.
         TaskWindow(thread_count + process_count) as window,
     ):
-        replay = _Replay(runner, certified, window, reexecute)
+        replay = _Replay(runner, certified, window, reexecute, Path(scratch_name))
         for job, future in _submit_spans(runner, window, jobs, thread_count):
             result = future.result()
             replay.check_span(job, result)
@@ -111,6 +115,7 @@ def replay_export(
     with label_errors(directory.certificate_path):
         replay.verify_finalization(state)
     if replay.recomputation.mismatches:
+        load_verified_program(state.manifest)
         raise ReexecutionMismatchError(replay.recomputation.mismatches)
     report = ReplayReport(
         run_id=state.run_id,
@@ -146,11 +151,15 @@ def _check_uncertified_entries(directory: ExportDirectory, state: LedgerState) -
 
 @contextmanager
 def _verify_chain_on_error(directory: ExportDirectory, as_of: ChainLink) -> Iterator[None]:
-    """Only the last span authenticates the ledger, and an edited one must not accuse the run."""
+    """Only the last span authenticates the ledger, and an edited one must not accuse the run.
+
+    Neither must another release of its program.
+    """
     try:
         yield
     except Exception:
         deque(directory.iterate_entries(as_of), maxlen=0)
+        load_verified_program(directory.run.manifest)
         raise
 
 
@@ -186,16 +195,19 @@ class _Replay:
         certified: Finalization,
         window: TaskWindow,
         reexecute: bool,
+        scratch_path: Path,
     ) -> None:
         self._run = runner.context.directory.run
         self._program = runner.context.program
         self._runner = runner
-        self.recomputation = Recomputation(runner, window)
+        self.recomputation = Recomputation(runner, window, scratch_path)
         self.counts = Counter(
             participant_signatures=0,
             stored_updates=0,
             reexecuted_contributions=0,
             referee_reexecutions=0,
+            struck_contributions=0,
+            retained_commits=0,
             fraud_proofs=0,
             equivocation_proofs=0,
         )
@@ -203,6 +215,7 @@ class _Replay:
         self._window = window
         self._reexecute = reexecute
         self._lineage = Lineage()
+        self._taint_check = TaintCheck(self._run.manifest)
         # By contribution id, then by auditor index.
         self._knowledge_digests: dict[int, dict[int, list[Digest]]] = {}
         # By round number: the commit of each final round, and the span that finalized it.
@@ -264,6 +277,7 @@ class _Replay:
             with label_errors(f"ledger entry {log_index}"):
                 path = find_base_path(self._run.manifest, self._lineage, commit, slot)
             self.recomputation.submit_verdict(log_index, verdict, path)
+            self._taint_check.add_verdict(verdict)
             self.counts["referee_reexecutions"] += 1
 
     def _find_final_slot(self, header: Header) -> entries.FinalSlot | None:
@@ -276,18 +290,26 @@ class _Replay:
         ):
             if header in details.headers:
                 contribution = details.final_round.contributions[details.headers.index(header)]
-                parent_commit = self._final_commits.get(round_number - 1)
-                return build_final_slot(create_state(self._run), parent_commit, contribution)
+                base_commit = details.final_round.base_commit or self._final_commits.get(
+                    round_number - 1
+                )
+                return build_final_slot(create_state(self._run), base_commit, contribution)
         return None
 
     def _check_final_round(self, event: spans.RoundFinalized) -> None:
         commit, audited_headers = event.commit, []
-        if self._reexecute:
+        self._taint_check.check_round(commit, event.bases)
+        is_pruned = self._runner.context.directory.get_pruned_path(commit.round_number).exists()
+        if self._reexecute or is_pruned:
             details = event.decode_details()
             columns = details.headers, details.contribution_ids, details.final_round.contributions
             audited_headers = list(map(self._attach_passes, *columns))
-        self.recomputation.submit_round(commit, event.update_digests, audited_headers)
-        self.counts["stored_updates"] += len(event.update_digests)
+        self.recomputation.submit_round(
+            commit, event.update_digests, event.bases, audited_headers, is_pruned
+        )
+        self.counts["stored_updates"] += 0 if is_pruned else len(event.update_digests)
+        self.counts["struck_contributions"] += len(event.bases.struck)
+        self.counts["retained_commits"] += len(event.bases.retained)
         self.counts["reexecuted_contributions"] += len(audited_headers)
 
         self._final_commits[commit.round_number] = commit
@@ -302,5 +324,6 @@ class _Replay:
         self, header: Header, contribution_id: int, contribution: FinalContribution
     ) -> AuditedHeader:
         by_auditor = self._knowledge_digests.pop(contribution_id, {})
-        standing = {index: by_auditor[index] for index in contribution.auditor_indexes}
+        auditor_indexes = contribution.auditor_indexes if self._reexecute else ()
+        standing = {index: by_auditor[index] for index in auditor_indexes}
         return AuditedHeader(header, standing)

@@ -23,6 +23,7 @@ from roundledger.protocol.evidence import Verdict
 from roundledger.protocol.history import ChainLink, CommittedRound, FinalRound
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.signatures import PublicKey
+from roundledger.verify.bases import RoundBases, describe_bases
 from roundledger.verify.jobs import JobContext, SignatureJob
 from roundledger.verify.ledger_scan import ScannedEntry, scan_ledger
 from roundledger.verify.reporting import label_errors
@@ -48,6 +49,7 @@ class RoundFinalized(Struct, frozen=True, tag=True):
     update_digests: dict[int, Digest]
     # By executor index.
     unaudited_counts: dict[int, int]
+    bases: RoundBases
     # One process consumes all events, and needs the details of few rounds.
     encoded_details: Raw
 
@@ -176,6 +178,12 @@ def _describe_final_round(final_round: FinalRound, items: list[Contribution]) ->
     headers = [item.header for item in items]
     details = FinalRoundDetails(final_round, headers, [item.contribution_id for item in items])
     update_digests = {header.slot.host_index: header.update_digest for header in headers}
-    event = RoundFinalized(final_round.commit, update_digests, {}, Raw(encode(details)))
+    event = RoundFinalized(
+        final_round.commit,
+        update_digests,
+        {},
+        describe_bases(final_round, headers),
+        Raw(encode(details)),
+    )
     add_unaudited_counts(event.unaudited_counts, final_round)
     return event
