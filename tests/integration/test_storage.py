@@ -27,7 +27,8 @@ from roundledger.owner.creation import create_run
 from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.settings import AggregatorSettings, ArchiveSettings
-from roundledger.server.aggregator.store.archive import INDEX_OBJECT_NAME
+from roundledger.server.aggregator.store.archive import summarize_object
+from roundledger.server.aggregator.store.archived_rounds import INDEX_OBJECT_NAME
 from roundledger.server.aggregator.store.s3_archive import S3Archive
 from roundledger.server.config import NodeSettings
 from roundledger.storage.local_files import write_file
@@ -134,7 +135,11 @@ def create_owner(path, archive=None):
             seal_when_complete=True,
         ),
         cluster=ClusterSettings(beacon_length=16384),
-        nodes=NodeSettings(aggregator=AggregatorSettings(archive=archive)),
+        nodes=NodeSettings(
+            aggregator=AggregatorSettings(
+                archive=archive, archive_durability_ms=1_000, scrub_interval_ms=1_000
+            )
+        ),
     )
     return create_run(path, settings)
 
@@ -161,6 +166,11 @@ def test_only_a_missing_key_reads_as_absent(archive_settings, tmp_path):
         assert await archive.read_object("key", max_bytes=7) is None
         await archive.write_object("key", b"content")
         assert await archive.read_object("key", max_bytes=7) == b"content"
+        for data in b"content", bytes(range(256)) * 4096:
+            await archive.write_object("key", data)
+            assert (await archive.inspect_object("key")).summary == await summarize_object(data)
+        await archive.delete_object("key")
+        assert await archive.inspect_object("key") is None
         for changes in {"bucket": "absent"}, {"access_key_id": "unknown"}:
             archive = S3Archive(replace(archive_settings, **changes), tmp_path)
             with pytest.raises(UnavailableError):
@@ -169,7 +179,9 @@ def test_only_a_missing_key_reads_as_absent(archive_settings, tmp_path):
     asyncio.run(check_archive())
 
 
-def test_an_archived_run_exports_and_replays(archive_settings, tmp_path):
+def test_an_archived_run_that_lost_objects_and_a_disk_exports_and_replays(
+    archive_settings, tmp_path
+):
     owner = create_owner(tmp_path / "run", archive_settings)
 
     def is_archived():
@@ -177,10 +189,20 @@ def test_an_archived_run_exports_and_replays(archive_settings, tmp_path):
         local_copy_count = suffixes[".uploads"] + suffixes[".compacted"]
         return suffixes[".result"] == 3 * ROUND_COUNT and not local_copy_count
 
+    async def lose_objects():
+        archive = S3Archive(archive_settings, tmp_path)
+        names = f"{1:010}/000001", f"{2:010}/{INDEX_OBJECT_NAME}"
+        keys = [f"{owner.run.run_id.hex()}/stripe-0/{name}" for name in names]
+        for key in keys:
+            await archive.delete_object(key)
+        while None in await asyncio.gather(*map(archive.inspect_object, keys)):  # noqa: ASYNC110
+            await asyncio.sleep(0.2)
+
     async def run_and_export():
         async with LocalCluster(tmp_path / "run") as cluster:
             await run_volunteers(owner, cluster.transport)
             await wait_until(is_archived, interval_ms=200)
+            await asyncio.wait_for(lose_objects(), timeout=120)
             await cluster.wipe_node("aggregator-0")
             cluster.start_nodes("aggregator-0")
             await wait_until(is_archived, interval_ms=200)
