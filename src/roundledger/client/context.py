@@ -92,12 +92,14 @@ class RunResources:
             yield
         except CorruptInputError as error:
             if error.stripe_index is None:
-                self.dataset = PartialDataset(self.dataset.spec)
+                self.dataset = PartialDataset(self.program.recipe.dataset)
             else:
                 self.weights_cache.discard_stripe(error.stripe_index)
             raise
 
     async def load_dataset(self, downloader: Downloader, slot: Slot) -> Dataset:
+        if self.dataset.spec != self.program.recipe.dataset:  # Damaged in memory.
+            self.dataset = PartialDataset(self.program.recipe.dataset)
         dataset = self.dataset
         byte_ranges = self.program.get_data_ranges(slot.round_number, slot.host_index)
         await downloader.fill_dataset(dataset, byte_ranges)

@@ -7,8 +7,8 @@ several rounds is resumed by the next load and then caught up through deltas.
 
 import asyncio
 from collections import OrderedDict
-from collections.abc import Mapping, Sequence
-from contextlib import suppress
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
 from functools import partial
 from operator import itemgetter
 from weakref import WeakKeyDictionary
@@ -148,10 +148,26 @@ class WeightsCache:
                 async with self._stripe_permits:
                     source, steps = await self._prepare_path(downloader, stripe, target, digest)
                     self._lineage.discard_old_links()
-                    return await self._apply_path(downloader, stripe, source, steps, digest, deltas)
+                    with self._discard_failed_path(stripe, source, steps):
+                        return await self._apply_path(
+                            downloader, stripe, source, steps, digest, deltas
+                        )
 
         stripes = await run_concurrently(map(load_stripe, self._stripes, stripe_digests))
         return Weights(stripe_digests, tuple(stripes))
+
+    @contextmanager
+    def _discard_failed_path(
+        self, stripe: _Stripe, source: Version, steps: list[DeltaStep]
+    ) -> Iterator[None]:
+        """A link may be damaged in memory, and an abandoned branch's deltas may be deleted."""
+        try:
+            yield
+        except (NotFoundError, VerificationError):
+            self._lineage.links.clear()
+            if steps and steps[0].sign < 0:
+                stripe.versions.pop(source, None)
+            raise
 
     async def _prepare_path(
         self, downloader: Downloader, stripe: _Stripe, target: Version, digest: Digest

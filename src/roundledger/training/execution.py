@@ -126,17 +126,10 @@ class Interpreter:
                 self._verify_inputs()
 
     def _verify_inputs(self) -> None:
-        weights, dataset, slot = self._weights, self._dataset, self._slot
-        for index, stripe in enumerate(weights.get_stripes() if self._graph.reads_weights else ()):
-            if hash_value(stripe) != weights.stripe_digests[index]:
-                raise CorruptInputError(f"stripe {index} of the cached weights changed", index)
-        byte_ranges = self._program.get_data_ranges(slot.round_number, slot.host_index)
-        for index in list_chunk_indexes(dataset.spec, byte_ranges):
-            chunk = dataset.get_chunk(index)
-            try:
-                verify_chunk(dataset.spec, chunk)
-            except VerificationError as error:
-                raise CorruptInputError(f"cached dataset chunk {index} changed", None) from error
+        byte_ranges = self._program.get_data_ranges(self._slot.round_number, self._slot.host_index)
+        rehash_inputs(
+            self._weights if self._graph.reads_weights else None, self._dataset, byte_ranges
+        )
 
     def release_device(self) -> None:
         self._program.release_device(self.values)
@@ -181,6 +174,20 @@ class Interpreter:
             if name not in self.digests:
                 self.digests[name] = self._graph.value_types[name].compute_digest(self.values[name])
         return hash_state(self._graph, step_index, completed_count, self.digests)
+
+
+def rehash_inputs(weights: Weights | None, dataset: Dataset, byte_ranges: list[range]) -> None:
+    """Raise `CorruptInputError` if `weights` or the chunks of `byte_ranges` changed in memory."""
+    if weights:
+        for index, stripe in enumerate(weights.get_stripes()):
+            if hash_value(stripe) != weights.stripe_digests[index]:
+                raise CorruptInputError(f"stripe {index} of the cached weights changed", index)
+    for index in list_chunk_indexes(dataset.spec, byte_ranges):
+        chunk = dataset.get_chunk(index)
+        try:
+            verify_chunk(dataset.spec, chunk)
+        except VerificationError as error:
+            raise CorruptInputError(f"cached dataset chunk {index} changed", None) from error
 
 
 def _group_steps(program: Program, step_count: int) -> Iterator[list[int]]:

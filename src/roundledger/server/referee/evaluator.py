@@ -2,8 +2,8 @@
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Sequence
-from contextlib import asynccontextmanager
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 
 from roundledger.client.compute import ComputeEngine, ComputeJob, Purpose
 from roundledger.client.context import RunResources
@@ -78,14 +78,16 @@ class Evaluator:
 
     async def execute_slot(self, slot: Slot, stripe_weights: tuple[Digest, ...]) -> Execution:
         """Execute `slot` once. Only an equal result of somebody else confirms this one."""
-        async with self._load_inputs(slot, stripe_weights) as inputs:
+        with self._enter_queue(slot):
+            inputs = await self._load_inputs(slot, stripe_weights)
             return await self._execute_locally(slot, *inputs)
 
     async def confirm_result(self, case: Case) -> list[SlotResult]:
         """Return the equal results of independent executions, or raise `NoResultError`."""
         slot, count = case.slot, self._confirmation_count
         subject = f"the slot of host {slot.host_index} in round {slot.round_number}"
-        async with self._load_inputs(slot, case.stripe_weights) as inputs:
+        with self._enter_queue(slot):
+            inputs = await self._load_inputs(slot, case.stripe_weights)
             for confirmation_count in (count, max(count, MIN_RETRIAL_CONFIRMATIONS)):
                 outcomes = await self._run_trial(slot, *inputs, confirmation_count)
                 results = [outcome for outcome in outcomes if isinstance(outcome, SlotResult)]
@@ -140,18 +142,21 @@ class Evaluator:
         self.reexecution_count += 1
         return execution
 
-    @asynccontextmanager
+    @contextmanager
+    def _enter_queue(self, slot: Slot) -> Iterator[None]:
+        self._requested_slots.append(slot)
+        try:
+            yield
+        finally:
+            self._requested_slots.remove(slot)
+            self._queue_changes.notify()
+
     async def _load_inputs(
         self, slot: Slot, stripe_weights: tuple[Digest, ...]
-    ) -> AsyncIterator[tuple[Weights, Dataset]]:
+    ) -> tuple[Weights, Dataset]:
         def is_admitted() -> bool:
             ordered = sorted(self._requested_slots, key=self.rank_slot)
             return slot in ordered[: self._max_loaded_count]
 
-        self._requested_slots.append(slot)
-        try:
-            await self._queue_changes.wait_until(is_admitted, None)
-            yield await self.resources.load_inputs(self.downloader, slot, stripe_weights)
-        finally:
-            self._requested_slots.remove(slot)
-            self._queue_changes.notify()
+        await self._queue_changes.wait_until(is_admitted, None)
+        return await self.resources.load_inputs(self.downloader, slot, stripe_weights)

@@ -11,6 +11,7 @@ from roundledger.protocol.manifest import MILLION
 from roundledger.server.follower import LedgerFollower
 from roundledger.server.node import NodeContext
 from roundledger.server.referee.evaluator import Evaluator
+from roundledger.training.execution import rehash_inputs
 
 
 class LossRecorder:
@@ -53,7 +54,10 @@ class LossRecorder:
         weights = await resources.weights_cache.load_weights(
             self._downloader, commit.round_number, build_checkpoint(commit.results).stripe_weights
         )
-        await self._downloader.fill_dataset(dataset, resources.program.get_held_out_ranges())
+        byte_ranges = resources.program.get_held_out_ranges()
+        await self._downloader.fill_dataset(dataset, byte_ranges)
+        with resources.discard_corrupt_inputs():
+            await asyncio.to_thread(rehash_inputs, weights, dataset, byte_ranges)
         try:
             loss = await asyncio.to_thread(resources.program.compute_loss, weights, dataset)
             if loss is not None and math.isfinite(loss) and 0 <= loss * MILLION <= MAX_INTEGER:
