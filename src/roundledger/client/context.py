@@ -36,6 +36,7 @@ T = TypeVar("T")
 
 # An execution that raised will probably raise again, and each attempt occupies the device.
 FAILURE_BACKOFF_ROUND_FRACTION = 1 / 4
+MAX_DATASET_BYTES = 128 * 1024**2
 
 
 class ParticipantSettings(Struct, frozen=True, forbid_unknown_fields=True):
@@ -100,6 +101,8 @@ class RunResources:
     async def load_dataset(self, downloader: Downloader, slot: Slot) -> Dataset:
         if self.dataset.spec != self.program.recipe.dataset:  # Damaged in memory.
             self.dataset = PartialDataset(self.program.recipe.dataset)
+        if self.dataset.held_bytes > MAX_DATASET_BYTES:
+            self.dataset = PartialDataset(self.dataset.spec)  # Running jobs keep the previous one.
         dataset = self.dataset
         byte_ranges = self.program.get_data_ranges(slot.round_number, slot.host_index)
         await downloader.fill_dataset(dataset, byte_ranges)

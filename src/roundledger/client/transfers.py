@@ -8,6 +8,7 @@ from functools import partial
 from msgspec import structs
 
 from roundledger.client.session import Session
+from roundledger.client.shard_mirror import ShardMirror
 from roundledger.concurrency import compute_by_size, run_concurrently
 from roundledger.protocol.api import stripes
 from roundledger.protocol.api.stripes import ByteRange, ObjectRead
@@ -20,6 +21,7 @@ from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.protocol.rpc import Endpoint, NodeRole
 from roundledger.training.dataset import DatasetChunk, PartialDataset
 from roundledger.training.layout import get_delta_bytes, get_weights_bytes
+from roundledger.training.shards import ShardLayout
 
 MAX_RANGE_BYTES = 1024 * 1024
 # An interrupted download loses only the ranges in flight, so small snapshots are split as well.
@@ -73,7 +75,12 @@ class Downloader:
     def __init__(self, session: Session, manifest: Manifest) -> None:
         self.session = session
         self.manifest = manifest
-        self._recipe = manifest.recipe
+        self._recipe = recipe = manifest.recipe
+        self._mirror = None
+        if recipe.shards and recipe.shards.url:
+            self._mirror = ShardMirror(
+                recipe.shards.url, ShardLayout(recipe.dataset, recipe.shards)
+            )
         self._request_permits = asyncio.Semaphore(MAX_PARALLEL_REQUESTS)
         self._grace_seconds = 0.0
         self._range_tasks: dict[asyncio.Task[None], asyncio.TimerHandle | None] = {}
@@ -111,6 +118,8 @@ class Downloader:
     async def fill_dataset(self, dataset: PartialDataset, byte_ranges: Iterable[range]) -> None:
         """Add to `dataset` the chunks of `byte_ranges` that it lacks."""
         missing_indexes = dataset.list_missing_chunks(byte_ranges)
+        if self._mirror:
+            missing_indexes = await self._mirror.add_chunks(dataset, missing_indexes)
         if not missing_indexes:
             return
         names = list(map(NodeRole.AGGREGATOR.format_name, range(self.manifest.aggregator_count)))
@@ -126,7 +135,12 @@ class Downloader:
                 )
 
         worker_count = min(MAX_PARALLEL_RANGES_PER_OBJECT, len(missing_indexes))
-        await run_concurrently(fetch_chunks() for _ in range(worker_count))
+        try:
+            await run_concurrently(fetch_chunks() for _ in range(worker_count))
+        except NotFoundError:
+            if self._mirror:
+                self._mirror.cancel_retry_delay()  # It may be the only source.
+            raise
 
     async def complete_download(self, download: Download) -> Buffer:
         """Fetch the missing ranges from the stripe's group, and return the verified object."""

@@ -148,6 +148,11 @@ class Manifest(Statement, frozen=True, tag_field="format_version", tag=1):
         return ()
 
     @property
+    def has_stored_weights(self) -> bool:
+        """Whether the initial weights come from files and not from the program."""
+        return bool(self.parent or self.recipe.base_model)
+
+    @property
     def aggregator_count(self) -> int:
         return 1 + max(map(max, self.stripe_groups))
 

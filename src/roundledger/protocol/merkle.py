@@ -6,7 +6,7 @@ sibling moves up one level unchanged.
 """
 
 from collections.abc import Sequence
-from typing import Annotated
+from typing import Annotated, Self
 
 import msgspec
 
@@ -35,13 +35,23 @@ def _hash_root(leaf_count: int, top_node: bytes) -> Digest:
 
 class MerkleTree:
     def __init__(self, leaves: Sequence[Digest]) -> None:
-        level = [_hash_leaf(leaf) for leaf in leaves]
+        self._build_levels([_hash_leaf(leaf) for leaf in leaves], len(leaves))
+
+    @classmethod
+    def from_subtrees(cls, top_nodes: Sequence[Digest], leaf_count: int) -> Self:
+        """Return the levels above subtrees that, but for the last, have the same 2 ** n leaves."""
+        tree = cls(())
+        tree._build_levels(list(top_nodes), leaf_count)
+        return tree
+
+    def _build_levels(self, level: list[Digest], leaf_count: int) -> None:
         self._levels = [level]
         while len(level) > 1:
             parents = list(map(_hash_node, level[0::2], level[1::2]))
             level = parents + level[2 * len(parents) :]
             self._levels.append(level)
-        self.root: Digest = _hash_root(len(leaves), b"".join(level))
+        self.top_node = b"".join(level)
+        self.root: Digest = _hash_root(leaf_count, self.top_node)
 
     def build_proof(self, leaf_index: int) -> MerkleProof:
         siblings = tuple(

@@ -2,6 +2,9 @@
 
 from enum import StrEnum
 from itertools import pairwise
+from typing import Annotated
+
+import msgspec
 
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Label, Positive, Record, Unsigned
@@ -15,6 +18,8 @@ WEIGHT_BYTES = 4
 MAX_STRIPE_COUNT = 4096
 MAX_VALUE_BITS = 8
 MAX_RATE_SHIFT = 16
+MAX_MODEL_FILE_BYTES = 64 * 1024**2
+LICENSE_NAME = "LICENSE"
 
 
 class ProgramSpec(Record, frozen=True):
@@ -29,6 +34,36 @@ class DatasetSpec(Record, frozen=True):
     root: Digest
     byte_count: Unsigned
     chunk_bytes: Positive
+
+
+DatasetUrl = Annotated[str, msgspec.Meta(pattern=r"^https?://[!-~]{1,1000}\Z")]
+
+
+class ShardSpec(Record, frozen=True):
+    """The dataset is stored as shard files, and no process holds it in memory."""
+
+    # A power of two, so that each shard is a subtree of the Merkle tree.
+    chunks_per_shard: Positive = 2**14
+    # A static or S3 server that has the files. Clients try it before the aggregators.
+    url: DatasetUrl | None = None
+
+
+class TensorSpec(Record, frozen=True):
+    name: Label
+    shape: tuple[Unsigned, ...]
+
+
+class ModelFile(Record, frozen=True):
+    """A file that `fetch` writes beside the weights. Its bytes are part of the dataset."""
+
+    name: Annotated[str, msgspec.Meta(pattern=r"^(LICENSE|[a-z_]{1,40}\.(json|jinja))\Z")]
+    offset: Unsigned
+    byte_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_MODEL_FILE_BYTES)]
+    digest: Digest
+
+    @property
+    def byte_range(self) -> range:
+        return range(self.offset, self.offset + self.byte_count)
 
 
 class CodecName(StrEnum):
@@ -120,6 +155,22 @@ class Recipe(Record, frozen=True):
     def schedules(self) -> tuple[Schedule, ...]:
         return (Schedule(),)
 
+    @property
+    def tensors(self) -> tuple[TensorSpec, ...]:
+        return ()
+
+    @property
+    def shards(self) -> ShardSpec | None:
+        return None
+
+    @property
+    def files(self) -> tuple[ModelFile, ...]:
+        return ()
+
+    @property
+    def base_model(self) -> str:
+        return ""
+
     def get_stripe_range(self, stripe_index: int) -> range:
         return range(self.stripe_bounds[stripe_index], self.stripe_bounds[stripe_index + 1])
 
@@ -131,6 +182,12 @@ class RecipeV2(Recipe, frozen=True):
     weight_decay_ppm: RatePpm = DEFAULT_WEIGHT_DECAY_PPM
     # The manifest has one. The ledger appends the owner's amendments.
     schedules: tuple[Schedule, ...] = (Schedule(decay_start=DEFAULT_DECAY_START),)
+    # The program's tensors, so that a checkpoint is written and verified without the program.
+    tensors: tuple[TensorSpec, ...] = ()
+    shards: ShardSpec | None = None
+    files: tuple[ModelFile, ...] = ()
+    # The name of the pretrained model whose weights the run starts from.
+    base_model: Label = ""
 
     def __post_init__(self) -> None:
         super().__post_init__()

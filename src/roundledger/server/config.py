@@ -107,6 +107,7 @@ class NodeDirectory:
         self.peers_path = path / "peers.pem"
         self.peer_identity_path = path / "keys" / "peer.pem"
         self.dataset_path = path / "dataset.txt"
+        self.shards_path = path / "shards"
 
     def read_config(self) -> NodeConfig:
         return read_settings(self.config_path, NodeConfig)

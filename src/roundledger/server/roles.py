@@ -37,6 +37,7 @@ def build_node(directory: NodeDirectory, config: NodeConfig, context: NodeContex
 
 def _build_aggregator(directory: NodeDirectory, config: NodeConfig, context: NodeContext) -> Node:
     from roundledger.server.aggregator.node import Aggregator
+    from roundledger.storage.dataset_shards import ShardedDataset
     from roundledger.training.aggregation import deserialize_weights
 
     manifest = context.run.manifest
@@ -49,11 +50,16 @@ def _build_aggregator(directory: NodeDirectory, config: NodeConfig, context: Nod
             raise ConfigurationError(f"{path} does not match the manifest's initial checkpoint")
         return deserialize_weights(data)
 
-    text = read_file(directory.dataset_path, manifest.recipe.dataset.byte_count)
-    loader = load_initial_weights if manifest.parent else None
+    spec, shards = manifest.recipe.dataset, manifest.recipe.shards
+    dataset = (
+        ShardedDataset(directory.shards_path, spec, shards)
+        if shards
+        else read_file(directory.dataset_path, spec.byte_count)
+    )
+    loader = load_initial_weights if manifest.has_stored_weights else None
     settings, archive = config.settings.aggregator, None
     if settings.archive:
         from roundledger.server.aggregator.store.s3_archive import S3Archive
 
         archive = S3Archive(settings.archive, directory.path)
-    return Aggregator(context, settings, text, loader, archive)
+    return Aggregator(context, settings, dataset, loader, archive)

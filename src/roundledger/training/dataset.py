@@ -39,10 +39,10 @@ def list_chunk_indexes(spec: DatasetSpec, byte_ranges: Iterable[range]) -> list[
 
 def verify_chunk(spec: DatasetSpec, chunk: DatasetChunk) -> None:
     """Raise unless `chunk` is the chunk of `spec` at `chunk.proof.leaf_index`."""
-    verify_merkle_proof(spec.root, _hash_chunk(chunk.data), chunk.proof)
+    verify_merkle_proof(spec.root, hash_chunk(chunk.data), chunk.proof)
 
 
-def _hash_chunk(data: bytes) -> Digest:
+def hash_chunk(data: bytes) -> Digest:
     return hash_bytes("dataset-chunk", data)
 
 
@@ -80,7 +80,7 @@ class WholeDataset(Dataset):
     def __init__(self, text: bytes, chunk_bytes: int = DEFAULT_CHUNK_BYTES) -> None:
         self.text = text
         offsets = range(0, len(text), chunk_bytes)
-        self._tree = MerkleTree([_hash_chunk(text[i : i + chunk_bytes]) for i in offsets])
+        self._tree = MerkleTree([hash_chunk(text[i : i + chunk_bytes]) for i in offsets])
         self.spec = DatasetSpec(self._tree.root, len(text), chunk_bytes)
 
     def get_chunk(self, chunk_index: int) -> DatasetChunk:
@@ -114,10 +114,17 @@ class PartialDataset(Dataset):
         for chunk in chunks:
             self.add_chunk(chunk)
 
+    @property
+    def held_bytes(self) -> int:
+        return len(self._chunks) * self.spec.chunk_bytes
+
     def add_chunk(self, chunk: DatasetChunk) -> None:
         """Verify `chunk` and keep it."""
         verify_chunk(self.spec, chunk)
         self._chunks[chunk.proof.leaf_index] = chunk
+
+    def has_chunk(self, chunk_index: int) -> bool:
+        return chunk_index in self._chunks
 
     def list_missing_chunks(self, byte_ranges: Iterable[range]) -> list[int]:
         """Return the indexes of the chunks that must be added before `byte_ranges` are read."""

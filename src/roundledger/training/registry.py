@@ -7,7 +7,15 @@ from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import create_hasher, hash_values
 from roundledger.protocol.encoding import MAX_INTEGER
 from roundledger.protocol.errors import ConfigurationError, VerificationError
-from roundledger.protocol.recipe import CodecSpec, OptimizerSpec, ProgramSpec, Recipe, RecipeV2
+from roundledger.protocol.recipe import (
+    CodecSpec,
+    DatasetSpec,
+    OptimizerSpec,
+    ProgramSpec,
+    Recipe,
+    RecipeV2,
+    TensorSpec,
+)
 from roundledger.training.dataset import WholeDataset, load_default_text
 from roundledger.training.execution import execute_contribution
 from roundledger.training.layout import compute_stripe_bounds
@@ -67,7 +75,7 @@ def load_program(recipe: Recipe, device: str = "cpu") -> Program:
 def build_recipe(
     program_name: str = "decoder",
     settings: Settings | None = None,
-    text: bytes | None = None,
+    text: bytes | DatasetSpec | None = None,
     seed: int = 0,
     stripe_count: int = 1,
     update_codec: CodecSpec | None = None,
@@ -85,16 +93,20 @@ def build_recipe(
     _validate_integer("seed", seed, 0, MAX_INTEGER)
     _validate_integer("norm_cap", norm_cap, 1, MAX_INTEGER)
     parameter_count = _count_parameters(program_class, spec.settings)
+    if not isinstance(text, DatasetSpec):
+        text = WholeDataset(load_default_text() if text is None else text).spec
+    shapes = program_class.get_tensor_shapes(spec.settings)
     try:
         recipe = RecipeV2(
             program=spec,
             seed=seed,
-            dataset=WholeDataset(load_default_text() if text is None else text).spec,
+            dataset=text,
             stripe_bounds=compute_stripe_bounds(parameter_count, stripe_count),
             update_codec=update_codec or CodecSpec(),
             delta_codec=delta_codec or CodecSpec(),
             optimizer=optimizer or OptimizerSpec(),
             norm_cap=norm_cap,
+            tensors=tuple(TensorSpec(name, tuple(shape)) for name, shape in shapes.items()),
         )
     except ValueError as error:
         raise ConfigurationError(str(error)) from error

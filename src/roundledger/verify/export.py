@@ -30,6 +30,7 @@ from roundledger.protocol.history import CommittedRound, FinalRound
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.replies import NotFoundError, Position
 from roundledger.protocol.rpc import Endpoint
+from roundledger.storage.dataset_shards import ShardedDataset
 from roundledger.storage.local_files import replace_file, write_file
 from roundledger.training.dataset import PartialDataset
 from roundledger.training.layout import get_update_bytes
@@ -52,6 +53,7 @@ from roundledger.verify.reporting import ProgressCallback, ignore_progress
 from roundledger.verify.snapshots import Snapshot, SnapshotFile, scan_export
 
 MAX_PARALLEL_FILES = 8
+SHARD_BATCH_CHUNKS = 512
 UPDATES_RANGE_BYTES = 4 * 1024 * 1024
 
 # What reading a missing or damaged file of the export raises.
@@ -141,10 +143,14 @@ class _Exporter:
         """Yield one job per file, while scanning the stored ledger."""
         directory, recipe = self._directory, self._manifest.recipe
         finalization, stripe_indexes = certificate.finalization, range(recipe.stripe_count)
-        yield partial(
-            _ensure_file, directory.dataset_path, directory.read_dataset, self._fetch_dataset
-        )
-        if self._manifest.parent:
+        if recipe.shards and isinstance(dataset := directory.read_dataset(), ShardedDataset):
+            for index in range(dataset.layout.shard_count):
+                yield partial(self._ensure_shard, dataset, index)
+        else:
+            yield partial(
+                _ensure_file, directory.dataset_path, directory.read_dataset, self._fetch_dataset
+            )
+        if self._manifest.has_stored_weights:
             yield from (partial(self._ensure_initial_weights, index) for index in stripe_indexes)
         reads_weights = load_program(recipe).reads_weights
         lineage = Lineage()
@@ -199,6 +205,21 @@ class _Exporter:
         byte_ranges = [range(dataset.spec.byte_count)] if dataset.spec.byte_count else []
         await self._downloader.fill_dataset(dataset, byte_ranges)
         return dataset.read_ranges(byte_ranges)
+
+    async def _ensure_shard(self, dataset: ShardedDataset, shard_index: int) -> None:
+        with suppress(VerificationError):
+            await asyncio.to_thread(dataset.verify_shard, shard_index)
+            return
+        layout, size = dataset.layout, dataset.spec.chunk_bytes
+        indexes, name = layout.get_chunk_indexes(shard_index), layout.get_file_name(shard_index)
+        with replace_file(dataset.directory / name) as path, path.open("wb") as file:
+            for start in range(0, len(indexes), SHARD_BATCH_CHUNKS):
+                batch, chunks = indexes[start:][:SHARD_BATCH_CHUNKS], PartialDataset(dataset.spec)
+                await self._downloader.fill_dataset(
+                    chunks, [range(batch[0] * size, batch[-1] * size + 1)]
+                )
+                records = map(layout.encode_record, map(chunks.get_chunk, batch))
+                await asyncio.to_thread(file.writelines, records)
 
     async def _ensure_initial_weights(self, stripe_index: int) -> None:
         digest = self._manifest.initial_checkpoint.stripe_weights[stripe_index]

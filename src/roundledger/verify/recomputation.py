@@ -15,6 +15,7 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.evidence import Verdict
 from roundledger.protocol.history import CommittedRound
+from roundledger.storage.dataset_shards import ShardedDataset
 from roundledger.training.aggregation import StripeState, advance_stripe, serialize_weights
 from roundledger.training.codecs import create_codec
 from roundledger.training.execution import execute_contribution
@@ -87,7 +88,10 @@ class Recomputation:
         self._program = program
         self._window = window
         self._runner = runner
-        self._dataset = runner.context.dataset
+        self._dataset = dataset = runner.context.dataset
+        if isinstance(dataset, ShardedDataset):
+            for shard_index in range(dataset.layout.shard_count):
+                window.submit_task(dataset.verify_shard, shard_index)
         # Holds the updates of pruned rounds between their re-execution and their sum.
         self._scratch = ExportDirectory(scratch_path, directory.run)
         self._checkpoint: _Checkpoint = [
@@ -147,7 +151,7 @@ class Recomputation:
 
     def _load_initial_stripe(self, stripe_index: int) -> _DerivedStripe:
         manifest = self._directory.run.manifest
-        if manifest.parent:
+        if manifest.has_stored_weights:
             weights = self._directory.read_initial_weights(stripe_index)
         else:
             weights = create_initial_stripe(self._program, stripe_index)

@@ -10,6 +10,7 @@ from roundledger.concurrency import run_concurrently
 from roundledger.protocol.api import stripes
 from roundledger.protocol.api.stripes import ByteRange, DatasetRead
 from roundledger.protocol.encoding import encode
+from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import InvalidRequestError, NotFoundError, UnavailableError
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Service
 from roundledger.server.aggregator import endpoints
@@ -35,7 +36,7 @@ from roundledger.server.aggregator.tasks import (
 from roundledger.server.node import NodeContext
 from roundledger.storage.disk import StorageError
 from roundledger.training.codecs.base import Int32Array
-from roundledger.training.dataset import count_chunks, verify_text
+from roundledger.training.dataset import Dataset, count_chunks, verify_text
 from roundledger.training.program import create_initial_stripe
 from roundledger.training.registry import load_program
 from roundledger.training.warmup import load_aggregation_kernels
@@ -51,7 +52,7 @@ class Aggregator:
         self,
         context: NodeContext,
         settings: AggregatorSettings,
-        dataset_text: bytes,
+        dataset: bytes | Dataset,
         load_initial_weights: Callable[[int], Int32Array] | None = None,
         archive: Archive | None = None,
     ) -> None:
@@ -59,7 +60,9 @@ class Aggregator:
         manifest = context.run.manifest
         self._context = context
         self._settings = settings
-        self._dataset = verify_text(manifest.recipe.dataset, dataset_text)
+        self._dataset = (
+            verify_text(manifest.recipe.dataset, dataset) if isinstance(dataset, bytes) else dataset
+        )
         self._is_started = False
         self.ledger = ledger = LedgerView(context)
         stripe_indexes = [
@@ -211,4 +214,12 @@ class Aggregator:
             raise NotFoundError(
                 f"dataset {request.digest.hex()} has no chunk_index={request.chunk_index}"
             )
-        return select_range(request, encode(self._dataset.get_chunk(request.chunk_index)))
+        if self._context.run.manifest.recipe.shards is None:
+            return select_range(request, encode(self._dataset.get_chunk(request.chunk_index)))
+        try:
+            chunk = await asyncio.to_thread(self._dataset.get_chunk, request.chunk_index)
+        except VerificationError as error:
+            advice = "copy it from another aggregator, and restart this one"
+            self._context.problems.report_problem("dataset_damaged", f"{error}; {advice}")
+            raise NotFoundError(f"chunk_index={request.chunk_index} is damaged here") from error
+        return select_range(request, encode(chunk))

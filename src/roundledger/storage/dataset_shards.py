@@ -1,0 +1,90 @@
+"""A dataset as a directory of shard files, written and read in constant memory."""
+
+import os
+from collections.abc import Iterable, Iterator
+from functools import partial
+from itertools import chain, islice
+from pathlib import Path
+
+from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.merkle import MerkleProof, MerkleTree
+from roundledger.protocol.recipe import DatasetSpec, ShardSpec
+from roundledger.storage.local_files import replace_file
+from roundledger.training.dataset import Dataset, DatasetChunk, hash_chunk
+from roundledger.training.shards import SHARD_CHUNK_BYTES, ShardLayout
+
+
+class ShardedDataset(Dataset):
+    """Verifies each chunk as it reads it, so damage is never passed on."""
+
+    def __init__(self, directory: Path, spec: DatasetSpec, shards: ShardSpec) -> None:
+        self.spec = spec
+        self.layout = ShardLayout(spec, shards)
+        self.directory = directory
+
+    def get_chunk(self, chunk_index: int) -> DatasetChunk:
+        name, byte_range = self.layout.locate_record(chunk_index)
+        path = self.directory / name
+        try:
+            # Without O_NONBLOCK, a named pipe in an untrusted export would block for good.
+            with os.fdopen(os.open(path, os.O_RDONLY | os.O_NONBLOCK), "rb", buffering=0) as file:
+                record = os.pread(file.fileno(), len(byte_range), byte_range.start)
+            return self.layout.verify_record(chunk_index, record)
+        except OSError as error:
+            raise VerificationError(f"cannot read {path}: {error.strerror}") from error
+        except VerificationError as error:
+            raise VerificationError(f"{path} is damaged: {error}") from error
+
+    def verify_shard(self, shard_index: int) -> None:
+        for chunk_index in self.layout.get_chunk_indexes(shard_index):
+            self.get_chunk(chunk_index)
+
+
+def write_shards(directory: Path, parts: Iterable[bytes], shards: ShardSpec) -> DatasetSpec:
+    """Store the concatenation of `parts`. Proofs need the root, so a second pass inserts them."""
+    directory.mkdir(parents=True, exist_ok=True)
+    chunks, top_nodes, byte_count = _split_chunks(parts), [], 0
+    for shard_index, first_chunk in enumerate(chunks):
+        leaves = []
+        with (directory / f"{shard_index}.tmp").open("wb") as file:
+            for data in chain([first_chunk], islice(chunks, shards.chunks_per_shard - 1)):
+                byte_count += file.write(data)
+                leaves.append(hash_chunk(data))
+        top_nodes.append(MerkleTree(leaves).top_node)
+    upper_tree = MerkleTree.from_subtrees(top_nodes, -(-byte_count // SHARD_CHUNK_BYTES))
+    layout = ShardLayout(DatasetSpec(upper_tree.root, byte_count, SHARD_CHUNK_BYTES), shards)
+    for shard_index in range(layout.shard_count):
+        _insert_proofs(directory, layout, upper_tree.build_proof(shard_index))
+    return layout.spec
+
+
+def _split_chunks(parts: Iterable[bytes]) -> Iterator[bytes]:
+    pending = b""
+    for part in parts:
+        pending += part
+        stop = len(pending) - len(pending) % SHARD_CHUNK_BYTES
+        for offset in range(0, stop, SHARD_CHUNK_BYTES):
+            yield pending[offset : offset + SHARD_CHUNK_BYTES]
+        pending = pending[stop:]
+    if pending:
+        yield pending
+
+
+def _read_chunks(path: Path) -> Iterator[bytes]:
+    with path.open("rb") as file:
+        yield from iter(partial(file.read, SHARD_CHUNK_BYTES), b"")
+
+
+def _insert_proofs(directory: Path, layout: ShardLayout, shard_proof: MerkleProof) -> None:
+    shard_index = shard_proof.leaf_index
+    source_path, indexes = directory / f"{shard_index}.tmp", layout.get_chunk_indexes(shard_index)
+    tree = MerkleTree(list(map(hash_chunk, _read_chunks(source_path))))
+    with (
+        replace_file(directory / layout.get_file_name(shard_index)) as path,
+        path.open("wb") as file,
+    ):
+        for index, data in enumerate(_read_chunks(source_path)):
+            siblings = tree.build_proof(index).siblings + shard_proof.siblings
+            proof = MerkleProof(indexes[index], layout.chunk_count, siblings)
+            file.write(layout.encode_record(DatasetChunk(data, proof)))
+    source_path.unlink()
