@@ -80,7 +80,8 @@ class LlamaProgram(Program):
 
     def get_probe_recipe(self) -> Recipe:
         names = ("local_steps", "batch_size", "width", "layer_count", "kv_head_count", "mlp_width")
-        settings = {name: SETTINGS[name].default for name in (*names, "vocabulary_size")}
+        data_names = ("vocabulary_size", "training_tokens", "validation_tokens")
+        settings = {name: SETTINGS[name].default for name in names + data_names}
         context_length = min(self.dimensions.context_length, SETTINGS["context_length"].default)
         return self._replace_settings({**settings, "context_length": context_length})
 
