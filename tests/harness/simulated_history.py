@@ -15,6 +15,7 @@ from roundledger.harness.loadtest.runner import EXPORT_DIRECTORY
 from roundledger.harness.loadtest.scenario import ParticipantGroup, Scenario
 from roundledger.owner.settings import RoundSettings, RunSettings
 from roundledger.protocol.api import browsing
+from roundledger.protocol.manifest import AuditPolicy, Policy
 from roundledger.verify.export import export_run
 from tests.simulation.cluster import SimulatedCluster, format_participant_name
 from tests.simulation.loop import SimulatedLoop
@@ -38,11 +39,16 @@ SCENARIO = Scenario(
         ParticipantGroup("auditors", count=2, role="auditor"),
     ),
 )
+VERSION_2_POLICY = SCENARIO.run.build_policy()
+VERSION_1_POLICY = Policy(
+    **{name: getattr(VERSION_2_POLICY, name) for name in Policy.__struct_fields__}
+    | {"audit": AuditPolicy(sample_ppm=50_000)}
+)
 
 
 class RecordedCluster(SimulatedCluster):
-    def __init__(self, directory):
-        keyed_run = build_test_run(SCENARIO.run.build_policy(), replica_count=1)
+    def __init__(self, directory, policy):
+        keyed_run = build_test_run(policy, replica_count=1)
         super().__init__(SimulatedLoop(), keyed_run)
         self.plan = LoadPlan(SCENARIO, self.run.manifest, {}, False, first_participant_index=0)
         self.groups = {i: group for group, indexes in self.plan.list_groups() for i in indexes}
@@ -121,8 +127,8 @@ async def run_clients(cluster, directory):
     return [entry async for entry in entries]
 
 
-def record_history(directory):
-    cluster = RecordedCluster(directory)
+def record_history(directory, policy):
+    cluster = RecordedCluster(directory, policy)
     with patch("roundledger.harness.loadtest.recording.time") as clock:
         clock.monotonic = cluster.loop.get_true_time
         entries = cluster.loop.run(run_clients(cluster, directory))

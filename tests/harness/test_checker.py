@@ -1,13 +1,16 @@
 """A recorded history is clean, and each check fires when that history is doctored."""
 
 import shutil
+from itertools import zip_longest
 from operator import attrgetter
 from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
-from roundledger.harness.checker import Check, check_history
+from roundledger.harness.checker import Check, check_history, history_check
+from roundledger.harness.checker.inputs import Decision
+from roundledger.harness.decisions import derive_decisions
 from roundledger.harness.faulty_program import corrupt_operation
 from roundledger.harness.loadtest import history as files
 from roundledger.protocol import entries, orders
@@ -18,11 +21,16 @@ from roundledger.protocol.audits import AuditReason, SlotResult
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.history import Advisory, Conviction, Offence
-from roundledger.protocol.manifest import MILLION, AuditPolicy, Coverage
+from roundledger.protocol.manifest import MILLION, AuditPolicy, Coverage, verify_manifest
 from roundledger.protocol.replies import ErrorReply
 from roundledger.protocol.signatures import Signed
 from roundledger.training.registry import load_program
-from tests.harness.simulated_history import AUDITOR_INDEX, CHEATER_INDEX, record_history
+from tests.harness.simulated_history import (
+    AUDITOR_INDEX,
+    CHEATER_INDEX,
+    VERSION_1_POLICY,
+    record_history,
+)
 from tests.support.runs import derive_key
 
 WRONG_DIGEST = bytes(32)
@@ -45,13 +53,18 @@ class DoctoredHistory:
         self.directory = shutil.copytree(source, directory, ignore=shutil.ignore_patterns("calls"))
         self.summary = files.read_summary(source)
         self.entries = list(files.iterate_entries(source))
+        run = verify_manifest(self.summary.manifest, self.summary.manifest.body.owner_key)
+        self.decisions = [decision for _, decision in derive_decisions(run, self.entries)]
         self.calls = sorted(files.iterate_calls(source), key=lambda call: call.end_seconds)
 
     def list_violations(self):
         files.write_records(self.directory / files.SUMMARY_FILE, [self.summary])
         files.write_records(self.directory / files.LEDGER_FILE, self.entries)
         files.write_records(self.directory / files.CALLS_DIRECTORY / "all.bin", self.calls)
-        return check_history(self.directory)
+        # As if a faulty ledger had decided about the doctored entries as about the original ones.
+        ledger = zip_longest(self.entries, self.decisions, fillvalue=Decision())
+        with patch.object(history_check, "derive_decisions", return_value=ledger):
+            return check_history(self.directory)
 
     def find_call(self, endpoint_name, condition=lambda reply: True):
         calls = (call for call in reversed(self.calls) if call.endpoint_name == endpoint_name)
@@ -510,7 +523,7 @@ CASES = {
 @pytest.fixture(scope="module")
 def source(tmp_path_factory):
     directory = tmp_path_factory.mktemp("history")
-    record_history(directory)
+    record_history(directory, VERSION_1_POLICY)
     return directory
 
 

@@ -1,17 +1,14 @@
 """The checker agrees with the ledger about entries whose effect depends on earlier audits."""
 
-from types import SimpleNamespace
-
 import pytest
 from msgspec.structs import replace
 
-from roundledger.harness.checker.effects import ObservedEffects
+from roundledger.harness.checker.inputs import GroundTruth
 from roundledger.harness.checker.interpreter import LedgerInterpreter
 from roundledger.harness.checker.timeline import Timeline
-from roundledger.harness.checker.violations import ViolationLog
+from roundledger.harness.checker.violations import Check, ViolationLog
+from roundledger.harness.decisions import derive_decisions
 from roundledger.protocol import entries
-from roundledger.protocol.api.participation import POLL_DUTIES, Duties
-from roundledger.protocol.encoding import decode
 from roundledger.protocol.manifest import MILLION
 from roundledger.protocol.orders import AmendAuditPolicy
 from tests.ledger.script import AUDITORS, SAMPLE_ONLY, LedgerScript
@@ -20,16 +17,16 @@ FIRST_AUDITOR, SECOND_AUDITOR, THIRD_AUDITOR = AUDITORS
 SUBSTITUTE = 1
 
 
-def interpret_ledger(script, calls=()):
-    """Return the checker's last state. Without replies, its own rules decide every effect."""
-    ledger = [decode(entry, entries.Entry) for entry in script.encoded_entries]
-    effects = ObservedEffects(ledger, calls, script.state.convictions.values())
-    timeline, log = Timeline(script.keyed_run.run), ViolationLog()
-    interpreter = LedgerInterpreter(timeline, effects, log)
-    for encoded_entry, entry in zip(script.encoded_entries, ledger, strict=True):
-        interpreter.apply_entry(encoded_entry, entry)
+def list_violations(script):
+    """Return what the checker reports if the last entry took effect, whether or not it did."""
+    run, log = script.keyed_run.run, ViolationLog()
+    *ledger, (last_entry, last_decision) = derive_decisions(run, script.encoded_entries)
+    interpreter = LedgerInterpreter(Timeline(run), GroundTruth(set(), lambda header: False), log)
+    for encoded_entry, decision in ledger:
+        interpreter.apply_entry(encoded_entry, decision)
     assert log.violations == []
-    return timeline.states[-1]
+    interpreter.apply_entry(last_entry, last_decision._replace(is_rejected=False))
+    return log.violations
 
 
 def complete_audits(script, auditor_index):
@@ -42,7 +39,7 @@ def check_finalization(script, expected_final_round, round_number=1):
     script.time_ms += script.state.policy.window_ms
     script.append(entries.Finalize(script.state.rounds[round_number].seal_index))
     assert script.state.final_round == expected_final_round
-    assert interpret_ledger(script).final.round_number == expected_final_round
+    assert bool(list_violations(script)) == (expected_final_round < round_number)
 
 
 @pytest.mark.parametrize("is_repeated", [False, True])
@@ -128,7 +125,7 @@ def test_coverage_of_substituted_slots(substituted_hosts, audited_slots, expecte
     check_finalization(script, expected_final_round, round_number=2)
 
 
-def test_later_reply_does_not_confirm_a_finalization_that_a_challenge_had_prevented():
+def test_challenge_of_a_later_round_prevents_a_finalization():
     script = LedgerScript()
     script.run_rounds(2, fakes=[0])
     complete_audits(script, FIRST_AUDITOR)
@@ -136,15 +133,11 @@ def test_later_reply_does_not_confirm_a_finalization_that_a_challenge_had_preven
     header = script.get_header(2, 0)
     script.apply(script.build_challenge(SECOND_AUDITOR, header))
     script.expect_rejection(entries.Finalize(script.state.rounds[1].seal_index), "challenge")
+    assert [item.check for item in list_violations(script)] == [Check.CHALLENGE_WINDOW]
     script.reexecute_header(header)
     script.run_rounds()
     complete_audits(script, THIRD_AUDITOR)
     check_finalization(script, 1)
-    duties = Duties(script.state.position, 0, None, (), (), (), 0, 1, False, False, False, None)
-    call = SimpleNamespace(
-        endpoint_name=POLL_DUTIES.name, participant_index=1, decode_reply=lambda: duties
-    )
-    assert interpret_ledger(script, [call]).final.round_number == 1
 
 
 def test_challenge_that_a_finalization_overtook_holds_no_round():
@@ -158,7 +151,7 @@ def test_challenge_that_a_finalization_overtook_holds_no_round():
     final_slot = entries.FinalSlot((), ())
     script.apply(script.build_challenge(SECOND_AUDITOR, header, "fake", final_slot))
     script.reexecute_header(header)
-    assert interpret_ledger(script).final.round_number == 2
+    assert list_violations(script) == []
 
 
 def raise_repeat_rate_of_kept_passes():
@@ -198,7 +191,7 @@ def test_pass_outside_the_sample_does_not_lift_the_backlog_bound():
     script.apply(script.build_challenge(FIRST_AUDITOR, header, "fake"))
     script.reexecute_header(header)
     script.expect_rejection(entries.OpenRound(2), "backlog bound")
-    assert interpret_ledger(script).last_opened_round == 1
+    assert [item.check for item in list_violations(script)] == [Check.BACKLOG_BOUND]
     complete_audits(script, SECOND_AUDITOR)
     script.open_round()
-    assert interpret_ledger(script).last_opened_round == 2
+    assert list_violations(script) == []

@@ -7,6 +7,7 @@ from unittest.mock import patch
 from roundledger.harness.behaviors.base import FakeCreated
 from roundledger.harness.checker.history_check import check_ledger_and_calls
 from roundledger.harness.checker.violations import ViolationLog
+from roundledger.harness.decisions import derive_decisions
 from roundledger.harness.loadtest import recording
 from roundledger.harness.loadtest.history import FaultRecord, ParticipantTruth, Summary
 from roundledger.harness.loadtest.scenario import FaultKind
@@ -50,9 +51,8 @@ def check_recorded_calls(simulation):
     log = ViolationLog()
     check_ledger_and_calls(
         _build_summary(simulation),
-        simulation.monitor.log,
+        derive_decisions(simulation.run, simulation.monitor.log),
         calls.copy,
-        simulation.monitor.state.convictions.values(),
         simulation.replica_settings.report_timeout_ms,
         log,
     )

@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import itertools
 import logging
 from contextlib import ExitStack
 from functools import cache
@@ -206,18 +207,18 @@ class Simulation(SimulatedCluster):
 
     async def check_progress(self):
         """With no fault left, every reliable host contributes again, and the run ends cleanly."""
-        lineage, plans = self.monitor.lineage, list(enumerate(self.configuration.participants))
+        timeline, plans = self.monitor.timeline, list(enumerate(self.configuration.participants))
         enrolled = self.monitor.state.participants
         await self.wait_for_ledger(lambda: len(enrolled) == len(plans), "every enrollment")
         # An audit that only silent auditors may run waits until the owner revokes them.
         if silent_indexes := tuple(index for index, plan in plans if plan.stops_auditing):
             await self.limit_duration(self.submit_order(Revoke(silent_indexes)), "a revocation")
         host_indexes = {index for index, plan in plans if plan.is_host and plan.is_reliable}
-        first_round = len(lineage.rounds) + 1
+        first_round = len(timeline.attempts)
 
         def have_all_contributed():
-            new_rounds = list(lineage.rounds.values())[first_round - 1 :]
-            return not host_indexes.difference(*(round_.accepted_hosts for round_ in new_rounds))
+            new_attempts = itertools.chain(*timeline.attempts[first_round:])
+            return not host_indexes.difference(*(attempt.slots for attempt in new_attempts))
 
         await self.wait_for_ledger(have_all_contributed, f"updates of hosts {host_indexes}")
         await self.limit_duration(self.submit_order(EndRun()), "the order to end the run")

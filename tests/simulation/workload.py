@@ -31,7 +31,7 @@ class RandomClient:
     def __init__(self, simulation, random):
         self._simulation = simulation
         self._random = random
-        self._lineage = simulation.monitor.lineage
+        self._timeline = simulation.monitor.timeline
         self._transport = simulation.network.create_transport("reader")
 
     async def run(self):
@@ -60,12 +60,12 @@ class RandomClient:
                 await self._transport.call(name, endpoint, request, timeout_ms=REQUEST_TIMEOUT_MS)
 
     def _list_reads(self):
-        random, lineage = self._random, self._lineage
-        log_index = len(lineage.views) - 1
-        round_number = random.randint(1, len(lineage.rounds) + 1)
+        random, state = self._random, self._timeline.states[-1]
+        log_index = len(self._timeline.states) - 1
+        round_number = random.randint(1, state.last_opened_round + 1)
         conditions = {
             "min_log_index": random.choice([0, log_index]),
-            "epoch": random.choice([None, lineage.epoch, random.randint(0, lineage.epoch)]),
+            "epoch": random.choice([None, state.epoch, random.randint(0, state.epoch)]),
         }
         requests = [
             (reads.GET_STATUS, Read(**conditions)),
@@ -82,8 +82,8 @@ class RandomClient:
         return [(self._simulation.replica_names, *request) for request in requests]
 
     def _list_downloads(self):
-        view = self._random.choice(self._lineage.views[-30:])
-        return list(iterate_downloads(self._simulation.run.manifest, view))
+        head = self._random.choice(self._timeline.states[-30:]).head
+        return list(iterate_downloads(self._simulation.run.manifest, head))
 
     def _list_repeats(self):
         uploads = list(self._simulation.monitor.oracle.uploads.values())
@@ -97,19 +97,21 @@ class RandomClient:
         ]
 
 
-def iterate_downloads(manifest, view):
-    """Yield (group, endpoint, request) for each object of each committed round of `view`."""
-    for number, round_ in view.rounds.items():
-        for index, result in enumerate(round_.results or ()):
+def iterate_downloads(manifest, attempt):
+    """Yield (group, endpoint, request) for each object of `attempt` and its parents."""
+    while number := attempt.round_number:
+        for index, result in enumerate(attempt.commit.results):
             names = manifest.list_group_names(index)
             yield names, stripes.GET_WEIGHTS, stripes.ObjectRead(index, number, result.weights)
             yield names, stripes.GET_DELTA, stripes.ObjectRead(index, number, result.delta)
             yield names, stripes.GET_UPDATES, stripes.UpdatesRead(index, number, result.aggregate)
+        attempt = attempt.parent
 
 
 async def read_every_copy(simulation):
     """Require each live node to serve everything that it stores about the final rounds."""
-    view = simulation.monitor.lineage.views[-1]
+    head = simulation.monitor.timeline.states[-1].head
+    numbers = range(1, head.round_number + 1)
     transport = simulation.network.create_transport("reader")
 
     async def read_copy(name, endpoint, request):
@@ -122,8 +124,8 @@ async def read_every_copy(simulation):
         raise ViolationError("repair", message)
 
     requests = [
-        *iterate_downloads(simulation.run.manifest, view),
-        *((simulation.replica_names, reads.GET_ROUND, reads.RoundRead(n)) for n in view.rounds),
+        *iterate_downloads(simulation.run.manifest, head),
+        *((simulation.replica_names, reads.GET_ROUND, reads.RoundRead(n)) for n in numbers),
         (simulation.replica_names, reads.GET_CERTIFICATE, reads.CertificateRead()),
     ]
     await asyncio.gather(
@@ -142,7 +144,7 @@ async def replay_offline(simulation):
         async with asyncio.timeout(PROGRESS_TIMEOUT_MS / 1000):
             await export_run(simulation.create_session("reader"), simulation.run, root)
         report = replay_export(root, simulation.run.manifest.owner_key)
-    final_run = simulation.monitor.oracle.lineage[simulation.monitor.lineage.final_round]
+    final_run = simulation.monitor.oracle.lineage[simulation.monitor.state.final_round]
     expected_digest = final_run.checkpoint.compute_digest()
     require_equal(report.final_checkpoint_digest, expected_digest, "P3", "the replayed checkpoint")
 
@@ -172,8 +174,8 @@ async def amend_audit_policy(injector):
 async def audit_unassigned(injector):
     """An auditor re-executes a contribution of its choice, final or not. It prefers fakes."""
     simulation, monitor = injector.simulation, injector.simulation.monitor
-    rounds = monitor.lineage.views[-1].rounds.values()
-    headers = [header for round_ in rounds for header in round_.headers.values()]
+    attempts = monitor.timeline.lineage
+    headers = [item.header for attempt in attempts for item in attempt.slots.values()]
     headers = list(filter(monitor.oracle.is_fake, headers)) or headers
     auditor_names = [
         name

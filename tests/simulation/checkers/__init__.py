@@ -9,6 +9,12 @@ class ViolationError(AssertionError):
         self.promise = promise
 
 
+def convert_violation(check, message):
+    """Return the error for a violation of the history checker's `check`."""
+    promise, _, name = check.partition(" ")
+    return ViolationError(promise, f"{name}: {message}")
+
+
 def require_condition(condition, promise, message_format, *values):
     """Raise unless `condition` holds. Only a failure pays for formatting the message."""
     if not condition:

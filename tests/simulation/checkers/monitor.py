@@ -6,9 +6,8 @@ Those are an entry that a replica applies, a reply of any node, and a removal of
 import logging
 from collections import Counter
 
+from roundledger.harness.checker import violations
 from roundledger.ledger.conditions import find_open_blocker
-from roundledger.ledger.state import create_state
-from roundledger.ledger.transition import apply_entry
 from roundledger.protocol import entries
 from roundledger.protocol.api.nodes import GET_COMMIT_POSITION, PROPOSE, REPORT_STRIPES
 from roundledger.protocol.api.reads import CertificateReply
@@ -16,10 +15,9 @@ from roundledger.protocol.api.stripes import UPLOAD_STRIPE
 from roundledger.protocol.replies import RequestError, UnavailableError, build_error
 from roundledger.protocol.rpc import NodeRole
 from roundledger.server.waiting import ChangeNotifier
-from tests.simulation.checkers import require_condition
-from tests.simulation.checkers.audits import AuditChecker
+from tests.simulation.checkers import convert_violation, require_condition
 from tests.simulation.checkers.durability import DurabilityChecker
-from tests.simulation.checkers.lineage import LineageModel
+from tests.simulation.checkers.ledger import LedgerChecker
 from tests.simulation.checkers.oracle import Oracle
 from tests.simulation.checkers.replies import ReplyChecker
 
@@ -36,20 +34,20 @@ class Monitor:
         self._manifest = cluster.run.manifest
         # How often the run reached each notable situation.
         self.counts = Counter()
-        # The entries that any replica has applied, and the state after them.
+        # The entries that any replica has applied.
         self.log = []
-        self.state = create_state(cluster.run)
         # Both are notified after each new entry, the listeners with its command.
         self.changes = ChangeNotifier()
         self.entry_listeners = []
         # Ledger time must be at least this far behind the true time.
         self.min_clock_lag_ms = 0
         self.oracle = oracle = Oracle(cluster.keyed_run)
-        self.lineage = lineage = LineageModel(oracle, honest_indexes, self.counts)
+        self._ledger = LedgerChecker(cluster.run, oracle, honest_indexes)
+        # The production state after those entries, and the independent model of them.
+        self.state, self.timeline = self._ledger.state, self._ledger.timeline
         self.durability = DurabilityChecker(cluster, self.guard_check)
-        self.replies = ReplyChecker(self.state, self.log, lineage, oracle, self.durability)
+        self.replies = ReplyChecker(self.timeline, oracle, self.durability)
         self.replies.eligible_indexes.update(honest_indexes)
-        self._audits = AuditChecker(cluster.run, lineage, oracle, honest_indexes, self.counts)
         # An ordered set.
         self._lineage_headers = {}
         self._outage_start_seconds = None
@@ -75,6 +73,8 @@ class Monitor:
         """Run `check` from within a node, which must not be able to handle its failure."""
         try:
             check(*arguments)
+        except violations.ViolationError as error:
+            self._loop.call_exception_handler({"exception": convert_violation(error.check, error)})
         except Exception as error:
             self._loop.call_exception_handler({"exception": error})
 
@@ -113,14 +113,7 @@ class Monitor:
             description = f"entry {log_index}"
             self.durability.add_obligation(log_index, description, encoded_entry, replica_names)
         state = self.state
-        oldest_round = state.rounds.get(state.final_round + 1)
-        outcome = apply_entry(state, encoded_entry)
-        logger.info("entry %d: %.300r %s", log_index, outcome.command, outcome.rejection or "")
-        command = outcome.command if outcome.rejection is None else None
-        self.lineage.check_entry(command, state)
-        self._audits.check_entry(command, state)
-        if outcome.final_round:
-            self._audits.check_finalization(oldest_round, state.time_ms)
+        command = self._ledger.apply_entry(encoded_entry)
         max_time_ms = 1000 * self._loop.get_true_time() - self.min_clock_lag_ms
         is_plausible = state.time_ms <= max_time_ms
         require_condition(is_plausible, "P6", "time_ms=%d exceeds %d", state.time_ms, max_time_ms)
@@ -139,12 +132,13 @@ class Monitor:
                 key = command.seal_index, stripe_index
                 group_names = list_group_names(stripe_index)
                 self.durability.add_obligation(key, description, delta, group_names)
-        previous_view, view = self.lineage.views[-2:]
-        if view.rounds == previous_view.rounds:
+        previous, latest = self.timeline.states[-2:]
+        if previous.epoch == latest.epoch and not isinstance(
+            command, entries.Accept | entries.OpenRound
+        ):
             return
-        headers = {
-            item: None for round_ in view.rounds.values() for item in round_.headers.values()
-        }
+        attempts = self.timeline.lineage
+        headers = {item.header: None for attempt in attempts for item in attempt.slots.values()}
         for header in self._lineage_headers.keys() - headers.keys():
             for stripe_index in range(self._manifest.recipe.stripe_count):
                 self.durability.release_obligation((header, stripe_index))
@@ -160,6 +154,18 @@ class Monitor:
     def _count_situations(self, command):
         state, counts = self.state, self.counts
         counts["dispute"] += isinstance(command, entries.OpenDispute)
+        counts["final_round"] = state.final_round
+        counts["rollback"] = state.epoch
+        if isinstance(command, entries.Accept):
+            counts["substituted_slot"] = sum(
+                not item.is_own for item in self.timeline.contributions
+            )
+        previous, latest = self.timeline.states[-2:]
+        if latest.epoch > previous.epoch:
+            head_round = previous.head.round_number
+            counts["rollback_of_four_rounds"] += head_round - state.head_round >= 4
+            counts["rollback_during_rederivation"] += head_round + 1 < state.last_opened_round
+        counts["base_differs_from_parent"] += latest.head.base is not latest.head.parent
         counts["advisory"] = len(state.advisories)
         for conviction in state.convictions.values():
             counts[f"conviction_for_{conviction.offence}"] += (

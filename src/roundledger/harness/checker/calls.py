@@ -7,8 +7,9 @@ from roundledger.harness.checker.duties import DutyChecker
 from roundledger.harness.checker.ledger_time import LedgerTimeChecker
 from roundledger.harness.checker.reads import ReadChecker
 from roundledger.harness.checker.restarts import RestartChecker
+from roundledger.harness.checker.rounds import NEVER
 from roundledger.harness.checker.sessions import SessionChecker
-from roundledger.harness.checker.timeline import NEVER, Timeline
+from roundledger.harness.checker.timeline import Timeline
 from roundledger.harness.checker.uploads import UploadChecker
 from roundledger.harness.checker.violations import (
     Check,

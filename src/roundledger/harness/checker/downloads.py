@@ -2,7 +2,8 @@
 
 from msgspec.structs import replace
 
-from roundledger.harness.checker.timeline import RoundAttempt, Timeline
+from roundledger.harness.checker.rounds import RoundAttempt
+from roundledger.harness.checker.timeline import Timeline
 from roundledger.harness.checker.violations import (
     Check,
     ViolationError,

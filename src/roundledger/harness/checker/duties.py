@@ -1,5 +1,6 @@
 """Compares the assignments and tasks of participants with the timeline."""
 
+from roundledger.harness.checker.rounds import RoundAttempt
 from roundledger.harness.checker.timeline import Timeline
 from roundledger.harness.checker.violations import (
     Check,
@@ -23,18 +24,16 @@ class DutyChecker:
 
     def check_assignment(self, assignment: Assignment | None, log_index: int) -> None:
         state = self._timeline.states[log_index]
-        attempt, commit = state.open_attempt, state.head.commit
-        actual = assignment and (assignment.round_number, assignment.open_index)
-        expected = attempt and (attempt.round_number, attempt.open_index)
-        require_equal(Check.SINGLE_STATE, "the assigned (round, open_index)", actual, expected)
-        if assignment and attempt:
+        attempt = self._find_assigned_attempt(assignment, log_index)
+        if assignment and attempt and (base := attempt.base):
+            results = base.commit.results if base.commit else ()
             require_fields(
                 Check.SINGLE_STATE,
                 assignment,
-                base_digest=state.head.weights_digest,
-                stripe_weights=state.head.checkpoint.stripe_weights,
-                parent_digest=commit and commit.parent_digest,
-                stripe_deltas=tuple(result.delta for result in commit.results) if commit else (),
+                base_digest=base.weights_digest,
+                stripe_weights=base.checkpoint.stripe_weights,
+                parent_digest=base.commit and base.commit.parent_digest,
+                stripe_deltas=tuple(result.delta for result in results),
             )
             max_ms = max(0, attempt.deadline_ms - state.time_ms)
             remaining_ms = (
@@ -61,7 +60,7 @@ class DutyChecker:
         self.check_assignment(duties.assignment, log_index)
         if duties.deltas:
             _check_attached_deltas(request, duties)
-        self._check_open_slots(participant_index, duties.open_slots, log_index)
+        self._check_open_slots(participant_index, duties, log_index)
         for task in duties.audits:
             self._check_audit_task(participant_index, task, log_index)
             _check_task_weights(task)
@@ -71,10 +70,25 @@ class DutyChecker:
                 self._check_dispute_outcome(dispute.header.body)
             _check_task_weights(dispute)
 
-    def _check_open_slots(
-        self, participant_index: int, host_indexes: tuple[int, ...], log_index: int
-    ) -> None:
-        timeline, attempt = self._timeline, self._timeline.states[log_index].open_attempt
+    def _find_assigned_attempt(
+        self, assignment: Assignment | None, log_index: int
+    ) -> RoundAttempt | None:
+        open_attempts = self._timeline.states[log_index].open_attempts
+        attempts = {(item.round_number, item.open_index): item for item in open_attempts}
+        key = (assignment.round_number, assignment.open_index) if assignment else None
+        if key not in attempts and (key or attempts):
+            message = f"the assigned (round, open_index) is {key}, expected one of {[*attempts]}"
+            raise ViolationError(Check.SINGLE_STATE, message)
+        return attempts[key] if key else None
+
+    def _check_open_slots(self, participant_index: int, duties: Duties, log_index: int) -> None:
+        timeline, host_indexes = self._timeline, duties.open_slots
+        attempt = self._find_assigned_attempt(duties.assignment, log_index)
+        if not host_indexes and any(
+            timeline.can_fill_slot(item, participant_index, participant_index, log_index)
+            for item in timeline.states[log_index].open_attempts
+        ):
+            raise ViolationError(Check.HONEST_WORK_KEPT, "open_slots omits the host's own slot")
         for host in (*host_indexes, participant_index):
             can_fill = attempt and timeline.can_fill_slot(
                 attempt, host, participant_index, log_index

@@ -1,11 +1,13 @@
-"""Compares re-derived rounds with a single-process run in which the offenders took no part."""
+"""Compares re-derived rounds with an honest execution of the same slots in one process."""
 
+import copy
 from collections.abc import Collection, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
-from itertools import chain
+from functools import partial
 
-from roundledger.harness.checker.timeline import RoundAttempt, Timeline
+from roundledger.harness.checker.rounds import RoundAttempt
+from roundledger.harness.checker.timeline import Timeline
 from roundledger.harness.checker.violations import Check, ViolationLog
 from roundledger.network.runtime import count_usable_cores
 from roundledger.protocol.contributions import Header
@@ -18,32 +20,48 @@ from roundledger.verify.export_directory import ExportDirectory
 def check_rederived_rounds(
     timeline: Timeline, export: ExportDirectory, fake_headers: Collection[Header], log: ViolationLog
 ) -> None:
-    """Re-execute every final round that a rollback reopened.
+    """Re-execute every final round that a rollback reached, and the abandoned commits below it.
 
     Other rounds, and fakes that no audit drew, use the stored updates that replay has verified.
     """
-    attempts = timeline.list_final_attempts()
-    rederived = {item.round_number for item in attempts if item.earlier_hosts}
+    finals = timeline.list_final_attempts()
+    last_round = max((item.round_number for item in finals if item.earlier_hosts), default=0)
+    # By round number: the final commit, and the abandoned ones that a later round needs.
+    commits = {number: {timeline.attempts[number][-1]} for number in range(last_round + 1)}
+    for number in range(last_round, 0, -1):
+        for attempt in commits[number]:
+            commits[number - 1].update(filter(None, (attempt.parent, attempt.base)))
+    runs: dict[RoundAttempt | None, SequentialRun] = {
+        timeline.lineage[0]: SequentialRun(timeline.run.manifest.recipe, export.read_dataset())
+    }
     with ThreadPoolExecutor(count_usable_cores()) as pool:
-        oracle = SequentialRun(timeline.run.manifest.recipe, export.read_dataset())
-        for attempt in attempts[: max(rederived, default=0)]:
-            executed_hosts = {
-                host_index
-                for host_index, accepted in attempt.slots.items()
-                if attempt.round_number in rederived and accepted.header not in fake_headers
+        for final in finals[:last_round]:
+            attempts, executions = commits[final.round_number], dict(_read_updates(export, final))
+            stored = {
+                item for item in executions if item in fake_headers or not final.earlier_hosts
             }
-            executed = pool.map(oracle.execute_slot, executed_hosts)
-            oracle.apply_executions(chain(executed, _read_updates(export, attempt, executed_hosts)))
-            if oracle.checkpoint != attempt.checkpoint:
-                message = f"round {attempt.round_number} differs from the single-process run"
-                log.add_violation(Check.CLEAN_LINEAGE, message)
-                return
+            jobs = {
+                item.header: partial(runs[attempt.base].execute_slot, host_index)
+                for attempt in attempts
+                for host_index, item in attempt.slots.items()
+                if item.header not in stored
+            }
+            executions.update(zip(jobs, pool.map(lambda job: job(), jobs.values()), strict=True))
+            runs = {attempt: copy.copy(runs[attempt.parent]) for attempt in attempts}
+            for attempt in attempts:
+                runs[attempt].apply_executions(
+                    executions[item.header] for item in attempt.slots.values()
+                )
+                if runs[attempt].checkpoint != attempt.checkpoint:
+                    message = f"round {attempt.round_number} differs from the single-process run"
+                    log.add_violation(Check.CLEAN_LINEAGE, message)
+                    return
 
 
 def _read_updates(
-    export: ExportDirectory, attempt: RoundAttempt, skipped_hosts: Collection[int]
-) -> Iterator[Execution]:
-    if len(skipped_hosts) == len(attempt.slots):
+    export: ExportDirectory, attempt: RoundAttempt
+) -> Iterator[tuple[Header, Execution]]:
+    if not attempt.slots:
         return
     recipe = export.run.manifest.recipe
     stripe_indexes = range(recipe.stripe_count)
@@ -53,5 +71,4 @@ def _read_updates(
         files = [stack.enter_context(path.open("rb")) for path in paths]
         for header in attempt.list_headers(attempt.seal_index):
             payloads = tuple(file.read(size) for file, size in zip(files, sizes, strict=True))
-            if header.slot.host_index not in skipped_hosts:
-                yield Execution(payloads, (), header.update_digest, ())
+            yield header, Execution(payloads, (), header.update_digest, ())

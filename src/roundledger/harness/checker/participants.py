@@ -2,7 +2,8 @@
 
 from collections.abc import Sequence
 
-from roundledger.harness.checker.timeline import NEVER, AcceptedHeader, Timeline
+from roundledger.harness.checker.rounds import NEVER, AcceptedHeader
+from roundledger.harness.checker.timeline import Timeline
 from roundledger.harness.checker.violations import (
     Check,
     ViolationError,
@@ -11,6 +12,7 @@ from roundledger.harness.checker.violations import (
 )
 from roundledger.protocol.api import browsing
 from roundledger.protocol.api.reads import ParticipantReply, Status
+from roundledger.protocol.history import Conviction
 
 
 def check_participant(timeline: Timeline, reply: ParticipantReply, log_index: int) -> None:
@@ -23,10 +25,16 @@ def check_participant(timeline: Timeline, reply: ParticipantReply, log_index: in
     require_fields(Check.OWNER_ORDER, reply, is_revoked=is_revoked)
     credit = timeline.count_credit(index, log_index)
     require_fields(Check.HONEST_WORK_KEPT, reply, credited_round_count=credit)
-    conviction_index = timeline.conviction_indexes.get(index, NEVER)
-    expected = conviction_index if conviction_index <= log_index else None
+    expected = timeline.find_conviction_index(index, log_index)
     actual = reply.conviction and reply.conviction.log_index
     require_equal(Check.SINGLE_STATE, "the conviction's log_index", actual, expected)
+
+
+def check_conviction(timeline: Timeline, conviction: Conviction) -> None:
+    index, log_index = conviction.participant_index, conviction.log_index
+    if timeline.find_conviction_index(index, log_index) != log_index:
+        message = f"participant {index} was convicted at {log_index=}, which proves no offence"
+        raise ViolationError(Check.CONVICTION_EVIDENCE, message)
 
 
 def check_participant_counts(timeline: Timeline, status: Status, log_index: int) -> None:

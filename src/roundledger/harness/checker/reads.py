@@ -1,11 +1,11 @@
 """Compares each ledger reply with the timeline at the one log index that the reply names."""
 
-from bisect import bisect_right
-from functools import lru_cache
+from functools import cache, lru_cache
 from typing import Any
 
 from roundledger.harness.checker import participants
-from roundledger.harness.checker.timeline import RoundAttempt, Timeline
+from roundledger.harness.checker.rounds import RoundAttempt
+from roundledger.harness.checker.timeline import Timeline
 from roundledger.harness.checker.violations import (
     Check,
     ViolationError,
@@ -29,7 +29,8 @@ MAX_CACHED_CERTIFICATES = 4096
 class ReadChecker:
     def __init__(self, timeline: Timeline) -> None:
         self._timeline = timeline
-        self._verify_cached = lru_cache(MAX_CACHED_CERTIFICATES)(self._verify_certificate)
+        self._count_passed_slots = cache(RoundAttempt.count_passed_slots)
+        self.verify_certificate = lru_cache(MAX_CACHED_CERTIFICATES)(self._verify_certificate)
 
     def check_reply(self, request: Any, reply: object, log_index: int) -> None:
         timeline = self._timeline
@@ -44,10 +45,9 @@ class ReadChecker:
                 self._check_rounds(request, reply, log_index)
             case reads.RoundReply():
                 attempt = self._check_summary(request.round_number, reply.summary, log_index)
-                if reply.summary.phase != Phase.ABANDONED:
-                    actual = [signed.body for signed in reply.headers]
-                    headers = attempt.list_headers(log_index)
-                    require_equal(Check.CONTRIBUTION_SET, "headers", actual, headers)
+                slots = timeline.list_lineage_slots(request.round_number, log_index)
+                actual = [signed.body for signed in reply.headers]
+                require_equal(Check.CONTRIBUTION_SET, "headers", actual, [i.header for i in slots])
                 for host_index in reply.reexecuted_hosts:
                     participants.check_reexecution_claim(attempt.slots.get(host_index), log_index)
             case reads.ParticipantReply():
@@ -61,6 +61,8 @@ class ReadChecker:
                 entries = tuple(timeline.entries[request.first_index : stop_index])
                 require_fields(Check.DURABLE_LEDGER, reply, entries=entries)
             case reads.IncidentsReply():
+                for conviction in reply.convictions:
+                    participants.check_conviction(timeline, conviction)
                 offenders = sorted(item.participant_index for item in reply.convictions)
                 convicted = timeline.list_convicted(log_index)
                 require_equal(Check.OFFENDER_CONVICTED, "convictions", offenders, convicted)
@@ -105,7 +107,7 @@ class ReadChecker:
             status,
             head_round=state.head.round_number,
             head_checkpoint_digest=state.head.checkpoint_digest,
-            open_round=state.open_attempt and state.open_attempt.round_number,
+            open_round=state.open_attempts[-1].round_number if state.open_attempts else None,
             non_final_round_count=state.last_opened_round - state.final.round_number,
             conviction_count=len(self._timeline.list_convicted(log_index)),
             advisory_count=len(self._timeline.list_advisories(log_index)),
@@ -151,11 +153,13 @@ class ReadChecker:
             weights_digest=attempt.weights_digest if is_committed else None,
             checkpoint_digest=attempt.checkpoint_digest if is_committed else None,
         )
-        if phase != Phase.ABANDONED:
+        if phase == Phase.ABANDONED:
+            require_fields(check, summary, contribution_count=0)
+        else:
             require_fields(check, summary, base_digest=attempt.base_digest)
             count = len(attempt.list_headers(log_index) if phase == Phase.OPEN else attempt.slots)
             require_fields(Check.CONTRIBUTION_SET, summary, contribution_count=count)
-            passed_count = bisect_right(attempt.first_pass_indexes, log_index)
+            passed_count = self._count_passed_slots(attempt, min(log_index, attempt.final_index))
             _check_reexecuted_count(summary.reexecuted_count, passed_count)
         return attempt
 
@@ -167,7 +171,7 @@ class ReadChecker:
         require_fields(Check.CERTIFICATE, finalization, round_number=round_number or latest_round)
         if (as_of_index := finalization.as_of.log_index) > log_index:
             raise ViolationError(Check.CERTIFICATE, f"as_of has the later log_index={as_of_index}")
-        self._verify_cached(encode(certificate))
+        self.verify_certificate(encode(certificate))
 
     def _verify_certificate(self, encoded_certificate: bytes) -> None:
         timeline, certificate = self._timeline, decode(encoded_certificate, Certificate)
@@ -177,7 +181,8 @@ class ReadChecker:
         except VerificationError as error:
             raise ViolationError(Check.CERTIFICATE, str(error)) from error
         finalization = certificate.finalization
-        state = timeline.states[finalization.as_of.log_index]
+        as_of_index = finalization.as_of.log_index
+        state = timeline.states[as_of_index]
         require_fields(Check.CERTIFICATE, finalization.as_of, chain_digest=state.chain_digest)
         if (round_number := finalization.round_number) > state.final.round_number:
             raise ViolationError(Check.CERTIFICATE, f"certified round {round_number} is not final")
@@ -189,7 +194,9 @@ class ReadChecker:
             contribution_root=attempt.contribution_root,
             contribution_count=len(attempt.slots),
         )
-        _check_reexecuted_count(finalization.reexecuted_count, len(attempt.first_pass_indexes))
+        _check_reexecuted_count(
+            finalization.reexecuted_count, attempt.count_passed_slots(as_of_index)
+        )
         self._check_lineage_claims(finalization)
 
     def _check_lineage_claims(self, finalization: Finalization) -> None:

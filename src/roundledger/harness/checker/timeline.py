@@ -1,23 +1,18 @@
 """The checker's model of a run. Every fact carries the log index from which it holds."""
 
-import sys
 from bisect import bisect_right
 from collections import defaultdict
-from dataclasses import dataclass, field
-from functools import cached_property
+from collections.abc import Iterator
 from typing import NamedTuple
 
 from roundledger.harness.checker.orders import RunTerms, build_initial_terms
+from roundledger.harness.checker.rounds import NEVER, AcceptedHeader, RoundAttempt
 from roundledger.protocol.api.reads import Phase
-from roundledger.protocol.checkpoints import Checkpoint, build_checkpoint
-from roundledger.protocol.contributions import Header, build_contribution_tree
+from roundledger.protocol.contributions import Header
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.history import Advisory, CommittedRound, Rollback
-from roundledger.protocol.manifest import AuditPolicy, Run
+from roundledger.protocol.history import Advisory, Rollback
+from roundledger.protocol.manifest import Run
 from roundledger.protocol.signatures import PublicKey
-
-# The log index of an event that did not happen.
-NEVER = sys.maxsize
 
 
 class Member(NamedTuple):
@@ -27,124 +22,14 @@ class Member(NamedTuple):
     is_auditor: bool
 
 
-@dataclass(slots=True, eq=False)
-class AcceptedHeader:
-    header: Header
-    accept_index: int
-    # (log index, auditor index) of each logged pass. The referee has auditor index None.
-    passes: list[tuple[int, int | None]] = field(default_factory=list)
-    # The auditors whose passes count. This and the next field do not change after finality.
-    auditors: frozenset[int] = frozenset()
-    # Whether a referee's re-execution confirmed the header.
-    is_cleared: bool = False
-    # The log index of the beacon value that drew it for the sample.
-    sample_index: int = NEVER
-    # None until the beacon has decided.
-    needs_repeat: bool | None = None
-    awaits_repeat_draw: bool = False
-    # The log index of its latest pass or repeat draw. Each ends all earlier assignments.
-    audit_start_index: int = 0
-    # Under block coverage: the contribution that the beacon drew from its block.
-    block_draw: "AcceptedHeader | None" = None
-
-    @property
-    def is_own(self) -> bool:
-        return self.header.executor_index == self.header.slot.host_index
-
-    @property
-    def is_reexecuted(self) -> bool:
-        return self.is_cleared or bool(self.auditors)
-
-    def schedule_repeat_draw(self, policy: AuditPolicy) -> None:
-        """Apply the round's present `policy`, as each pass, selection and conviction does."""
-        is_undecided = bool(self.auditors) and self.needs_repeat is None
-        self.awaits_repeat_draw = is_undecided and policy.repeat_ppm > 0
-
-
-@dataclass(eq=False)
-class RoundAttempt:
-    """A round from one opening until it is final or abandoned. Round 0 is the initial state."""
-
-    run: Run
-    round_number: int
-    parent: "RoundAttempt | None"
-    open_index: int
-    # The policy in force at the round's latest seal.
-    audit_policy: AuditPolicy
-    deadline_ms: int = 0
-    # The log index of the beacon value that drew the round's latest sample.
-    draw_index: int = 0
-    # The hosts of the round's first seal, if an earlier attempt was sealed.
-    roster: frozenset[int] | None = None
-    # The hosts that an earlier attempt accepted.
-    earlier_hosts: frozenset[int] = frozenset()
-    slots: dict[int, AcceptedHeader] = field(default_factory=dict)
-    # The log index of each appointment, by (host index, substitute index).
-    appointments: dict[tuple[int, int], int] = field(default_factory=dict)
-    seal_index: int = NEVER
-    commit: CommittedRound | None = None
-    window_start_ms: int | None = None
-    screened_hosts: tuple[int, ...] | None = None
-    final_index: int = NEVER
-    abandon_index: int = NEVER
-
-    def get_phase(self, log_index: int) -> Phase:
-        if log_index >= self.abandon_index:
-            return Phase.ABANDONED
-        if log_index >= self.final_index:
-            return Phase.FINAL
-        if self.commit and log_index >= self.commit.commit_index:
-            return Phase.COMMITTED
-        return Phase.SEALED if log_index >= self.seal_index else Phase.OPEN
-
-    def find_header(self, host_index: int, log_index: int) -> Header | None:
-        accepted = self.slots.get(host_index)
-        return accepted.header if accepted and accepted.accept_index <= log_index else None
-
-    def list_slots(self, log_index: int) -> list[AcceptedHeader]:
-        """Return the slots that are filled at `log_index`, in order of host index."""
-        slots = map(self.slots.__getitem__, sorted(self.slots))
-        return [accepted for accepted in slots if accepted.accept_index <= log_index]
-
-    def list_headers(self, log_index: int) -> list[Header]:
-        return [accepted.header for accepted in self.list_slots(log_index)]
-
-    @property
-    def base_digest(self) -> Digest:
-        return (self.parent or self).weights_digest
-
-    @cached_property
-    def first_pass_indexes(self) -> list[int]:
-        """The sorted log indexes of each slot's first pass. Read it after the last entry."""
-        return sorted(accepted.passes[0][0] for accepted in self.slots.values() if accepted.passes)
-
-    # The remaining properties are valid once the attempt is committed.
-
-    @cached_property
-    def checkpoint(self) -> Checkpoint:
-        initial_checkpoint = self.run.manifest.initial_checkpoint
-        return build_checkpoint(self.commit.results) if self.commit else initial_checkpoint
-
-    @cached_property
-    def checkpoint_digest(self) -> Digest:
-        return self.checkpoint.compute_digest()
-
-    @cached_property
-    def weights_digest(self) -> Digest:
-        return self.checkpoint.compute_weights_digest()
-
-    @cached_property
-    def contribution_root(self) -> Digest:
-        return build_contribution_tree(self.run.run_id, self.list_headers(self.seal_index)).root
-
-
 class State(NamedTuple):
     """The run after one log index."""
 
     epoch: int
     final: RoundAttempt
     head: RoundAttempt
-    open_attempt: RoundAttempt | None
+    # In ascending order. Only a selective rollback leaves more than one.
+    open_attempts: tuple[RoundAttempt, ...]
     last_opened_round: int
     chain_digest: Digest
     time_ms: int
@@ -160,15 +45,21 @@ class State(NamedTuple):
 class Timeline:
     def __init__(self, run: Run) -> None:
         self.run = run
-        initial = RoundAttempt(run, 0, None, 0, run.manifest.policy.audit, final_index=0)
+        self.draws_at_acceptance = getattr(run.manifest.policy, "draws_at_acceptance", False)
+        initial = RoundAttempt(run, 0, None, 0, 0, run.manifest.policy.audit, final_index=0)
         terms = build_initial_terms(run.manifest)
         # Both lists are indexed by log index.
         self.entries = [b""]
-        self.states = [State(0, initial, initial, None, 0, run.run_id, 0, terms)]
+        self.states = [State(0, initial, initial, (), 0, run.run_id, 0, terms)]
         # By round number, in order of opening.
         self.attempts = [[initial]]
+        # The attempts that are not rolled back, by round number.
+        self.lineage = [initial]
         self.members: dict[int, Member] = {}
-        self.conviction_indexes: dict[int, int] = {}
+        # By participant index: the log indexes of its convictions and pardons, which alternate.
+        self.conviction_indexes: dict[int, list[int]] = {}
+        # The headers that a referee has re-executed.
+        self.judged_headers: set[Header] = set()
         self.rollbacks: list[Rollback] = []
         self.advisories: list[Advisory] = []
         # By contribution id. A header recurs if a second rollback restores its base.
@@ -179,9 +70,29 @@ class Timeline:
         # By host index: the log indexes at which its slots became final.
         self.credit_indexes: dict[int, list[int]] = {}
 
-    def add_contribution(self, accepted: AcceptedHeader) -> None:
+    def add_attempt(self, attempt: RoundAttempt) -> None:
+        if attempt.round_number == len(self.attempts):
+            self.attempts.append([])
+        self.attempts[attempt.round_number].append(attempt)
+        self.lineage.append(attempt)
+
+    def accept_header(self, header: Header, log_index: int) -> AcceptedHeader:
+        accepted = AcceptedHeader(header, len(self.contributions), log_index)
+        self.lineage[header.slot.round_number].slots[header.slot.host_index] = accepted
         self.contributions.append(accepted)
-        self._acceptances[accepted.header].append(accepted)
+        self._acceptances[header].append(accepted)
+        return accepted
+
+    def list_pending_attempts(self) -> list[RoundAttempt]:
+        """Return the latest attempt of each round that is not final."""
+        return [
+            attempts[-1] for attempts in self.attempts[self.states[-1].final.round_number + 1 :]
+        ]
+
+    def iterate_round_contributions(self, round_number: int) -> Iterator[AcceptedHeader]:
+        """Yield each contribution that the round accepted, in any lineage."""
+        attempts = self.attempts[round_number]
+        return iter({item: None for attempt in attempts for item in attempt.slots.values()})
 
     def find_contribution(self, contribution_id: int) -> AcceptedHeader | None:
         is_known = contribution_id < len(self.contributions)
@@ -203,7 +114,7 @@ class Timeline:
     def find_attempt(self, round_number: int, log_index: int) -> RoundAttempt | None:
         """Return the round's latest attempt at `log_index`, which may be abandoned."""
         attempts = self.attempts[round_number] if round_number < len(self.attempts) else []
-        count = bisect_right(attempts, log_index, key=lambda attempt: attempt.open_index)
+        count = bisect_right(attempts, log_index, key=lambda attempt: attempt.start_index)
         return attempts[count - 1] if count else None
 
     def list_final_attempts(self) -> list[RoundAttempt]:
@@ -211,13 +122,26 @@ class Timeline:
         return [attempts[-1] for attempts in self.attempts[1 : final_round + 1]]
 
     def is_convicted(self, participant_index: int, log_index: int) -> bool:
-        return self.conviction_indexes.get(participant_index, NEVER) <= log_index
+        return self.find_conviction_index(participant_index, log_index) is not None
+
+    def find_conviction_index(self, participant_index: int, log_index: int) -> int | None:
+        """Return the log index of the conviction that is in force at `log_index`."""
+        log_indexes = self.conviction_indexes.get(participant_index, ())
+        count = bisect_right(log_indexes, log_index)
+        return log_indexes[count - 1] if count % 2 else None
+
+    def is_barred(self, participant_index: int, log_index: int) -> bool:
+        """Return whether the key is convicted or revoked just before the entry at `log_index`."""
+        is_revoked = participant_index in self.states[log_index - 1].terms.revocations
+        return is_revoked or self.is_convicted(participant_index, log_index - 1)
 
     def count_credit(self, host_index: int, log_index: int) -> int:
         return bisect_right(self.credit_indexes.get(host_index, ()), log_index)
 
     def list_convicted(self, log_index: int) -> list[int]:
-        return sorted(key for key, index in self.conviction_indexes.items() if index <= log_index)
+        return sorted(
+            index for index in self.conviction_indexes if self.is_convicted(index, log_index)
+        )
 
     def can_fill_slot(
         self, attempt: RoundAttempt, host_index: int, executor_index: int, log_index: int
@@ -232,6 +156,7 @@ class Timeline:
             and host.enroll_index <= log_index
             and attempt.round_number <= revocations.get(host_index, NEVER)
             and (attempt.roster is None or host_index in attempt.roster)
+            and attempt.barred_hosts.get(host_index, NEVER) > log_index
             and attempt.find_header(host_index, log_index) is None
             and not self.is_convicted(host_index, log_index)
             and not self.is_convicted(executor_index, log_index)

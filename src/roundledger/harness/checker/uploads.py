@@ -11,7 +11,7 @@ from roundledger.protocol.api.stripes import ContributionStatus, StripeUpload
 from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.replies import RoundClosedError, StaleBaseError
 
-_STATUS_BY_PHASE = {
+STATUS_BY_PHASE = {
     Phase.ABANDONED: ContributionStatus.ACCEPTED,
     Phase.OPEN: ContributionStatus.ACCEPTED,
     Phase.SEALED: ContributionStatus.ACCEPTED,
@@ -56,20 +56,21 @@ class UploadChecker:
         timeline, slot = self._timeline, header.slot
         subject = f"{code} for {_describe_header(header)}"
         status = self._derive_status(header, log_index)
-        if status in _STATUS_BY_PHASE.values() and not self._is_abandoned(slot, log_index):
+        if status in STATUS_BY_PHASE.values() and not self._is_abandoned(slot, log_index):
             raise ViolationError(Check.IDEMPOTENT_RETRY, f"{subject}, which is {status}")
         if code == RoundClosedError.code and timeline.is_admissible(header, log_index):
             raise ViolationError(Check.ERROR_MEANING, f"{subject}, whose slot is open")
-        parent = timeline.find_attempt(slot.round_number - 1, log_index)
-        if (
-            code == StaleBaseError.code
-            and parent is not None
-            and parent.get_phase(log_index) in (Phase.COMMITTED, Phase.FINAL)
-            and parent.weights_digest == slot.base_digest
-        ):
+        if code == StaleBaseError.code and self._is_base_current(slot, log_index):
             raise ViolationError(Check.ERROR_MEANING, f"{subject}, whose base is current")
         if not self._may_lose_header(call):
             self._check_equivocation(header, log_index)
+
+    def _is_base_current(self, slot: Slot, log_index: int) -> bool:
+        attempt = self._timeline.find_attempt(slot.round_number, log_index)
+        if attempt and attempt.get_phase(log_index) != Phase.ABANDONED:
+            return attempt.base_digest == slot.base_digest
+        head = self._timeline.states[log_index].head
+        return (head.round_number + 1, head.weights_digest) == (slot.round_number, slot.base_digest)
 
     def _may_lose_header(self, call: Call) -> bool:
         """A refused header is durable only at the node that refused it, until that forwards it."""
@@ -86,7 +87,7 @@ class UploadChecker:
         if attempt is None or accepted is None or accepted.slot != header.slot:
             return ContributionStatus.STORED
         if accepted == header:
-            return _STATUS_BY_PHASE[attempt.get_phase(log_index)]
+            return STATUS_BY_PHASE[attempt.get_phase(log_index)]
         return ContributionStatus.SUPERSEDED
 
     def _is_abandoned(self, slot: Slot, log_index: int) -> bool:

@@ -1,10 +1,13 @@
-"""Challenges and verdicts, as docs/disputes.md defines them: whom each verdict convicts."""
+"""Challenges and verdicts, as docs/disputes.md defines them: whom each entry convicts."""
 
 from collections import defaultdict
 
 from roundledger.harness.checker.audit_rules import AuditRules
-from roundledger.harness.checker.effects import ObservedEffects
+from roundledger.harness.checker.inputs import Decision, GroundTruth
+from roundledger.harness.checker.rounds import NEVER
 from roundledger.harness.checker.timeline import Timeline
+from roundledger.harness.checker.violations import Check, ViolationLog
+from roundledger.protocol import entries
 from roundledger.protocol.audits import Challenge, get_claimed_result
 from roundledger.protocol.contributions import Header
 from roundledger.protocol.evidence import Verdict
@@ -12,77 +15,109 @@ from roundledger.protocol.history import Advisory
 
 
 class VerdictRules:
-    def __init__(self, timeline: Timeline, effects: ObservedEffects, audits: AuditRules) -> None:
+    def __init__(
+        self, timeline: Timeline, truth: GroundTruth, audits: AuditRules, log: ViolationLog
+    ) -> None:
         self._timeline = timeline
-        self._effects = effects
+        self._truth = truth
         self._audits = audits
+        self._log = log
         # Those that no re-execution has judged and no second auditor has confirmed.
         self._challenges: defaultdict[Header, list[Challenge]] = defaultdict(list)
-        self._reported_offenders: defaultdict[int, set[int]] = defaultdict(set)
-        for conviction in effects.convictions:
-            self._reported_offenders[conviction.log_index].add(conviction.participant_index)
 
-    def open_dispute(self, challenge: Challenge, log_index: int) -> None:
+    def apply_command(
+        self, command: entries.Command, decision: Decision, log_index: int
+    ) -> set[int]:
+        """Return whom the entry convicts, and report where the ledger decided otherwise."""
+        timeline = self._timeline
+        required: set[int] = set()
+        disproved: set[int] = set()
+        match command:
+            case entries.OpenDispute(challenge) | entries.ConfirmChallenge(challenge):
+                header = challenge.body.header.body
+                key = (header, challenge.body.challenger_index)
+                timeline.challenge_indexes.setdefault(key, log_index)
+                if not decision.is_rejected and isinstance(command, entries.OpenDispute):
+                    self._open_dispute(challenge.body)
+                elif not decision.is_rejected:
+                    self._confirm_challenge(challenge.body, log_index)
+            case entries.RecordEquivocation(proof) if proof.is_conflicting:
+                executor_index = proof.first.body.executor_index
+                if not (decision.is_rejected and executor_index in timeline.conviction_indexes):
+                    required.add(executor_index)
+            case entries.RecordVerdict(verdict) if not decision.is_rejected:
+                required, disproved = self._apply_verdict(verdict, log_index)
+            case entries.RecordVerdict(verdict) if is_proved_false(verdict):
+                header = verdict.header.body
+                if (
+                    not self._is_final(header)
+                    and header.executor_index not in timeline.conviction_indexes
+                ):
+                    required.add(header.executor_index)
+            case entries.RecordVariation(signed_header) if not decision.is_rejected:
+                self._settle_header(signed_header.body)
+        required = {index for index in required if not timeline.is_convicted(index, log_index)}
+        for index in sorted(required - decision.offenders):
+            message = f"the evidence at {log_index=} did not convict participant {index}"
+            self._log.add_violation(Check.OFFENDER_CONVICTED, message)
+        for index in sorted(decision.offenders - required - disproved):
+            message = f"participant {index} was convicted at {log_index=}, which proves no offence"
+            is_honest = index in self._truth.honest_indexes
+            self._log.add_violation(Check.CONVICTION_EVIDENCE, "honest " * is_honest + message)
+        return required | (disproved & decision.offenders)
+
+    def _is_final(self, header: Header) -> bool:
+        return header.slot.round_number <= self._timeline.states[-1].final.round_number
+
+    def _open_dispute(self, challenge: Challenge) -> None:
         header = challenge.header.body
-        if not self._record_challenge(challenge, log_index):
-            return
         self._challenges[header].append(challenge)
         self._audits.unchecked_winners.pop(header, None)
-        if self._effects.last_verdict_indexes.get(header, 0) > log_index:
-            self._audits.held_rounds.setdefault(header, len(self._timeline.attempts) - 1)
+        self._audits.held_rounds[header] = len(self._timeline.attempts) - 1
 
-    def confirm_challenge(self, challenge: Challenge, log_index: int) -> None:
-        header = challenge.header.body
+    def _confirm_challenge(self, challenge: Challenge, log_index: int) -> None:
+        header, auditor_index = challenge.header.body, challenge.challenger_index
         winners = self._audits.unchecked_winners.get(header, ())
-        if self._record_challenge(challenge, log_index) and winners:
-            is_independent = challenge.challenger_index not in winners
-            results = {item.result for item in self._challenges[header]}
-            if is_independent and challenge.result in results:
-                del self._audits.unchecked_winners[header], self._challenges[header]
+        if (
+            winners
+            and auditor_index not in winners
+            and not self._timeline.is_barred(auditor_index, log_index)
+            and challenge.result in {item.result for item in self._challenges[header]}
+        ):
+            del self._audits.unchecked_winners[header], self._challenges[header]
 
-    def apply_verdict(self, verdict: Verdict, log_index: int) -> set[int]:
-        """Return the offenders."""
-        header, result, effects = verdict.header.body, verdict.reexecution, self._effects
-        reported = self._reported_offenders[log_index]
-        if result is None and not reported and effects.last_verdict_indexes[header] != log_index:
-            # A pass or a finalization preceded this verdict, so the referee had to re-execute.
-            return set()
-        self._audits.held_rounds.pop(header, None)
-        disproved = {proof.party_index for proof in verdict.fraud_proofs}
-        required = disproved & {header.executor_index}
-        if result is None:
-            # A challenger whose entry was rejected is no party, and may be the second auditor.
-            challengers = {item.challenger_index for item in self._challenges[header]}
-            self._audits.unchecked_winners[header] = challengers & effects.dispute_parties[header]
-            return required | (disproved & reported)
-
-        self._audits.unchecked_winners.pop(header, None)
-        challenges = self._challenges.pop(header, [])
-        liars = {item.challenger_index for item in challenges if item.result != result}
-        disproved.update(liars)
-        required.update(liars & effects.dispute_parties[header])
-        acceptances = self._timeline.list_acceptances(header)
-        is_final = header.slot.round_number <= self._timeline.states[-1].final.round_number
-        if result == get_claimed_result(header):
-            for accepted in acceptances:
-                accepted.passes.append((log_index, None))
-                accepted.is_cleared |= not is_final
-        else:
-            if is_final:
-                self._add_advisory(header, log_index)
+    def _apply_verdict(self, verdict: Verdict, log_index: int) -> tuple[set[int], set[int]]:
+        """Return who must be convicted, and who may be, if the ledger kept their statement."""
+        header, result = verdict.header.body, verdict.reexecution
+        challenges, is_final = self._challenges[header], self._is_final(header)
+        is_disputed = self._audits.held_rounds.pop(header, None) is not None
+        required = {proof.party_index for proof in verdict.fraud_proofs}
+        if is_proved_false(verdict) or self._truth.is_fake(header):
             required.add(header.executor_index)
-            passes = (item for accepted in acceptances for item in accepted.passes)
-            disproved.update(auditor for _, auditor in passes if auditor is not None)
-        # The ledger may have skipped a logged pass or challenge, and then convicts nobody for it.
-        return required | (disproved & reported)
+        if result is None:
+            self._audits.unchecked_winners[header] = {item.challenger_index for item in challenges}
+            return required, set()
 
-    def _record_challenge(self, challenge: Challenge, log_index: int) -> bool:
-        """Return whether its challenger may challenge."""
-        timeline, index = self._timeline, challenge.challenger_index
-        if index in timeline.conviction_indexes or index in timeline.states[-1].terms.revocations:
-            return False
-        timeline.challenge_indexes.setdefault((challenge.header.body, index), log_index)
-        return True
+        self._settle_header(header)
+        disproved = {item.challenger_index for item in challenges if item.result != result}
+        if is_disputed or not is_final:
+            required |= disproved
+        for accepted in self._timeline.list_acceptances(header):
+            if is_proved_false(verdict):
+                disproved.update(auditor for _, auditor in accepted.passes if auditor is not None)
+                if not is_final or accepted.removal_index == NEVER:
+                    required |= accepted.auditors
+            else:
+                self._audits.record_referee_pass(accepted, log_index)
+        if is_final and is_proved_false(verdict):
+            self._add_advisory(header, log_index)
+        return required, disproved
+
+    def _settle_header(self, header: Header) -> None:
+        self._audits.held_rounds.pop(header, None)
+        self._audits.unchecked_winners.pop(header, None)
+        self._challenges.pop(header, None)
+        self._timeline.judged_headers.add(header)
 
     def _add_advisory(self, fake: Header, log_index: int) -> None:
         advisories, slot = self._timeline.advisories, fake.slot
@@ -91,3 +126,8 @@ class VerdictRules:
             advisory.slot != slot for advisory in advisories
         ):
             advisories.append(Advisory(log_index, slot, fake.executor_index))
+
+
+def is_proved_false(verdict: Verdict) -> bool:
+    """A fraud proof shows only that a party lied, and an executor can lose on purpose."""
+    return verdict.reexecution not in (None, get_claimed_result(verdict.header.body))

@@ -1,0 +1,49 @@
+"""Reads the production transition's decisions, for the checker's model to judge."""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator
+
+from roundledger.harness.checker.inputs import Decision
+from roundledger.ledger.state import Contribution, create_state
+from roundledger.ledger.transition import Outcome, apply_entry
+from roundledger.protocol import entries
+from roundledger.protocol.encoding import decode
+from roundledger.protocol.manifest import Run
+
+
+class DecisionReader:
+    def __init__(self, run: Run) -> None:
+        self.state = create_state(run)
+        # By contribution id.
+        self._contributions: dict[int, Contribution] = {}
+
+    def apply_entry(self, encoded_entry: bytes) -> tuple[Outcome, Decision]:
+        state = self.state
+        command = decode(encoded_entry, entries.Entry).command if encoded_entry else None
+        earlier_passes, earlier_offenders = self._count_passes(command), set(state.convictions)
+        outcome = apply_entry(state, encoded_entry)
+        if isinstance(command, entries.Accept):
+            found = filter(None, (state.find_contribution(item.body) for item in command.headers))
+            self._contributions.update((item.contribution_id, item) for item in found)
+        return outcome, Decision(
+            is_rejected=outcome.rejection is not None,
+            offenders=frozenset(state.convictions.keys() - earlier_offenders),
+            counted_passes=frozenset(self._count_passes(command) - earlier_passes),
+        )
+
+    def _count_passes(self, command: entries.Command | None) -> Counter[tuple[int, int]]:
+        passes = command.passes if isinstance(command, entries.RecordPasses) else ()
+        return Counter(
+            (contribution_id, auditor_index)
+            for contribution_id in {item.body.contribution_id for item in passes}
+            if (contribution := self._contributions.get(contribution_id))
+            for auditor_index in contribution.audits.auditor_indexes
+        )
+
+
+def derive_decisions(
+    run: Run, encoded_entries: Iterable[bytes]
+) -> Iterator[tuple[bytes, Decision]]:
+    reader = DecisionReader(run)
+    for encoded_entry in encoded_entries:
+        yield encoded_entry, reader.apply_entry(encoded_entry)[1]
