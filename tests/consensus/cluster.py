@@ -6,6 +6,7 @@ from random import Random
 from roundledger.consensus.settings import LogSettings
 from roundledger.protocol.replies import Position, UnavailableError
 from roundledger.protocol.rpc import NodeRole, Service
+from roundledger.server.replica.log.handover import Handover
 from roundledger.server.replica.log.replicated_log import ReplicatedLog
 from tests.simulation.disk import MemoryDisk
 from tests.simulation.loop import SimulatedLoop, wait_until
@@ -39,6 +40,9 @@ class Replica:
         )
         cluster.network.attach(self.name, service, self.process)
         self.process.start(self.log.run())
+        peer_indexes = [replica.index for replica in cluster.get_others(self)]
+        transport = cluster.network.create_transport(self.name)
+        self.process.start(Handover(self.log, peer_indexes, transport, service).run())
         self.process.start(self._check_deliveries(self.log))
 
     def crash(self):

@@ -3,7 +3,7 @@
 import pytest
 
 from roundledger.consensus.log import LogDivergedError
-from roundledger.consensus.messages import VoteReply
+from roundledger.consensus.messages import AppendRequest, VoteReply
 from roundledger.consensus.settings import LogSettings
 from roundledger.protocol.replies import UnavailableError
 from tests.consensus.cores import EMPTY_DISK, Group
@@ -123,6 +123,39 @@ def test_new_leader_replaces_an_uncommitted_suffix():
         "C->A term=3 after=7 [] commit=7",
         "A->C term=3 matched=7 durable=4",
     ]
+
+
+def elect_with_voter(group, candidate, voter, max_log_index):
+    """Connect only these two, and drop requests that would append beyond `max_log_index`."""
+    candidate.core.yield_leadership()
+    while not candidate.is_leader:
+        candidate.core._start_campaign(is_pre_vote=False)
+        candidate.collect_output()
+        while group.envelopes or candidate.write or voter.write:
+            for node in (candidate, voter):
+                if node.write:
+                    node.finish_write()
+            envelopes, group.envelopes = group.envelopes, []
+            for envelope in envelopes:
+                message, entries = envelope.message, ()
+                if isinstance(message, AppendRequest) and voter.core.log.contains(message.previous):
+                    entries = message.entries
+                is_connected = envelope.target_index in (candidate.index, voter.index)
+                if is_connected and all(entry.log_index <= max_log_index for entry in entries):
+                    group.deliver(envelope)
+
+
+def test_entry_of_an_earlier_term_does_not_commit_by_its_own_majority():
+    """Figure 8 of the Raft paper."""
+    group, a, b, c = start_group(max_batch_bytes=1)
+    log_index = a.propose("x")
+    group.envelopes.clear()
+    a.finish_write()
+    elect_with_voter(group, b, c, log_index - 1)
+    elect_with_voter(group, a, c, log_index)
+    assert c.get_entry(log_index).payload == b"x"
+    elect_with_voter(group, b, c, log_index + 1)
+    assert group.format_committed().endswith("rejoin(C) term(2) term(4)")
 
 
 def test_restored_disk_forms_no_quorum_with_a_lagging_replica():

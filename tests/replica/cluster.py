@@ -20,11 +20,16 @@ from roundledger.server.follower import LedgerFollower
 from roundledger.server.node import NodeContext
 from tests.ledger.script import POLICY, build_cached_run
 from tests.simulation.cluster import SimulatedCluster
+from tests.simulation.disk import MemoryDisk
 from tests.simulation.loop import SimulatedLoop, wait_until
 
 HOSTS = (0, 1, 2)
 AUDITOR = 100
 REPORT_INTERVAL_SECONDS = 0.2
+
+
+def flip_bit(data):
+    return bytes([data[0] ^ 1]) + data[1:]
 
 
 def compute_step_digests(slot):
@@ -46,26 +51,37 @@ class ScriptedAggregator:
         self._durable_headers = cluster.durable_headers
         name = NodeRole.AGGREGATOR.format_name(index)
         transport = cluster.network.create_transport(name)
-        context = NodeContext(cluster.run, index, {}, transport, None, cluster.create_random())
+        context = NodeContext(
+            cluster.run,
+            index,
+            {},
+            transport,
+            cluster.disks.setdefault(name, MemoryDisk()),
+            cluster.create_random(),
+        )
+        self.problems = context.problems
         self.follower = LedgerFollower(context, NodeRole.AGGREGATOR)
         process = cluster.processes[name] = cluster.loop.create_process(name)
         process.start(self.follower.run())
         process.start(self._send_reports())
 
-    async def send_report(self):
+    def build_report(self, headers):
         state = self.follower.state
         current, seal_results = state.current_round, ()
         if current and current.is_sealed:
             seal_results = (nodes.SealResult(current.seal_index, compute_stripe_result(current)),)
         held = tuple(round_.seal_index for round_ in state.rounds.values() if round_.commit)
-        headers = tuple(
-            header
-            for header in self._durable_headers
-            if header.body.slot.round_number > state.head_round
+        stripe = nodes.StripeReport(
+            0, tuple(headers), seal_results, held if self.holds_bytes else ()
         )
-        stripe = nodes.StripeReport(0, headers, seal_results, held if self.holds_bytes else ())
-        report = nodes.AggregatorReport(
+        return nodes.AggregatorReport(
             self.index, (stripe,), self.has_disk_space, self.follower.leadership_id
+        )
+
+    async def send_report(self):
+        head_round = self.follower.state.head_round
+        report = self.build_report(
+            item for item in self._durable_headers if item.body.slot.round_number > head_round
         )
         with suppress(UnavailableError):
             await self.follower.call_replica(nodes.REPORT_STRIPES, report)
@@ -89,6 +105,20 @@ class ReplicaCluster(SimulatedCluster):
         self.durable_headers = []
         self.aggregators = []
         self.session = self.create_session("client")
+        # A replica that raises one of these is killed, and its error is kept by its name.
+        self.expected_errors = ()
+        self.exit_errors = {}
+
+    def serve_node(self, name, node, process):
+        async def run_node():
+            try:
+                await node.run()
+            except* self.expected_errors as errors:
+                self.exit_errors[name] = errors
+                self.kill_process(name, loses_power=False)
+
+        self.network.attach(name, node.service, process)
+        process.start(run_node())
 
     def run_scenario(self, scenario):
         """Start the nodes, enroll everybody and run `scenario` once round 1 is open."""
@@ -139,6 +169,14 @@ class ReplicaCluster(SimulatedCluster):
         change_disk(self.disks[name])
         self.start_node(name)
         await wait_until(self.nodes[name].is_ready)
+
+    async def wait_for_state_check(self):
+        """Wait until a majority has confirmed each replica's state, up to the present entry."""
+        log_index, metric_name = self.state.log_index, "roundledger_replica_confirmed_log_index"
+        for node in list(self.nodes.values()):
+            await wait_until(
+                lambda node=node: node.collect_metrics()[metric_name] >= log_index, interval_ms=50
+            )
 
     async def enroll_participant(self, index, **roles):
         request = participation.EnrollRequest(self.keyed_run.build_enrollment(index, **roles))
@@ -202,4 +240,23 @@ class ReplicaCluster(SimulatedCluster):
         """Convict by an equivocation on a slot that no round holds."""
         headers = (self.build_header(index, name, Slot(1, bytes(32), index)) for name in "ab")
         command = entries.RecordEquivocation(EquivocationProof(*headers))
-        await self.session.call_replica(nodes.PROPOSE, nodes.ProposeRequest(command))
+        await self.propose_command("aggregator-0", command)
+
+    async def propose_command(self, node_name, command):
+        session = self.create_session(node_name)
+        reply = await session.call_replica(nodes.PROPOSE, nodes.ProposeRequest(command))
+        self.session.observe_position(reply.position)
+        return reply
+
+
+def simulate(**options):
+    """Turn a coroutine function that takes a `ReplicaCluster` into a test."""
+
+    def decorate(scenario):
+        def run_test():
+            cluster = ReplicaCluster(**options)
+            cluster.run_scenario(lambda: scenario(cluster))
+
+        return run_test
+
+    return decorate

@@ -167,7 +167,7 @@ def test_proposal_returns_the_ledgers_rejection():
 
     async def run_scenario():
         follower = cluster.aggregators[0].follower
-        reply = await follower.propose(entries.RecordLoss(seal_index=1, loss_micronats=5))
+        reply = await follower.propose(entries.RecordScreens(seal_index=1, host_indexes=()))
         assert reply.rejection == "seal_index=1 is not a current seal"
         assert follower.state.log_index >= reply.position.log_index
 

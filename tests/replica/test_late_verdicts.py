@@ -1,7 +1,7 @@
 """A referee can prove a fake without a challenge, when it recomputes lost bytes or audits."""
 
 from roundledger.protocol import entries
-from roundledger.protocol.api import nodes, reads
+from roundledger.protocol.api import reads
 from roundledger.protocol.audits import SlotResult
 from roundledger.protocol.evidence import Verdict
 from tests.replica.cluster import AUDITOR, ReplicaCluster
@@ -17,7 +17,7 @@ def test_verdict_that_arrives_after_finality_adds_one_advisory_and_convicts_the_
         header = round_.headers[host_index]
         command = entries.RecordVerdict(Verdict(header, (), SlotResult(bytes(32), bytes(32))))
         for _ in range(2):
-            await cluster.session.call_replica(nodes.PROPOSE, nodes.ProposeRequest(command))
+            await cluster.propose_command("referee-0", command)
         reply = await cluster.session.call_replica(reads.GET_CERTIFICATE, reads.CertificateRead())
         advisories = reply.certificate.finalization.advisories
         assert [advisory.slot for advisory in advisories] == [header.body.slot]

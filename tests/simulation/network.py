@@ -19,6 +19,7 @@ from roundledger.protocol.replies import (
     UnavailableError,
     build_error,
 )
+from roundledger.protocol.rpc import authorize_caller
 
 
 class SimulatedNetwork:
@@ -110,6 +111,7 @@ class SimulatedNetwork:
             self.transmit(target, source, _resolve_call, future, InvalidRequestError(str(error)))
             return
         try:
+            authorize_caller(endpoint, source)
             reply = await service.dispatch(endpoint, request)
             outcome = encode(reply)
         except RequestError as error:

@@ -113,11 +113,14 @@ class Consensus:
         leadership = self.get_leadership(expected_term)
         if self.log.is_backlogged:
             raise UnavailableError("the leader's disk has not caught up with earlier entries")
+        if leadership.refuses_proposals:
+            raise UnavailableError(f"the leader of term {expected_term} is handing over")
         leadership.append_payloads(payloads)
         return self.log.last_index
 
     def tick(self, now_ms: float) -> None:
         """Call this every `heartbeat_interval_ms`. Do not make up for missed ticks."""
+        self.log.verify_outline()
         self._tick_count += 1
         elapsed_ms, self._last_tick_ms = round(now_ms - self._last_tick_ms), now_ms
         is_expired = self.timer.advance()
@@ -179,6 +182,11 @@ class Consensus:
         """Stop leading or campaigning, and let the other replicas campaign first."""
         self.role = None
         self.timer.restart(extra_ms=self.timer.contact_timeout_ms)
+
+    def take_over(self, term: int) -> None:
+        """Campaign at the request of the leader of `term`, who would defeat a pre-vote."""
+        if term == self.term and isinstance(self.role, Following):
+            self._start_campaign(is_pre_vote=False)
 
     def discard_entries(self, first_index: int) -> None:
         """Drop an uncommitted suffix that is unreadable, and rejoin as if the disk were old."""
@@ -376,7 +384,7 @@ class Consensus:
             request.sender.nonce,
             request.sequence,
             request.sent_ms,
-            now_ms,
+            float(now_ms),
             matched_index,
             min(matched_index, self.log.durable_index),
             conflict,

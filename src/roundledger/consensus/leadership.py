@@ -14,6 +14,7 @@ from roundledger.consensus.messages import (
     Incarnation,
     MembershipChange,
     MembershipKind,
+    create_entry,
 )
 from roundledger.consensus.settings import LogSettings
 from roundledger.consensus.status import ReplicaHealth
@@ -64,6 +65,8 @@ class Leadership:
         }
         self._predecessor_nonce = predecessor_nonce
         self.is_predecessor_alive = own.nonce == predecessor_nonce
+        # While the leader hands over, so that its successor can catch up.
+        self.refuses_proposals = False
         self._next_sequence = 1
         self._is_heartbeat_due = False
         self._health: tuple[ReplicaHealth, ...] = ()
@@ -76,7 +79,9 @@ class Leadership:
 
     def append_payloads(self, payloads: Sequence[bytes]) -> None:
         numbered = enumerate(payloads, self._log.last_index + 1)
-        self._log.append(tuple(Entry(self._term, index, payload) for index, payload in numbered))
+        self._log.append(
+            tuple(create_entry(self._term, index, payload) for index, payload in numbered)
+        )
 
     def request_heartbeat(self, health: tuple[ReplicaHealth, ...] = ()) -> int:
         """Have every follower sent a request. Return the lowest sequence number of those."""
@@ -185,7 +190,7 @@ class Leadership:
                 own,
                 self._term,
                 batch.sequence,
-                now_ms,
+                float(now_ms),
                 self._log.get_position(batch.previous_index),
                 self._log.commit_index,
                 (reply.sender.nonce, reply.sent_ms) if reply and has_quorum else None,
@@ -249,7 +254,7 @@ class Leadership:
 
     def _append_change(self, kind: MembershipKind, replica_index: int, nonce: int) -> None:
         change = MembershipChange(kind, replica_index, nonce)
-        self._log.append((Entry(self._term, self._log.last_index + 1, change=change),))
+        self._log.append((create_entry(self._term, self._log.last_index + 1, change=change),))
 
 
 def _record_reply(progress: Progress, reply: AppendReply) -> None:

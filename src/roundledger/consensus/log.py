@@ -5,11 +5,17 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from operator import itemgetter
 
-from roundledger.consensus.membership import Membership
-from roundledger.consensus.messages import Entry, HardState, LogPosition, MembershipChange
+from roundledger.consensus.membership import UNUSED_NONCE, Membership
+from roundledger.consensus.messages import (
+    Entry,
+    HardState,
+    LogPosition,
+    MembershipChange,
+    MembershipKind,
+)
 from roundledger.consensus.settings import LogSettings
 from roundledger.protocol.encoding import Record
-from roundledger.protocol.errors import RoundledgerError
+from roundledger.protocol.errors import CorruptMemoryError, RoundledgerError
 
 
 class LogDivergedError(RoundledgerError):
@@ -25,6 +31,13 @@ class Outline(Record, frozen=True):
     def get_term(self, log_index: int) -> int:
         start_count = bisect_right(self.term_starts, log_index, key=itemgetter(1))
         return self.term_starts[start_count - 1].term
+
+    def find_rejoin_nonce(self, log_index: int) -> int:
+        """Return the nonce of the latest `REJOIN` entry up to `log_index`."""
+        for index, change in reversed(self.changes):
+            if index <= log_index and change.kind is MembershipKind.REJOIN:
+                return change.nonce
+        return UNUSED_NONCE
 
     def add_entries(self, entries: Iterable[Entry]) -> "Outline":
         term_starts, changes = self.term_starts, self.changes
@@ -69,6 +82,7 @@ class Log:
         self._settings = settings
         self.hard_state = self.durable_hard_state = stored.hard_state
         self.outline = stored.outline
+        self._outline_hash = hash(self.outline)
         self.last_index = self.durable_index = stored.last_index
         self.commit_index = 0
         # Quorums follow the whole log, including its uncommitted entries.
@@ -119,6 +133,11 @@ class Log:
             end += 1
         return tuple(self._tail[start:end])
 
+    def verify_outline(self) -> None:
+        """A wrong term or member would be stored, and would outlive every restart."""
+        if hash(self.outline) != self._outline_hash:
+            raise CorruptMemoryError("the outline of the log has changed in memory")
+
     def set_hard_state(self, hard_state: HardState) -> None:
         self._has_changes |= hard_state != self.hard_state
         self.hard_state = hard_state
@@ -156,6 +175,7 @@ class Log:
         """Return all changes since the last write (group commit), unless one is outstanding."""
         if self._write or not self._has_changes:
             return None
+        self.verify_outline()
         state = StoredState(self.hard_state, self.outline, self.last_index)
         self._write = Write(state, tuple(self._get_unsaved_entries()))
         self._writing_index, self._has_changes = self.last_index, False
@@ -172,6 +192,9 @@ class Log:
             self._has_changes = True
 
     def _update_outline(self, outline: Outline, last_index: int) -> None:
+        if outline != self.outline:
+            self.verify_outline()
+            self._outline_hash = hash(outline)
         has_membership_changed = len(outline.changes) != len(self.outline.changes)
         self.outline, self.last_index, self._has_changes = outline, last_index, True
         if has_membership_changed:

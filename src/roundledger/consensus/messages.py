@@ -3,8 +3,10 @@
 from enum import IntEnum
 from typing import NamedTuple
 
+from xxhash import xxh3_64_intdigest
+
 from roundledger.consensus.status import ReplicaHealth
-from roundledger.protocol.encoding import Message, Record, Unsigned
+from roundledger.protocol.encoding import Message, Record, Unsigned, encode
 
 # Limits in bytes charge each entry this much besides its payload.
 ENTRY_OVERHEAD_BYTES = 128
@@ -30,14 +32,27 @@ class MembershipChange(Record, frozen=True):
 
 
 class Entry(Record, frozen=True, gc=False):
+    """`create_entry` sets the checksum, which covers the entry in memory and between replicas."""
+
     term: Unsigned
     log_index: Unsigned
     # Empty in the entries that consensus adds: the first of a term, and membership changes.
-    payload: bytes = b""
-    change: MembershipChange | None = None
+    payload: bytes
+    change: MembershipChange | None
+    checksum: int
 
     def get_size(self) -> int:
         return len(self.payload) + ENTRY_OVERHEAD_BYTES
+
+    def is_intact(self) -> bool:
+        return self == create_entry(self.term, self.log_index, self.payload, self.change)
+
+
+def create_entry(
+    term: int, log_index: int, payload: bytes = b"", change: MembershipChange | None = None
+) -> Entry:
+    checksum = xxh3_64_intdigest(payload, xxh3_64_intdigest(encode((term, log_index, change))))
+    return Entry(term, log_index, payload, change, checksum)
 
 
 class HardState(Record, frozen=True):

@@ -6,7 +6,7 @@ from typing import Any
 from msgspec import Raw, Struct, inspect, structs
 
 from roundledger.ledger.state import LedgerState, encode_state
-from roundledger.protocol.digests import Digest, hash_values
+from roundledger.protocol.digests import Digest, hash_bytes, hash_values
 from roundledger.protocol.encoding import encode
 
 # Raise this when a field of the state changes its meaning but keeps its name and type.
@@ -16,6 +16,10 @@ STATE_REVISION = 1
 def encode_canonical_state(state: LedgerState) -> bytes:
     """Return bytes that depend only on the ledger, not on the snapshot that `state` came from."""
     return encode_state(structs.replace(_sort_sets(state), manifest=Raw(encode(state.manifest))))
+
+
+def hash_encoded_state(data: bytes) -> Digest:
+    return hash_bytes("state", data)
 
 
 @cache

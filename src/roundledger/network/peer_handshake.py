@@ -20,7 +20,7 @@ from roundledger.protocol.signatures import (
     verify_signature,
 )
 
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
 
 
 @dataclass(frozen=True)
@@ -59,6 +59,11 @@ class Handshake:
         self._expected_name = expected_name
         self._hello = Hello(PROTOCOL_VERSION, identity.node_name, secrets.token_bytes(DIGEST_BYTES))
         self._peer_hello: Hello | None = None
+
+    @property
+    def peer_name(self) -> str:
+        """The name that the peer claims. It is authentic once the handshake has ended."""
+        return self._peer_hello.node_name if self._peer_hello else ""
 
     def build_hello(self) -> bytes:
         return encode(self._hello)

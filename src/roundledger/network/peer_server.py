@@ -17,7 +17,7 @@ from roundledger.protocol.replies import (
     RequestError,
     UnavailableError,
 )
-from roundledger.protocol.rpc import Service
+from roundledger.protocol.rpc import Service, authorize_caller
 
 _MAX_NAME_BYTES = 64
 
@@ -46,17 +46,22 @@ class PeerServer:
             for task in self._tasks:
                 task.cancel()
 
-    def start_request(self, connection: PeerConnection, call_id: int, data: memoryview) -> None:
+    def start_request(
+        self, connection: "_ServerConnection", call_id: int, data: memoryview
+    ) -> None:
         """Run the handler to its end, even if the caller disconnects."""
         task = connection.loop.create_task(self._answer_request(connection, call_id, data))
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
 
     async def _answer_request(
-        self, connection: PeerConnection, call_id: int, data: memoryview
+        self, connection: "_ServerConnection", call_id: int, data: memoryview
     ) -> None:
         try:
-            kind, body = FrameKind.REPLY, await self._dispatch_request(data)
+            kind, body = (
+                FrameKind.REPLY,
+                await self._dispatch_request(connection.handshake.peer_name, data),
+            )
         except RequestError as error:
             kind, body = (
                 FrameKind.ERROR,
@@ -64,13 +69,14 @@ class PeerServer:
             )
         connection.send_message(call_id, kind, b"", body)
 
-    async def _dispatch_request(self, data: memoryview) -> list[Buffer]:
+    async def _dispatch_request(self, caller_name: str, data: memoryview) -> list[Buffer]:
         """Answer a message that holds an endpoint name, a zero byte and the encoded request."""
         encoded_name = bytes(data[:_MAX_NAME_BYTES]).partition(b"\0")[0]
         name = encoded_name.decode(errors="replace")
         binding = self._service.bindings.get(name)
         if binding is None:
             raise NotFoundError(f"{self._identity.node_name} has no endpoint {name!r}")
+        authorize_caller(binding.endpoint, caller_name)
         try:
             request = decode(data[len(encoded_name) + 1 :], binding.endpoint.request_type)
             return encode_buffers(await self._service.dispatch(binding.endpoint, request))
@@ -92,6 +98,7 @@ class _ServerConnection(PeerConnection):
         settings: PeerSettings,
     ) -> None:
         super().__init__(handshake, settings)
+        self.handshake = handshake
         self._server = server
         self._permit = permit
 

@@ -19,3 +19,7 @@ class DecodingError(VerificationError):
 
 class ForkError(VerificationError):
     """The replicas of one run signed two statements that no single ledger gives."""
+
+
+class CorruptMemoryError(RoundledgerError):
+    """A value in this node's memory is wrong, so the process must start again from its disk."""

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from enum import StrEnum
 from typing import Any, Generic, Literal, Protocol, TypeVar
 
+from roundledger.protocol.checksums import verify_checksum
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import InvalidRequestError, Position
 
@@ -27,6 +28,8 @@ progress_listener: ContextVar[Callable[[float], None] | None] = ContextVar(
 # The address that the current request counts against. The nodes' own work counts as one address.
 NODE_ADDRESS = "nodes"
 caller_address: ContextVar[str] = ContextVar("caller_address", default=NODE_ADDRESS)
+# The authenticated node that sent the current request, if a node sent it.
+caller_node_name: ContextVar[str] = ContextVar("caller_node_name", default="")
 
 
 class NodeRole(StrEnum):
@@ -69,6 +72,21 @@ class Endpoint(Generic[RequestT, ReplyT]):
     reply_type: type[ReplyT]
     summary: str
     route: Route | None = None
+    # If set, nodes of other roles are refused.
+    caller_role: NodeRole | None = None
+
+
+def authorize_caller(endpoint: Endpoint[Any, Any], node_name: str) -> None:
+    """Make `node_name` the current task's caller, or raise if it may not call `endpoint`."""
+    if endpoint.caller_role and not endpoint.caller_role.select_names([node_name]):
+        raise InvalidRequestError(f"{node_name} may not call {endpoint.name}")
+    caller_node_name.set(node_name)
+
+
+def define_replica_endpoint(
+    name: str, request_type: type[RequestT], reply_type: type[ReplyT], summary: str
+) -> Endpoint[RequestT, ReplyT]:
+    return Endpoint(name, request_type, reply_type, summary, caller_role=NodeRole.REPLICA)
 
 
 class Transport(Protocol):
@@ -84,6 +102,25 @@ class Transport(Protocol):
 
         `timeout_ms` bounds the time without progress, so that a slow transfer can finish.
         """
+
+
+@dataclass(frozen=True)
+class CheckedTransport:
+    """A `Transport` that verifies the checksums of replies."""
+
+    transport: Transport
+
+    async def call(
+        self,
+        node_name: str,
+        endpoint: Endpoint[RequestT, ReplyT],
+        request: RequestT,
+        *,
+        timeout_ms: int,
+    ) -> ReplyT:
+        reply = await self.transport.call(node_name, endpoint, request, timeout_ms=timeout_ms)
+        verify_checksum(reply)
+        return reply
 
 
 @dataclass(frozen=True)
@@ -118,6 +155,7 @@ class Service:
     async def dispatch(self, endpoint: Endpoint[RequestT, ReplyT], request: RequestT) -> ReplyT:
         """Run the handler. A request that fails verification is answered as invalid."""
         binding: Binding[RequestT, ReplyT] = self.bindings[endpoint.name]
+        verify_checksum(request)
         try:
             return await binding.handler(request)
         except VerificationError as error:

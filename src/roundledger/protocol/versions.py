@@ -43,4 +43,6 @@ def check_encoded_version(source: object, data: Buffer, value_type: type[msgspec
         version = decode(data, _VersionedArray).format_version
     else:
         version = decode(data, _VersionedMap).format_version
-    check_format_version(source, version, get_supported_version(value_type))
+    supported_versions = get_args(msgspec.structs.fields(value_type)[0].type)
+    if version not in supported_versions:
+        check_format_version(source, version, max(supported_versions))

@@ -1,16 +1,26 @@
 """An in-memory copy of the ledger state, for nodes that are not replicas."""
 
 import asyncio
+import logging
 from collections.abc import Callable
 
 from roundledger.concurrency import get_monotonic_ms
+from roundledger.ledger.snapshots import (
+    compute_layout_digest,
+    encode_canonical_state,
+    hash_encoded_state,
+)
 from roundledger.ledger.state import create_state, decode_state
 from roundledger.ledger.transition import Outcome, apply_entry
 from roundledger.protocol.api import nodes
 from roundledger.protocol.api.common import Empty
+from roundledger.protocol.checksums import is_intact
+from roundledger.protocol.digests import Digest
 from roundledger.protocol.entries import Command
-from roundledger.protocol.replies import UnavailableError
-from roundledger.protocol.rpc import Endpoint, NodeRole, ReplyT, RequestT
+from roundledger.protocol.replies import InvalidRequestError, UnavailableError
+from roundledger.protocol.rpc import CheckedTransport, Endpoint, NodeRole, ReplyT, RequestT
+from roundledger.server.caching import LruCache
+from roundledger.server.ledger_anchor import ANCHOR_NAME, LedgerAnchor
 from roundledger.server.node import NodeContext
 from roundledger.server.waiting import AbortableCalls, Batcher, ChangeNotifier
 
@@ -28,6 +38,9 @@ CALL_TIMEOUT_MS = 5_000
 MAX_STALENESS_MS = 2_000
 # A follower that is further behind loads a snapshot instead of applying entries.
 MAX_LAG_ENTRIES = 2_000
+RETAINED_DIGEST_COUNT = 8
+
+logger = logging.getLogger(__name__)
 
 
 class LedgerFollower:
@@ -42,7 +55,14 @@ class LedgerFollower:
         self.leader_name: str | None = None
         self.leadership_id = 0
         self._node_name = role.format_name(context.node_index)
-        self._transport = context.transport
+        self._transport = CheckedTransport(context.transport)
+        self._problems = context.problems
+        self._anchor = LedgerAnchor(context.disk)
+        # Apart from the state, so that a wrong `state.log_index` cannot stop the checks.
+        self._applied_index = 0
+        # The digest of the state after each recent empty entry, by log index.
+        self._state_digests: LruCache[int, Digest] = LruCache(RETAINED_DIGEST_COUNT)
+        self._hashed_ms = 0
         names = context.run.manifest.list_replica_names()
         first_index = context.node_index % len(names)
         # In order of preference.
@@ -50,6 +70,8 @@ class LedgerFollower:
         self._penalty_end_ms = dict.fromkeys(names, 0)
         self._poll_margin_ms = MIN_POLL_MARGIN_MS
         self._has_snapshot = False
+        # Whether the latest answer to a poll came from a ledger that contains the anchor.
+        self._is_anchored = False
         self._caught_up_ms: int | None = None
         self._calls = AbortableCalls(context.transport)
         self._changes = ChangeNotifier()
@@ -64,7 +86,9 @@ class LedgerFollower:
         )
 
     async def run(self) -> None:
+        await self._anchor.load()
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._anchor.save_changes())
             tasks.create_task(self._barriers.run())
             while True:
                 await self._follow_replica(self._rank_replicas()[0])
@@ -98,6 +122,8 @@ class LedgerFollower:
         timeout_ms: int = CALL_TIMEOUT_MS,
     ) -> ReplyT:
         """Try each replica once, the leader first. Raise `UnavailableError` if none answers."""
+        if self._anchor.get_check() and not self._is_anchored:
+            raise UnavailableError("no replica has shown the ledger that this node followed before")
         failures: dict[str, str] = {}
         while untried_names := [name for name in self._rank_replicas() if name not in failures]:
             name = untried_names[0]
@@ -119,14 +145,11 @@ class LedgerFollower:
 
     async def _follow_replica(self, name: str) -> None:
         timeout_ms = POLL_WAIT_MS + self._poll_margin_ms
-        first_index = self.state.log_index + 1 if self._has_snapshot else None
+        first_index = self._applied_index + 1 if self._has_snapshot else None
         wait_ms = POLL_WAIT_MS if self.is_current else 0
-        request = nodes.FollowRequest(self._node_name, first_index, self.leadership_id, wait_ms)
         start_ms = get_monotonic_ms()
         try:
-            reply = await self._transport.call(
-                name, nodes.FOLLOW_LEDGER, request, timeout_ms=timeout_ms
-            )
+            reply = await self._poll_replica(name, first_index, wait_ms, timeout_ms)
             if first_index is None or reply.position.log_index - first_index > MAX_LAG_ENTRIES:
                 await self._load_snapshot(name)
                 return
@@ -147,24 +170,84 @@ class LedgerFollower:
         self._poll_margin_ms = min(MAX_POLL_MARGIN_MS, 2 * self._poll_margin_ms)
         self._calls.abort_calls(name)
 
-    async def _load_snapshot(self, name: str) -> None:
-        reply = await self._transport.call(
-            name, nodes.GET_SNAPSHOT, Empty(), timeout_ms=CALL_TIMEOUT_MS
+    async def _poll_replica(
+        self, name: str, first_index: int | None, wait_ms: int, timeout_ms: int
+    ) -> nodes.FollowReply:
+        request = nodes.FollowRequest(
+            self._node_name, first_index, self.leadership_id, wait_ms, self._anchor.get_check()
         )
-        if reply.position.log_index >= self.state.log_index:
-            self.state, self._has_snapshot = decode_state(reply.encoded_state), True
-            for listener in self.reset_listeners:
-                listener()
-            self._changes.notify()
+        try:
+            reply = await self._transport.call(
+                name, nodes.FOLLOW_LEDGER, request, timeout_ms=timeout_ms
+            )
+        except InvalidRequestError as error:
+            advice = (
+                "restore the replicas' data directories, or, to accept their ledger, stop this "
+                f"node and delete its {ANCHOR_NAME}"
+            )
+            self._problems.report_problem("ledger_forked", f"{error}: {advice}", is_disabling=True)
+            self._is_anchored = False
+            raise UnavailableError(str(error)) from error
+        self._problems.clear_problem("ledger_forked")
+        self._is_anchored = True
+        return reply
+
+    async def _load_snapshot(self, name: str) -> None:
+        """Bring a confirmed state up to date before it replaces `state`, which never goes back."""
+        request = nodes.SnapshotRequest(compute_layout_digest())
+        reply = await self._transport.call(
+            name, nodes.GET_SNAPSHOT, request, timeout_ms=CALL_TIMEOUT_MS
+        )
+        state = decode_state(reply.encoded_state)
+        is_at_check = True
+        while state.log_index < max(reply.position.log_index, self._applied_index):
+            feed = await self._poll_replica(name, state.log_index + 1, 0, CALL_TIMEOUT_MS)
+            if not feed.entries:
+                raise UnavailableError(f"{name} is behind log_index={self._applied_index}")
+            for encoded_entry in feed.entries:
+                apply_entry(state, encoded_entry)
+            is_at_check = not feed.entries[-1]
+        self.state, self._applied_index, self._has_snapshot = state, state.log_index, True
+        self._state_digests = LruCache(RETAINED_DIGEST_COUNT)
+        if is_at_check:
+            self._hash_state()
+        for listener in self.reset_listeners:
+            listener()
+        self._changes.notify()
 
     def _apply_reply(self, reply: nodes.FollowReply) -> None:
         if reply.entries or reply.leadership_id > self.leadership_id or not self.is_current:
             self._changes.notify()
         if reply.leadership_id >= self.leadership_id:
             self.leader_name, self.leadership_id = reply.leader_name, reply.leadership_id
-        for encoded_entry in reply.entries:
+        numbered = list(enumerate(reply.entries, self._applied_index + 1))
+        check_index = max((index for index, payload in numbered if not payload), default=0)
+        for log_index, encoded_entry in numbered:
             outcome = apply_entry(self.state, encoded_entry)
+            self._applied_index = log_index
+            if log_index == check_index:
+                self._hash_state()
             for listener in self.entry_listeners:
                 listener(outcome)
-        if self.state.log_index >= reply.position.log_index:
+        if self._applied_index >= reply.position.log_index:
             self._caught_up_ms = get_monotonic_ms()
+        if reply.state_check and is_intact(reply.state_check):
+            self._anchor.advance(reply.state_check)
+            self._compare_state(reply.state_check)
+
+    def _hash_state(self) -> None:
+        digest = hash_encoded_state(encode_canonical_state(self.state))
+        self._state_digests.put(self._applied_index, digest)
+        self._hashed_ms = get_monotonic_ms()
+
+    def _compare_state(self, check: nodes.StateCheck) -> None:
+        is_recheck_due = get_monotonic_ms() - self._hashed_ms >= nodes.RECHECK_INTERVAL_MS
+        if is_recheck_due and check.log_index == self._applied_index:
+            self._hash_state()
+        is_comparable = check.layout_digest == compute_layout_digest()
+        if is_comparable and self._state_digests.get(check.log_index) not in (
+            None,
+            check.state_digest,
+        ):
+            logger.error("reloading the state: it was wrong at log_index=%d", check.log_index)
+            self._has_snapshot, self._caught_up_ms = False, None

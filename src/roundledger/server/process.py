@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 import logging
+import os
 import signal
 import socket
 import sys
@@ -23,7 +24,7 @@ from roundledger.network.openapi import OPENAPI_PATH, build_openapi_page
 from roundledger.network.peer_server import PeerServer
 from roundledger.network.peer_transport import PeerTransport
 from roundledger.network.settings import HttpSettings, PeerSettings
-from roundledger.protocol.errors import ConfigurationError, RoundledgerError
+from roundledger.protocol.errors import ConfigurationError, CorruptMemoryError, RoundledgerError
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.versions import FormatVersionError
@@ -75,6 +76,9 @@ def run_node(
             raise
         except Exception as error:
             _raise_version_error(error)
+            if ExceptionGroup("", [error]).subgroup(CorruptMemoryError):
+                logger.exception("starting again, because a value in memory is wrong")
+                os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
             logger.exception("the node failed")
             return 1
     logger.info("stopped")

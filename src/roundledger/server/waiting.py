@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable
 from typing import Generic, TypeVar
 
 from roundledger.protocol.replies import RequestError, UnavailableError
-from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport
+from roundledger.protocol.rpc import CheckedTransport, Endpoint, ReplyT, RequestT, Transport
 
 ItemT = TypeVar("ItemT")
 
@@ -94,7 +94,7 @@ class AbortableCalls:
     """A `Transport` whose calls to a node can be ended early, once that node is known to fail."""
 
     def __init__(self, transport: Transport) -> None:
-        self._transport = transport
+        self._transport = CheckedTransport(transport)
         self._called_names: dict[asyncio.Timeout, str] = {}
 
     async def call(

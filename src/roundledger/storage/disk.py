@@ -4,6 +4,7 @@ Every call blocks, so asyncio code runs it through `asyncio.to_thread`. File nam
 with `/` between directories. A file has one writer at a time and any number of readers.
 """
 
+import errno
 import os
 import shutil
 from collections.abc import Iterator, Sequence
@@ -16,6 +17,8 @@ from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.storage import direct_io, system_calls
 
 MAX_BUFFERS_PER_WRITE = 1024  # IOV_MAX
+# A bad sector, and a block that fails the file system's own checksum.
+UNREADABLE_ERROR_NUMBERS = (errno.EIO, errno.EBADMSG)
 
 
 class StorageError(RoundledgerError):
@@ -23,7 +26,7 @@ class StorageError(RoundledgerError):
 
 
 class DamagedRecordError(StorageError):
-    """Stored bytes are missing or fail their checksum. Only another copy can replace them."""
+    """Stored bytes are missing, unreadable or wrong. Only another copy can replace them."""
 
 
 class MissingFileError(DamagedRecordError):
@@ -76,6 +79,8 @@ def _translate_errors(action: str, path: Path) -> Iterator[None]:
         yield
     except OSError as error:
         error_type = MissingFileError if isinstance(error, FileNotFoundError) else StorageError
+        if action == "read" and error.errno in UNREADABLE_ERROR_NUMBERS:
+            error_type = DamagedRecordError
         raise error_type(f"cannot {action} {path}: {error.strerror}") from error
 
 

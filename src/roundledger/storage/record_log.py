@@ -21,6 +21,10 @@ MAX_CACHED_SEGMENTS = 32
 _SEGMENT_NAME = re.compile(r"([0-9]{10})\.segment")
 
 
+def round_down_to_segment(record_count: int) -> int:
+    return record_count - record_count % RECORDS_PER_SEGMENT
+
+
 class RecordLog:
     """One thread at a time may append, truncate or repair; any thread may read.
 
@@ -56,6 +60,13 @@ class RecordLog:
             self._tail_offsets += [*offsets[1:], tail.get_size()]
             self.last_index += len(batch)
             payloads = payloads[len(batch) :]
+
+    def skip_records(self, last_index: int) -> None:
+        """Start an empty log after whole segments, which read as damaged until repaired."""
+        with self._lock:
+            self.close()
+            self._tail_number, self._tail_offsets = last_index // RECORDS_PER_SEGMENT, [0]
+            self.last_index = last_index
 
     def truncate(self, last_index: int) -> None:
         """Durably remove the records after `last_index`."""

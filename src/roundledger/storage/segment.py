@@ -101,10 +101,12 @@ class SegmentFile:
     def scan(self, offset: int = 0, end_offset: int | None = None) -> Iterator[ScannedRecord]:
         """Yield the records from `offset`, until one is incomplete or has a damaged header."""
         end_offset = self.get_size() if end_offset is None else end_offset
-        window, window_offset = b"", offset
+        window, window_offset, read_ahead_bytes = b"", offset, READ_AHEAD_BYTES
         while offset < end_offset:
             if offset + HEADER_BYTES > window_offset + len(window):
-                window = self._file.read(offset, min(READ_AHEAD_BYTES, end_offset - offset))
+                window = self._read_intact(offset, min(read_ahead_bytes, end_offset - offset))
+                if not window:  # The records before a bad sector are still readable.
+                    window, read_ahead_bytes = self._read_intact(offset, HEADER_BYTES), HEADER_BYTES
                 window_offset = offset
             header = parse_header(window, offset - window_offset, offset)
             start = offset + HEADER_BYTES
@@ -113,7 +115,7 @@ class SegmentFile:
             if end <= window_offset + len(window):
                 payload = window[start - window_offset : end - window_offset]
             else:
-                payload = self._file.read(start, header.payload_bytes)
+                payload = self._read_intact(start, header.payload_bytes)
             intact_payload = payload if header.matches(payload) else None
             yield ScannedRecord(offset, end, intact_payload, header.follows_sync)
             offset = end
@@ -147,6 +149,13 @@ class SegmentFile:
 
     def close(self) -> None:
         self._file.close()
+
+    def _read_intact(self, offset: int, size: int) -> bytes:
+        """Return no bytes if the range has an unreadable sector."""
+        try:
+            return self._file.read(offset, size)
+        except DamagedRecordError:
+            return b""
 
     def _read_run(self, ranges: Sequence[range]) -> list[memoryview | None]:
         first_offset = ranges[0].start

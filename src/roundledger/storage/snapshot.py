@@ -28,10 +28,10 @@ def replace_segment(disk: Disk, name: str) -> Iterator[SegmentFile]:
         raise
 
 
-def write_snapshot(disk: Disk, name: str, payload: Payload) -> None:
+def write_snapshot(disk: Disk, name: str, payload: Payload, checksum: bytes | None = None) -> None:
     """Durably replace the content of `name` with `payload`."""
     with replace_segment(disk, name) as segment:
-        segment.append([payload])
+        segment.append([payload], [checksum])
 
 
 def read_snapshot(disk: Disk, name: str) -> bytes:

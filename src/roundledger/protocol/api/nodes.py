@@ -2,11 +2,15 @@
 
 from roundledger.protocol.api.common import Empty, Read, Reply
 from roundledger.protocol.checkpoints import StripeResult
+from roundledger.protocol.checksums import CheckedMessage, CheckedReply
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Message, Positive, Unsigned
 from roundledger.protocol.entries import Command
 from roundledger.protocol.rpc import Endpoint
+
+# While no entry arrives, each node hashes its state again at this interval.
+RECHECK_INTERVAL_MS = 5_000
 
 
 class SealResult(Message, frozen=True):
@@ -31,7 +35,7 @@ class DiskReservation(Message, frozen=True):
     round_bytes: Unsigned = 0
 
 
-class AggregatorReport(Message, frozen=True):
+class AggregatorReport(CheckedMessage, frozen=True):
     """Sent at every change and periodically. The leader keeps reports in memory only."""
 
     aggregator_index: Unsigned
@@ -46,7 +50,7 @@ class AggregatorReport(Message, frozen=True):
     has_slow_writes: bool = False
 
 
-class ReportReply(Reply, frozen=True):
+class ReportReply(CheckedReply, frozen=True):
     """The leader has the report. Any other replica forwards it."""
 
     leader_name: str
@@ -58,35 +62,57 @@ class ReportReply(Reply, frozen=True):
     split_stripes: tuple[Unsigned, ...] = ()
 
 
-class ProposeRequest(Message, frozen=True):
+class ProposeRequest(CheckedMessage, frozen=True):
     command: Command
 
 
-class ProposeReply(Reply, frozen=True):
+class ProposeReply(CheckedReply, frozen=True):
     # Why the ledger rejected the command, or None if the command took effect.
     rejection: str | None
 
 
-class FollowRequest(Message, frozen=True):
+class StateCheck(CheckedMessage, frozen=True):
+    """The digests of a replica's state after an empty entry."""
+
+    log_index: Unsigned
+    # That of the latest `Rejoin` entry. With `log_index` it identifies the log up to there,
+    # because a log can fork only when replicas restart, and each start draws a new nonce.
+    rejoin_nonce: Unsigned
+    chain_digest: Digest
+    layout_digest: Digest
+    state_digest: Digest
+    # It also covers what only replicas derive: the records of final rounds.
+    snapshot_digest: Digest
+
+
+class FollowRequest(CheckedMessage, frozen=True):
     node_name: str
     # None asks for no entries.
     first_index: Positive | None
     # The replica waits up to `wait_ms` for an entry or for a later leadership than this one.
     leadership_id: Unsigned
     wait_ms: Unsigned
+    # The request is invalid if the ledger does not contain this position.
+    anchor: StateCheck | None = None
 
 
-class FollowReply(Reply, frozen=True):
+class FollowReply(CheckedReply, frozen=True):
     entries: tuple[bytes, ...]
     leader_name: str
     leadership_id: Unsigned
+    # The latest one that a majority of the replicas has confirmed.
+    state_check: StateCheck | None = None
 
 
-class SnapshotReply(Reply, frozen=True):
+class SnapshotRequest(Message, frozen=True):
+    layout_digest: Digest
+
+
+class SnapshotReply(CheckedReply, frozen=True):
     encoded_state: bytes
 
 
-class SketchSeedReply(Reply, frozen=True):
+class SketchSeedReply(CheckedReply, frozen=True):
     seed: Digest
 
 
@@ -114,11 +140,13 @@ PROPOSE = Endpoint(
 FOLLOW_LEDGER = Endpoint(
     "follow_ledger", FollowRequest, FollowReply, "Wait for committed entries or a new leader."
 )
-GET_SNAPSHOT = Endpoint("get_snapshot", Empty, SnapshotReply, "The current ledger state.")
+GET_SNAPSHOT = Endpoint(
+    "get_snapshot", SnapshotRequest, SnapshotReply, "The latest confirmed ledger state."
+)
 GET_COMMIT_POSITION = Endpoint(
     "get_commit_position",
     Empty,
-    Reply,
+    CheckedReply,
     "A position that includes every entry committed before the request.",
 )
 GET_SKETCH_SEED = Endpoint(

@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Sequence
-from functools import partial
 
 from roundledger.protocol.api import browsing, nodes, participation, reads
 from roundledger.protocol.api.common import Read
@@ -18,19 +17,25 @@ from roundledger.server.replica.api.browsing import BrowsingService
 from roundledger.server.replica.api.certificates import CertificateService
 from roundledger.server.replica.api.duties import DutyService
 from roundledger.server.replica.api.feed import FeedService
+from roundledger.server.replica.api.permissions import check_reporter
 from roundledger.server.replica.api.reads import ReadService
 from roundledger.server.replica.api.status import StatusService
 from roundledger.server.replica.api.writes import WriteService
+from roundledger.server.replica.bootstrap import copy_peer_snapshot
 from roundledger.server.replica.cluster import Cluster
+from roundledger.server.replica.leader.check_schedule import request_state_checks
 from roundledger.server.replica.leader.driver import Leader
+from roundledger.server.replica.leader.entry_checks import SignatureCache
 from roundledger.server.replica.liveness import LivenessReporter
+from roundledger.server.replica.log.handover import Handover
 from roundledger.server.replica.log.replicated_log import ReplicatedLog
 from roundledger.server.replica.settings import ReplicaSettings
 from roundledger.server.replica.state.applier import Applier
 from roundledger.server.replica.state.event_logger import EventLogger
 from roundledger.server.replica.state.final_rounds import FinalRounds
 from roundledger.server.replica.state.history import HistoryStore
-from roundledger.server.replica.state.snapshots import load_snapshot
+from roundledger.server.replica.state.snapshots import Snapshot, load_snapshot
+from roundledger.server.replica.state.state_checks import StateChecker
 
 # Sufficient for `MAX_PASSES_PER_REQUEST` passes of 450 steps each.
 MAX_PASSES_REQUEST_BYTES = 4 * 1024 * 1024
@@ -46,39 +51,63 @@ class Replica:
         keys: Sequence[SigningKey],
         beacons: Sequence[BeaconChain],
     ) -> None:
-        run, snapshot = context.run, load_snapshot(context.run, context.disk)
+        snapshot = load_snapshot(context.run, context.disk)
         self.state = snapshot.state
+        self._has_snapshot = snapshot.known_link.log_index > 0
+        self._context = context
+        self._settings = settings
+        self._keys = keys
         self._beacons = beacons
         self.service = Service(lambda: self.state.position)
         self.log = ReplicatedLog(
             context.node_index,
-            len(run.manifest.replica_keys),
+            len(context.run.manifest.replica_keys),
             context.disk,
             context.transport,
             self.service,
             context.random,
             settings.log,
-            applied_index=self.state.log_index,
+            known_commit_index=snapshot.known_link.log_index,
         )
+        self._assemble_parts(snapshot)
+
+    def _assemble_parts(self, snapshot: Snapshot) -> None:
+        context, settings, keys, beacons = self._context, self._settings, self._keys, self._beacons
+        run, self.state = context.run, snapshot.state
+        self.log.applied_index = self.state.log_index
+        peer_indexes = [i for i in range(len(run.manifest.replica_keys)) if i != context.node_index]
+        self._handover = Handover(self.log, peer_indexes, context.transport, self.service)
+        signatures = SignatureCache(run, self.state)
         cluster = self._cluster = Cluster(context, self.log, self.service)
-        history = self._history = HistoryStore(context, cluster)
-        applier = self.applier = Applier(snapshot, context.disk, cluster, history, settings)
+        checker = self._checker = StateChecker(snapshot, cluster, context.disk)
+        history = self._history = HistoryStore(context, cluster, checker)
+        applier = self.applier = Applier(
+            snapshot, context.disk, cluster, history, checker, settings
+        )
         final_rounds = FinalRounds(run.run_id, self.log, history)
         self._liveness = LivenessReporter(cluster)
-        self._leader = Leader(cluster, applier, settings, beacons, context.node_urls)
+        self._leader = Leader(cluster, applier, signatures, settings, beacons, context.node_urls)
         self._duties = DutyService(cluster, applier, self._liveness, AttachedDeltas(context))
-        self._writes = WriteService(run, cluster, applier, history, final_rounds)
+        self._writes = WriteService(run, cluster, applier, signatures, history, final_rounds)
         self._reads = ReadService(context, applier, history, final_rounds)
         self._status = StatusService(cluster, applier, self._liveness)
         self._certificates = CertificateService(run, keys, cluster, applier, final_rounds)
         self._browsing = BrowsingService(self.log, applier, history)
-        self._feed = FeedService(cluster, applier, self._liveness)
+        self._feed = FeedService(cluster, applier, checker, self._liveness)
         applier.entry_listeners.append(EventLogger(self.state, self.log.is_ready_leader).log_entry)
         self._bind_public_endpoints()
         self._bind_node_endpoints()
 
     async def run(self) -> None:
+        interval_entries = self._settings.snapshot_interval_entries
+        if not self._has_snapshot:
+            peer_names = self._cluster.peer_names
+            if snapshot := await copy_peer_snapshot(self._context, peer_names, interval_entries):
+                self._assemble_parts(snapshot)
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(
+                request_state_checks(self.log, self.applier, self._checker, interval_entries)
+            )
             for run_part in (
                 self._cluster.run,
                 self._history.run,
@@ -88,6 +117,8 @@ class Replica:
                 self._duties.run,
                 self._feed.run,
                 self._writes.run,
+                self._checker.run,
+                self._handover.run,
                 self.log.run,
             ):
                 tasks.create_task(run_part())
@@ -104,6 +135,10 @@ class Replica:
             "roundledger_replica_parked_polls": self._duties.count_parked_polls(),
             "roundledger_replica_history_repairs_total": self._history.repair_count,
             "roundledger_inactive_nodes": sum(node.state != "active" for node in status.nodes),
+            "roundledger_replica_failed_checks_total": self._leader.failed_check_count,
+            "roundledger_replica_confirmed_log_index": self._checker.confirmed_index,
+            "roundledger_replica_uncopied_entries": self.log.uncopied_entry_count,
+            "roundledger_replica_uncopied_rounds": self._history.uncopied_round_count,
             "roundledger_log_index": status.position.log_index,
             "roundledger_epoch": status.position.epoch,
             "roundledger_head_round": status.head_round,
@@ -118,6 +153,10 @@ class Replica:
             "roundledger_advisories_total": status.advisory_count,
             "roundledger_accepted_contributions_total": self.state.next_contribution_id,
         }
+
+    async def _forward_report(self, report: nodes.AggregatorReport) -> nodes.ReportReply:
+        check_reporter(report)
+        return await self._cluster.call_leader(peer_api.LEADER_REPORT_STRIPES, report)
 
     async def _get_sketch_seed(self, read: Read) -> nodes.SketchSeedReply:
         """Derive it from the beacon's seed, which all replicas share and no host knows."""
@@ -156,9 +195,9 @@ class Replica:
         bind(browsing.GET_EVIDENCE, self._browsing.get_evidence)
 
     def _bind_node_endpoints(self) -> None:
-        bind, call_leader = self.service.bind, self._cluster.call_leader
+        bind = self.service.bind
         bind(nodes.PROPOSE, self._writes.forward_proposal)
-        bind(nodes.REPORT_STRIPES, partial(call_leader, peer_api.LEADER_REPORT_STRIPES))
+        bind(nodes.REPORT_STRIPES, self._forward_report)
         bind(nodes.FOLLOW_LEDGER, self._feed.follow_ledger)
         bind(nodes.GET_SNAPSHOT, self._feed.get_snapshot)
         bind(nodes.GET_COMMIT_POSITION, self._feed.get_commit_position)
@@ -167,3 +206,5 @@ class Replica:
         bind(peer_api.LEADER_REPORT_STRIPES, self._leader.report_stripes)
         bind(peer_api.LEADER_REPORT_LIVENESS, self._leader.report_liveness)
         bind(peer_api.GET_STORED_ROUND, self._history.get_stored_round)
+        bind(peer_api.GET_STATE_CHECK, self._checker.get_check)
+        bind(peer_api.COPY_SNAPSHOT, self._checker.copy_snapshot)

@@ -3,15 +3,16 @@
 from roundledger.protocol.api import nodes
 from roundledger.protocol.api.participation import Presence
 from roundledger.protocol.api.reads import Blocker, NodeHealth, RoundRead
-from roundledger.protocol.encoding import Message
-from roundledger.protocol.rpc import Endpoint
+from roundledger.protocol.checksums import CheckedMessage
+from roundledger.protocol.encoding import Message, Positive
+from roundledger.protocol.rpc import define_replica_endpoint
 from roundledger.protocol.signatures import Signature
 
 # How long a call to another replica may make no progress.
 PEER_TIMEOUT_MS = 5_000
 
 
-class LivenessReport(Message, frozen=True):
+class LivenessReport(CheckedMessage, frozen=True):
     """The participants and nodes that lately polled one replica."""
 
     presences: tuple[Presence, ...]
@@ -40,26 +41,43 @@ class CosignReply(Message, frozen=True):
     signature: Signature
 
 
-class StoredRoundReply(Message, frozen=True):
-    record: bytes
+class StoredRoundRequest(CheckedMessage, frozen=True):
+    round_number: Positive
+
+
+class StoredBytesReply(CheckedMessage, frozen=True):
+    data: bytes
+
+
+class StateCheckRequest(CheckedMessage, frozen=True):
+    log_index: Positive
 
 
 # These three are never forwarded again, so stale views of the leader cannot form a cycle.
-LEADER_PROPOSE = Endpoint(
+LEADER_PROPOSE = define_replica_endpoint(
     "leader_propose", nodes.ProposeRequest, nodes.ProposeReply, "A forwarded `propose`."
 )
-LEADER_REPORT_STRIPES = Endpoint(
+LEADER_REPORT_STRIPES = define_replica_endpoint(
     "leader_report_stripes",
     nodes.AggregatorReport,
     nodes.ReportReply,
     "A forwarded `report_stripes`.",
 )
-LEADER_REPORT_LIVENESS = Endpoint(
+LEADER_REPORT_LIVENESS = define_replica_endpoint(
     "leader_report_liveness", LivenessReport, LeaderView, "Tell the leader who is live."
 )
-COSIGN_ROUND = Endpoint(
+COSIGN_ROUND = define_replica_endpoint(
     "cosign_round", RoundRead, CosignReply, "Sign the finalization that this replica derives."
 )
-GET_STORED_ROUND = Endpoint(
-    "get_stored_round", RoundRead, StoredRoundReply, "This replica's record of a final round."
+GET_STORED_ROUND = define_replica_endpoint(
+    "get_stored_round",
+    StoredRoundRequest,
+    StoredBytesReply,
+    "This replica's record of a final round.",
+)
+GET_STATE_CHECK = define_replica_endpoint(
+    "get_state_check", StateCheckRequest, nodes.StateCheck, "This replica's digests of its state."
+)
+COPY_SNAPSHOT = define_replica_endpoint(
+    "copy_snapshot", nodes.SnapshotRequest, StoredBytesReply, "The latest confirmed snapshot file."
 )

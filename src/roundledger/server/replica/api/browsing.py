@@ -15,7 +15,8 @@ from roundledger.protocol.replies import NotFoundError
 from roundledger.server.replica.log.replicated_log import ReplicatedLog
 from roundledger.server.replica.state.applier import Applier
 from roundledger.server.replica.state.final_rounds import find_host_offset
-from roundledger.server.replica.state.history import HistoryStore, RoundDetails
+from roundledger.server.replica.state.history import HistoryStore
+from roundledger.server.replica.state.history_records import RoundDetails
 from roundledger.server.replica.state.shared_cache import SharedCache
 from roundledger.server.replica.state.summaries import (
     get_current_contributions,

@@ -30,6 +30,8 @@ from roundledger.server.replica.state.final_rounds import FinalRounds
 from roundledger.server.replica.state.shared_cache import SharedCache
 
 CACHED_CERTIFICATE_COUNT = 256
+# A reader verifies an inclusion proof, so a wrong cached value can only make it fail.
+MAX_UNVERIFIED_PROOF_MS = 1_000
 
 
 class CertificateService:
@@ -67,7 +69,7 @@ class CertificateService:
         await self._applier.prepare_read(request)
         position, round_number = self._state.position, request.round_number
         certificate = await self._get_certificate(round_number)
-        loaded = await self._final_rounds.get_round(round_number)
+        loaded = await self._final_rounds.get_round(round_number, MAX_UNVERIFIED_PROOF_MS)
         leaf_index = loaded.find_leaf_index(request.host_index)
         if leaf_index is None:
             message = f"round {round_number} has no slot of host {request.host_index}"

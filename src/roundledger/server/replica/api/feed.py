@@ -2,14 +2,18 @@
 
 import asyncio
 
-from roundledger.ledger.state import encode_state
 from roundledger.protocol.api import nodes
-from roundledger.protocol.api.common import Empty, Reply
+from roundledger.protocol.api.common import Empty
 from roundledger.protocol.api.reads import EntriesRead, EntriesReply
+from roundledger.protocol.checksums import CheckedReply
+from roundledger.protocol.encoding import decode
+from roundledger.protocol.replies import InvalidRequestError
 from roundledger.server.polls import ParkedPolls
 from roundledger.server.replica.cluster import Cluster
 from roundledger.server.replica.liveness import LivenessReporter
 from roundledger.server.replica.state.applier import Applier
+from roundledger.server.replica.state.snapshots import StoredSnapshot
+from roundledger.server.replica.state.state_checks import StateChecker
 
 # A reply ends with the entry that reaches this size.
 MAX_REPLY_BYTES = 1024 * 1024
@@ -18,11 +22,14 @@ MAX_CONCURRENT_PUBLIC_READS = 4
 
 
 class FeedService:
-    def __init__(self, cluster: Cluster, applier: Applier, liveness: LivenessReporter) -> None:
+    def __init__(
+        self, cluster: Cluster, applier: Applier, checker: StateChecker, liveness: LivenessReporter
+    ) -> None:
         self._cluster = cluster
         self._log = cluster.log
         self._applier = applier
         self._state = applier.state
+        self._checker = checker
         self._liveness = liveness
         self._read_permits = asyncio.Semaphore(MAX_CONCURRENT_PUBLIC_READS)
         # By the awaited log index.
@@ -50,6 +57,8 @@ class FeedService:
 
     async def follow_ledger(self, request: nodes.FollowRequest) -> nodes.FollowReply:
         state, log, first_index = self._state, self._log, request.first_index
+        if request.anchor:
+            await self._check_anchor(request.anchor)
         self._liveness.observe_node(request.node_name)
 
         def has_changes() -> bool:
@@ -57,19 +66,33 @@ class FeedService:
             return (has_entries or log.term > request.leadership_id) and log.is_available()
 
         await self._applier.changes.wait_until(has_changes, request.wait_ms)
+        self._applier.verify_head()
         position, leader_name, term = state.position, self._cluster.leader_name, log.term
         if leader_name is None or not log.is_available():
             raise self._cluster.build_stall_error()
         entries = await self._read_range(first_index, position.log_index) if first_index else ()
-        return nodes.FollowReply(position, entries, leader_name, term)
+        return nodes.FollowReply(
+            position, entries, leader_name, term, self._checker.get_confirmed_check()
+        )
 
-    async def get_snapshot(self, _: Empty) -> nodes.SnapshotReply:
+    async def get_snapshot(self, request: nodes.SnapshotRequest) -> nodes.SnapshotReply:
         await self._cluster.wait_until_serving()
-        return nodes.SnapshotReply(self._state.position, encode_state(self._state))
+        stored = decode((await self._checker.copy_snapshot(request)).data, StoredSnapshot)
+        return nodes.SnapshotReply(self._state.position, stored.encoded_state)
 
-    async def get_commit_position(self, _: Empty) -> Reply:
+    async def get_commit_position(self, _: Empty) -> CheckedReply:
         await self._applier.synchronize()
-        return Reply(self._state.position)
+        self._applier.verify_head()
+        return CheckedReply(self._state.position)
+
+    async def _check_anchor(self, anchor: nodes.StateCheck) -> None:
+        log, log_index = self._log, anchor.log_index
+        if log_index > log.commit_index:
+            await self._applier.synchronize()
+        if log_index > log.commit_index or log.find_rejoin_nonce(log_index) != anchor.rejoin_nonce:
+            raise InvalidRequestError(
+                f"the ledger of {self._cluster.node_name} lacks the committed entry {log_index}"
+            )
 
     async def _read_range(self, first_index: int, last_index: int) -> tuple[bytes, ...]:
         if last_index < first_index:

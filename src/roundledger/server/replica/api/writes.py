@@ -10,7 +10,7 @@ from contextlib import suppress
 from roundledger.ledger import disputes, participants
 from roundledger.ledger.audits.pending import find_answered_audit
 from roundledger.ledger.audits.state import Audit
-from roundledger.ledger.authentication import get_public_key, verify_command_signatures
+from roundledger.ledger.authentication import verify_command_signatures
 from roundledger.ledger.certification import build_final_slot
 from roundledger.ledger.state import ChallengeLimitError, RejectedCommandError
 from roundledger.protocol import entries
@@ -20,11 +20,14 @@ from roundledger.protocol.api.nodes import ProposeReply, ProposeRequest
 from roundledger.protocol.audits import AuditPass, Challenge, compute_knowledge_digest
 from roundledger.protocol.contributions import Header, compute_trace_commitment
 from roundledger.protocol.entries import Command
+from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.replies import InvalidRequestError, NotFoundError, UnavailableError
-from roundledger.protocol.signatures import Signed, verify_signature
+from roundledger.protocol.signatures import Signed
 from roundledger.server.polls import Pacer
+from roundledger.server.replica.api.permissions import check_proposer
 from roundledger.server.replica.cluster import Cluster
+from roundledger.server.replica.leader.entry_checks import SignatureCache
 from roundledger.server.replica.peer_api import LEADER_PROPOSE, PEER_TIMEOUT_MS
 from roundledger.server.replica.state.applier import Applier
 from roundledger.server.replica.state.final_rounds import FinalRounds
@@ -43,6 +46,7 @@ class WriteService:
         run: Run,
         cluster: Cluster,
         applier: Applier,
+        signatures: SignatureCache,
         history: HistoryStore,
         final_rounds: FinalRounds,
     ) -> None:
@@ -50,6 +54,7 @@ class WriteService:
         self._cluster = cluster
         self._applier = applier
         self._state = applier.state
+        self._signatures = signatures
         self._history = history
         self._final_rounds = final_rounds
         self._pacer = Pacer(VERIFICATIONS_PER_ITERATION)
@@ -123,6 +128,7 @@ class WriteService:
 
     async def forward_proposal(self, request: ProposeRequest) -> ProposeReply:
         """Log a node's command. A verdict that finality has overtaken still needs its advisory."""
+        check_proposer(request.command)
         reply = await self._cluster.call_leader(LEADER_PROPOSE, request)
         if reply.rejection and isinstance(request.command, entries.RecordVerdict):
             verdict = request.command.verdict
@@ -157,7 +163,13 @@ class WriteService:
 
     async def _propose(self, command: Command) -> str | None:
         """Return the ledger's rejection, if any, once this replica has applied the entry."""
-        reply = await self._cluster.call_leader(LEADER_PROPOSE, ProposeRequest(command))
+        request = ProposeRequest(command)
+        if isinstance(command, entries.RecordPasses):
+            try:  # From here on, the request's checksum covers them.
+                self._signatures.verify_command(command)
+            except VerificationError as error:
+                raise UnavailableError(f"a verified pass has changed: {error}") from error
+        reply = await self._cluster.call_leader(LEADER_PROPOSE, request)
         await self._applier.wait_for_index(reply.position.log_index, PEER_TIMEOUT_MS)
         return reply.rejection
 
@@ -191,8 +203,8 @@ class WriteService:
         """Return the pending audit that the pass answers, if there is one."""
         run_id, step_digests = self._run.run_id, presented.step_digests
         auditor_index = presented.audit_pass.body.auditor_index
-        public_key = get_public_key(self._state, auditor_index)
-        audit_pass = verify_signature(run_id, presented.audit_pass, public_key)
+        self._signatures.verify_statement(presented.audit_pass, auditor_index)
+        audit_pass = presented.audit_pass.body
         subject = f"the step_digests of contribution {audit_pass.contribution_id}"
         knowledge_digest = compute_knowledge_digest(run_id, auditor_index, step_digests)
         if knowledge_digest != audit_pass.knowledge_digest:

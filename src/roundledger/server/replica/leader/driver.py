@@ -15,11 +15,14 @@ from roundledger.ledger.transition import Outcome
 from roundledger.protocol.api import nodes
 from roundledger.protocol.api.reads import NodeHealth
 from roundledger.protocol.beacon import BeaconChain
+from roundledger.protocol.checksums import verify_checksum
 from roundledger.protocol.encoding import encode
 from roundledger.protocol.entries import ApplyOrder, Command, Enroll, Entry, OpenDispute
+from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.replica.cluster import BRIEF_WAIT_MS, Cluster
 from roundledger.server.replica.leader.clock import CLOCK_INTERVAL_MS
+from roundledger.server.replica.leader.entry_checks import EntryChecker, SignatureCache
 from roundledger.server.replica.leader.planner import LIVENESS_TIMEOUT_MS, Planner
 from roundledger.server.replica.peer_api import PEER_TIMEOUT_MS, LeaderView, LivenessReport
 from roundledger.server.replica.presence import PresenceCollector
@@ -52,6 +55,7 @@ class Leader:
         self,
         cluster: Cluster,
         applier: Applier,
+        signatures: SignatureCache,
         settings: ReplicaSettings,
         beacons: Sequence[BeaconChain],
         node_names: Iterable[str],
@@ -61,7 +65,11 @@ class Leader:
         self._applier = applier
         self._settings = settings
         self._beacons = beacons
+        self.failed_check_count = 0
+        self._signatures = signatures
         self._planner: Planner | None = None
+        # Belongs to the term of `_planner`.
+        self._entry_checker: EntryChecker
         self._node_expiry_ms = {name: 0 for name in node_names if name not in cluster.replica_names}
         # Requested commands in flight. Equal requests share one entry.
         self._proposals_by_command: dict[bytes, _Proposal] = {}
@@ -94,8 +102,13 @@ class Leader:
         except RejectedCommandError as error:
             return nodes.ProposeReply(state.position, str(error))
         encoded_command = encode(request.command)
+        verify_checksum(request)
         if encoded_command not in self._proposals_by_command:
-            log_index = self._append_commands(planner, [request.command])
+            try:
+                log_index = self._append_commands(planner, [request.command])
+            except VerificationError as error:
+                # The wrong value may be this leader's copy of a key.
+                raise UnavailableError(f"the proposal fails a check: {error}") from error
             self._proposals_by_index[log_index] = _Proposal(encoded_command)
             self._proposals_by_command[encoded_command] = self._proposals_by_index[log_index]
         proposal = self._proposals_by_command[encoded_command]
@@ -108,8 +121,12 @@ class Leader:
 
     async def report_stripes(self, report: nodes.AggregatorReport) -> nodes.ReportReply:
         planner = await self._wait_for_planner()
-        planner.add_report(report, get_monotonic_ms())
+        verified_report = self._signatures.remove_unsigned_headers(report)
+        planner.add_report(verified_report, get_monotonic_ms())
         self._has_input.set()
+        if verified_report is not report:
+            self.failed_check_count += 1
+            raise UnavailableError("a reported header is not signed by its executor")
         position = self._applier.state.position
         return nodes.ReportReply(
             position,
@@ -145,9 +162,13 @@ class Leader:
     def _get_planner(self) -> Planner:
         """The caller has just seen `is_ready_leader`, so the state includes all earlier terms."""
         if self._planner is None or self._planner.leadership_id != self._log.term:
+            self._applier.verify_head()
             state, term = self._applier.state, self._log.term
             logger.info("leading term %d from log_index=%d", term, state.log_index)
             self._planner = Planner(state, term, self._settings, self._beacons)
+            self._entry_checker = EntryChecker(
+                self._signatures, self._planner.reports, state.time_ms, get_monotonic_ms()
+            )
             self._proposals_by_command.clear()
             self._proposals_by_index.clear()
         return self._planner
@@ -160,13 +181,23 @@ class Leader:
 
     def _append_commands(self, planner: Planner, commands: Sequence[Command]) -> int:
         payloads = [encode(Entry(planner.clock.time_ms, command)) for command in commands]
+        try:
+            self._entry_checker.verify_entries(payloads, get_monotonic_ms())
+        except VerificationError as error:
+            self.failed_check_count += 1
+            logger.error("refusing to log a wrong entry: %s", error)
+            raise
         return self._log.propose(payloads, planner.leadership_id)
 
     async def _run_plan(self, planner: Planner) -> None:
         self._has_input.clear()
         now_ms = get_monotonic_ms()
         if commands := planner.plan_commands(now_ms):
-            await self._commit_plan(planner, commands)
+            try:
+                await self._commit_plan(planner, commands)
+            except VerificationError:
+                # The next term's planner starts from the log and from fresh reports.
+                self._log.yield_leadership()
             return
         delay_seconds = planner.compute_delay_ms(now_ms) / 1000
         timer = asyncio.get_running_loop().call_later(delay_seconds, self._has_input.set)

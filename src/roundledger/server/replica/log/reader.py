@@ -3,32 +3,19 @@
 import asyncio
 import logging
 from collections.abc import Sequence
+from contextlib import suppress
 from itertools import takewhile
 
 from roundledger.consensus.core import Consensus
 from roundledger.consensus.messages import Entry, LogPosition
 from roundledger.consensus.settings import LogSettings
-from roundledger.protocol.encoding import Message
 from roundledger.protocol.replies import RequestError, UnavailableError
-from roundledger.protocol.rpc import Endpoint, NodeRole, Transport
-from roundledger.server.replica.log.store import LogStore
+from roundledger.protocol.rpc import NodeRole, Transport
+from roundledger.server.replica.log.endpoints import COPY_ENTRIES, CopyReply, CopyRequest
+from roundledger.server.replica.log.store import LogStore, require_intact_entries
 from roundledger.storage.disk import DamagedRecordError, StorageError
 
 logger = logging.getLogger(__name__)
-
-
-class CopyRequest(Message, frozen=True):
-    first: LogPosition
-
-
-class CopyReply(Message, frozen=True):
-    # Empty if the replica's log does not contain `first`.
-    entries: tuple[Entry, ...]
-
-
-COPY_ENTRIES = Endpoint(
-    "log.copy_entries", CopyRequest, CopyReply, "Copy entries that another replica cannot read."
-)
 
 
 class LogReader:
@@ -48,7 +35,9 @@ class LogReader:
         self._transport = transport
         self._settings = settings
         self._write_lock = write_lock
-        self._known_commit_index = known_commit_index
+        self._known_commit_index = max(known_commit_index, store.skipped_index)
+        # The skipped entries that are not known to be on this replica's disk.
+        self.uncopied_entry_count = store.skipped_index
 
     async def read_entries(
         self, first_index: int, last_index: int, max_bytes: int
@@ -81,21 +70,41 @@ class LogReader:
 
     async def scrub_entries(self) -> None:
         """Read the stored log over and over, so that damage is repaired while copies exist."""
-        next_index = 1
+        await self._copy_skipped_entries()
+        next_index, last_index = 1, 0
         while True:
             await asyncio.sleep(self._settings.scrub_interval_ms / 1000)
-            last_index = min(self._log.commit_index, self._log.durable_index)
-            next_index = next_index if next_index <= last_index else 1
-            while next_index <= last_index:
-                try:
-                    max_bytes = self._settings.max_batch_bytes
-                    next_index += len(await self._read_disk(next_index, last_index, max_bytes))
-                    break
-                except StorageError:
-                    repaired_count = await self._repair_entries(next_index, last_index)
-                next_index += max(repaired_count, 1)
-                if not repaired_count:
-                    break
+            if next_index > last_index:
+                # A pass has a fixed end. Otherwise it would follow a growing log forever.
+                next_index, last_index = 1, min(self._log.commit_index, self._log.durable_index)
+            next_index += await self._scrub_batch(next_index, last_index) or 1
+
+    async def _copy_skipped_entries(self) -> None:
+        last_index = self._store.skipped_index
+        while self.uncopied_entry_count:
+            first_index = last_index + 1 - self.uncopied_entry_count
+            if entry_count := await self._count_stored_entries(first_index, last_index):
+                self.uncopied_entry_count -= entry_count
+            elif not await self._repair_entries(first_index, last_index):
+                await asyncio.sleep(self._settings.scrub_interval_ms / 1000)
+        self._store.skipped_index = 0
+
+    async def _scrub_batch(self, first_index: int, last_index: int) -> int:
+        """Repair entries from `first_index` up to an intact batch. Return the count of both."""
+        next_index = first_index
+        while next_index <= last_index:
+            if entry_count := await self._count_stored_entries(next_index, last_index):
+                return next_index + entry_count - first_index
+            if not (entry_count := await self._repair_entries(next_index, last_index)):
+                break
+            next_index += entry_count
+        return next_index - first_index
+
+    async def _count_stored_entries(self, first_index: int, last_index: int) -> int:
+        with suppress(StorageError):
+            max_bytes = self._settings.max_batch_bytes
+            return len(await self._read_disk(first_index, last_index, max_bytes))
+        return 0
 
     async def _repair_entries(self, first_index: int, last_index: int) -> int:
         log = self._log
@@ -106,14 +115,15 @@ class LogReader:
             entries = await self._fetch_copy(log.get_position(first_index))
         if not entries:
             logger.error("log entry %d is damaged and no reachable replica has it", first_index)
-        await self._store_copy(entries)
-        return len(entries)
+        return await self._store_copy(entries)
 
     async def _read_own_copy(
         self, first_index: int, last_index: int, max_bytes: int
     ) -> Sequence[Entry]:
         if first_index >= self._log.first_tail_index:
-            return self._log.get_entries(first_index, last_index, max_bytes)
+            entries = self._log.get_entries(first_index, last_index, max_bytes)
+            require_intact_entries(entries)
+            return entries
         return await self._read_disk(
             first_index, min(last_index, self._log.durable_index), max_bytes
         )
@@ -154,6 +164,8 @@ class LogReader:
                 )
             except RequestError:
                 continue
+            if not all(entry.is_intact() for entry in reply.entries):
+                continue
             if reply.entries:
                 return self._select_matching(reply.entries, first.log_index)
             possible_holders.discard(replica_index)
@@ -164,7 +176,9 @@ class LogReader:
             core.discard_entries(first.log_index)
         return ()
 
-    async def _store_copy(self, entries: Sequence[Entry]) -> None:
+    async def _store_copy(self, entries: Sequence[Entry]) -> int:
+        """Return how many of `entries` replaced their stored records."""
+
         def is_stored(entry: Entry) -> bool:
             position = LogPosition(entry.term, entry.log_index)
             return entry.log_index <= self._log.durable_index and self._log.contains(position)
@@ -174,6 +188,9 @@ class LogReader:
                 first_index = replacements[0].log_index
                 try:
                     await asyncio.to_thread(self._store.repair_entries, replacements)
-                    logger.warning("repaired damaged log entry %d", first_index)
+                    if first_index > self._store.skipped_index:
+                        logger.warning("repaired damaged log entry %d", first_index)
+                    return len(replacements)
                 except StorageError as error:
                     logger.warning("cannot repair log entry %d: %s", first_index, error)
+        return 0

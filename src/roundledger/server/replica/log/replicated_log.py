@@ -2,7 +2,8 @@
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Coroutine, Sequence
+from collections.abc import AsyncIterator, Coroutine, Iterator, Sequence
+from contextlib import asynccontextmanager, contextmanager
 from random import Random
 from typing import Any
 
@@ -15,6 +16,7 @@ from roundledger.consensus.log import LogDivergedError, StoredState
 from roundledger.consensus.messages import (
     AppendReply,
     AppendRequest,
+    Entry,
     Envelope,
     PeerMessage,
     VoteReply,
@@ -22,36 +24,17 @@ from roundledger.consensus.messages import (
 from roundledger.consensus.settings import LogSettings
 from roundledger.consensus.status import LogStatus, explain_stall
 from roundledger.protocol.api.common import Empty
-from roundledger.protocol.encoding import Message, Unsigned
+from roundledger.protocol.errors import CorruptMemoryError, RoundledgerError
 from roundledger.protocol.replies import RequestError, UnavailableError
-from roundledger.protocol.rpc import Endpoint, NodeRole, Service, Transport
+from roundledger.protocol.rpc import CheckedTransport, NodeRole, Service, Transport
+from roundledger.server.replica.log import endpoints
+from roundledger.server.replica.log.endpoints import MessageReply, MessageRequest, ReadIndexReply
 from roundledger.server.replica.log.read_barrier import ReadIndexBatcher
-from roundledger.server.replica.log.reader import COPY_ENTRIES, CopyReply, CopyRequest, LogReader
-from roundledger.server.replica.log.store import LogStore
+from roundledger.server.replica.log.reader import LogReader
+from roundledger.server.replica.log.store import LogStore, require_intact_entries
 from roundledger.storage.disk import Disk, StorageError
 
 logger = logging.getLogger(__name__)
-
-
-class MessageRequest(Message, frozen=True):
-    message: PeerMessage
-
-
-class MessageReply(Message, frozen=True):
-    # The replies that need no write. The others follow as requests of their own.
-    replies: list[VoteReply | AppendReply]
-
-
-class ReadIndexReply(Message, frozen=True):
-    commit_index: Unsigned
-
-
-DELIVER_MESSAGE = Endpoint(
-    "log.deliver_message", MessageRequest, MessageReply, "Deliver one consensus message."
-)
-GET_READ_INDEX = Endpoint(
-    "log.get_read_index", Empty, ReadIndexReply, "Confirm the leader's commit index."
-)
 
 
 class ReplicatedLog:
@@ -67,18 +50,21 @@ class ReplicatedLog:
         random: Random,
         settings: LogSettings,
         applied_index: int = 0,
+        known_commit_index: int = 0,
     ) -> None:
-        """`applied_index` is the index of the owner's snapshot.
+        """`applied_index` is the index of the owner's snapshot. `known_commit_index` is an index
+        that an earlier process applied, if that is later.
 
         `random` draws the nonce, so it must not repeat the values of an earlier start.
         """
         self._replica_index = replica_index
         self._replica_count = replica_count
         self._disk = disk
-        self._transport = transport
+        self._transport = CheckedTransport(transport)
         self._random = random
         self._settings = settings
-        self.applied_index = self._snapshot_index = applied_index
+        self.applied_index = applied_index
+        self._snapshot_index = known_commit_index
         # An idle core answers for the properties until `run` has read the disk.
         self._core = Consensus(replica_index, replica_count, StoredState(), settings, random)
         self._reader: LogReader | None = None
@@ -90,11 +76,12 @@ class ReplicatedLog:
         self._changed = asyncio.Event()
         self._published_state: tuple[object, ...] = ()
         self._read_error: str | None = None
-        self._fatal_error: LogDivergedError | None = None
+        self._fatal_error: RoundledgerError | None = None
         self._read_indexes = ReadIndexBatcher(self._fetch_read_index, settings.retry_interval_ms)
-        service.bind(DELIVER_MESSAGE, self._handle_message)
-        service.bind(GET_READ_INDEX, self._handle_read_index)
-        service.bind(COPY_ENTRIES, self._handle_copy_request)
+        service.bind(endpoints.DELIVER_MESSAGE, self._handle_message)
+        service.bind(endpoints.GET_READ_INDEX, self._handle_read_index)
+        service.bind(endpoints.COPY_ENTRIES, self._handle_copy_request)
+        service.bind(endpoints.GET_OUTLINE, self._handle_outline_request)
 
     @property
     def term(self) -> int:
@@ -115,6 +102,16 @@ class ReplicatedLog:
     @property
     def last_index(self) -> int:
         return self._core.log.last_index
+
+    @property
+    def uncopied_entry_count(self) -> int:
+        return self._reader.uncopied_entry_count if self._reader else 0
+
+    def list_unsuspended_indexes(self) -> list[int]:
+        return self._core.log.membership.cold_quorum
+
+    def find_rejoin_nonce(self, log_index: int) -> int:
+        return self._core.log.outline.find_rejoin_nonce(log_index)
 
     def get_term(self, log_index: int) -> int:
         return self._core.log.outline.get_term(log_index)
@@ -169,6 +166,31 @@ class ReplicatedLog:
         self._has_changes.set()
         return last_index
 
+    def yield_leadership(self) -> None:
+        self._core.yield_leadership()
+        self._publish_changes()
+
+    @asynccontextmanager
+    async def pause_proposals(self, term: int, successor_index: int) -> AsyncIterator[None]:
+        """Enter once the successor has stored the whole log of this leader of `term`."""
+        leadership = self._core.get_leadership(term)
+        leadership.refuses_proposals = True
+        try:
+            while leadership.progress[successor_index].durable_index < self.last_index:
+                await self._wait_for_flush()
+            yield
+        finally:
+            leadership.refuses_proposals = False
+
+    def take_over(self, term: int) -> None:
+        self._core.take_over(term)
+        self._flush_core()
+
+    def stop_with_error(self, error: RoundledgerError) -> None:
+        """Stop serving and replicating at once. `run` raises `error` at its next tick."""
+        self._fatal_error, self._reader, self._read_error = error, None, str(error)
+        self.yield_leadership()
+
     async def follow(self) -> AsyncIterator[list[tuple[int, bytes]]]:
         """Yield batches of committed (log index, payload) after `applied_index`, without end.
 
@@ -193,7 +215,8 @@ class ReplicatedLog:
         if not 1 <= first_index <= self.commit_index:
             return []
         reader = self._get_reader()
-        entries = await reader.read_entries(first_index, self.commit_index, max(max_bytes, 1))
+        with self._stop_at_corruption():
+            entries = await reader.read_entries(first_index, self.commit_index, max(max_bytes, 1))
         return [entry.payload for entry in entries]
 
     async def wait_for_read_barrier(self, timeout_ms: int) -> int:
@@ -209,9 +232,9 @@ class ReplicatedLog:
             raise UnavailableError(f"no read barrier within {timeout_ms} ms: {reason}") from None
 
     async def run(self) -> None:
-        """Replicate until cancelled. Raise `LogDivergedError` instead of serving a wrong log."""
+        """Replicate until cancelled, or raise `LogDivergedError` or `CorruptMemoryError`."""
         is_only_copy = self._replica_count == 1
-        self._snapshot_index = self.applied_index
+        self._snapshot_index = max(self._snapshot_index, self.applied_index)
         store = await asyncio.to_thread(LogStore, self._disk, is_only_copy=is_only_copy)
         try:
             if is_only_copy:
@@ -241,7 +264,7 @@ class ReplicatedLog:
                     await self._send_ticks()
                 finally:
                     self._reader = None
-        except* LogDivergedError as errors:
+        except* RoundledgerError as errors:
             raise errors.exceptions[0] from None
         finally:
             store.close()
@@ -252,6 +275,18 @@ class ReplicatedLog:
                 f"the log ends at index {last_index}, but index {self._snapshot_index} was "
                 "applied before: restore the replicas' log directories"
             )
+
+    @contextmanager
+    def _stop_at_corruption(self) -> Iterator[None]:
+        try:
+            yield
+        except CorruptMemoryError as error:
+            self.stop_with_error(error)
+            raise UnavailableError(str(error)) from error
+
+    async def _wait_for_flush(self) -> None:
+        self._has_flushed.clear()
+        await self._has_flushed.wait()
 
     def _get_reader(self) -> LogReader:
         if self._reader is None:
@@ -327,7 +362,7 @@ class ReplicatedLog:
         try:
             self._core.receive(message, get_monotonic_ms())
         except LogDivergedError as error:
-            self._fatal_error, self._reader = error, None
+            self.stop_with_error(error)
 
     async def _send_envelope(self, envelope: Envelope) -> None:
         message = envelope.message
@@ -336,13 +371,15 @@ class ReplicatedLog:
                 message = await self._add_stored_entries(message)
             result = await self._transport.call(
                 NodeRole.REPLICA.format_name(envelope.target_index),
-                DELIVER_MESSAGE,
+                endpoints.DELIVER_MESSAGE,
                 MessageRequest(message),
                 timeout_ms=self._settings.peer_timeout_ms,
             )
             for reply in result.replies:
                 self._receive_message(reply)
         except RequestError:
+            if isinstance(message, AppendRequest):
+                require_intact_entries(message.entries)
             self._core.report_lost(envelope)
         self._flush_core()
 
@@ -367,7 +404,7 @@ class ReplicatedLog:
         else:
             reply = await self._transport.call(
                 NodeRole.REPLICA.format_name(self.leader_index),
-                GET_READ_INDEX,
+                endpoints.GET_READ_INDEX,
                 Empty(),
                 timeout_ms=self._core.timer.contact_timeout_ms,
             )
@@ -381,14 +418,27 @@ class ReplicatedLog:
         sequence = leadership.request_heartbeat()
         self._has_requests.set()
         while not self._core.get_leadership(term).is_confirmed(self._core.own, sequence):
-            self._has_flushed.clear()
-            await self._has_flushed.wait()
+            await self._wait_for_flush()
         return ReadIndexReply(read_index)
 
     async def _handle_message(self, request: MessageRequest) -> MessageReply:
         self._get_reader()
-        self._receive_message(request.message)
-        return MessageReply(self._flush_core(request.message.sender.replica_index))
+        message = request.message
+        if isinstance(message, AppendRequest) and not all(map(Entry.is_intact, message.entries)):
+            raise UnavailableError("an entry of the request fails its checksum")
+        self._receive_message(message)
+        return MessageReply(self._flush_core(message.sender.replica_index))
 
-    async def _handle_copy_request(self, request: CopyRequest) -> CopyReply:
-        return await self._get_reader().handle_copy_request(request)
+    async def _handle_copy_request(self, request: endpoints.CopyRequest) -> endpoints.CopyReply:
+        with self._stop_at_corruption():
+            return await self._get_reader().handle_copy_request(request)
+
+    async def _handle_outline_request(
+        self, request: endpoints.OutlineRequest
+    ) -> endpoints.OutlineReply:
+        last_index = request.last_index
+        if last_index > self.commit_index:
+            raise UnavailableError(f"commit_index={self.commit_index} is behind {last_index}")
+        with self._stop_at_corruption():
+            [entry] = await self._get_reader().read_entries(last_index, last_index, 1)
+        return endpoints.OutlineReply(self._core.log.outline.get_prefix(last_index), entry)

@@ -5,16 +5,19 @@ the log, and so that a damaged entry's term is known and a peer's copy can be ma
 """
 
 import threading
-from collections.abc import Sequence
-from contextlib import suppress
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
 from typing import Literal
 
+from msgspec.structs import astuple
+
 from roundledger.consensus.log import Outline, StoredState, Write
-from roundledger.consensus.messages import Entry, HardState
-from roundledger.protocol.encoding import Record, decode, encode
+from roundledger.consensus.messages import Entry, HardState, MembershipChange, create_entry
+from roundledger.protocol.encoding import Record, Unsigned, decode, encode
+from roundledger.protocol.errors import CorruptMemoryError
 from roundledger.protocol.versions import check_encoded_version
-from roundledger.storage.disk import DamagedRecordError, Disk
-from roundledger.storage.record_log import RecordLog
+from roundledger.storage.disk import DamagedRecordError, Disk, StorageError
+from roundledger.storage.record_log import RecordLog, round_down_to_segment
 from roundledger.storage.snapshot import read_snapshot, write_snapshot
 
 LOG_DIRECTORY = "log"
@@ -23,10 +26,34 @@ REBUILD_BATCH_BYTES = 4 * 1024 * 1024
 
 
 class _StateFile(Record, frozen=True):
-    # It also versions the entries.
-    format_version: Literal[1]
+    # It also versions the entries. Version 1 ends after `outline`.
+    format_version: Literal[1, 2]
     hard_state: HardState
     outline: Outline
+    # The file was written when the log had at least this length. It may be an old copy, so a
+    # start compares `outline` with every later entry.
+    described_index: Unsigned = 0
+    # The entries up to this index were skipped, and some are still to be copied from peers.
+    skipped_index: Unsigned = 0
+
+
+class _StoredEntry(Record, frozen=True):
+    term: Unsigned
+    log_index: Unsigned
+    payload: bytes
+    change: MembershipChange | None
+
+
+def require_intact_entries(entries: Sequence[Entry]) -> None:
+    for entry in entries:
+        if not entry.is_intact():
+            raise CorruptMemoryError(f"log entry {entry.log_index} fails its checksum in memory")
+
+
+def _encode_entries(entries: Sequence[Entry]) -> list[bytes]:
+    records = [encode(_StoredEntry(*astuple(entry)[:-1])) for entry in entries]
+    require_intact_entries(entries)
+    return records
 
 
 class LogStore:
@@ -40,58 +67,92 @@ class LogStore:
         self._disk = disk
         # Cancelling a task does not stop its thread, so `close` has to wait for it.
         self._write_lock = threading.Lock()
+        self._is_closed = False
         # None unless the file is known to be durable: its writer may have died after the rename.
         self._state_file: _StateFile | None = None
-        hard_state, outline = HardState(), Outline()
+        state_file = _StateFile(2, HardState(), Outline())
         with suppress(DamagedRecordError):
             payload = read_snapshot(disk, STATE_FILE_NAME)
             check_encoded_version(STATE_FILE_NAME, payload, _StateFile)
             state_file = decode(payload, _StateFile)
-            hard_state, outline = state_file.hard_state, state_file.outline
         # After the version check, because recovery truncates what it cannot parse.
         self._records = RecordLog(disk, LOG_DIRECTORY, is_only_copy=is_only_copy)
-        outline = outline.get_prefix(self._records.last_index)
-        if not self._matches_entries(outline):
+        hard_state = state_file.hard_state
+        outline = state_file.outline.get_prefix(self._records.last_index)
+        if not self._matches_entries(outline, state_file.described_index):
             outline = self._rebuild_outline(is_only_copy)
         if hard_state.term < outline.term_starts[-1].term:
             hard_state = HardState(outline.term_starts[-1].term)
         self.initial_state = StoredState(hard_state, outline, self._records.last_index)
+        # Set it to 0 once every skipped entry is stored. The next write records that.
+        self.skipped_index = min(state_file.skipped_index, self._records.last_index)
 
     def write(self, write: Write) -> None:
-        with self._write_lock:
+        with self._lock_for_writing():
+            records = _encode_entries(write.entries)
             # In this order, the stored outline describes every stored entry after any crash.
             self._records.truncate(write.previous_index)
-            state_file = _StateFile(1, write.state.hard_state, write.state.outline)
-            if state_file != self._state_file:
-                self._state_file = None
-                write_snapshot(self._disk, STATE_FILE_NAME, encode(state_file))
-                self._state_file = state_file
-            self._records.append([encode(entry) for entry in write.entries])
+            self._write_state_file(write.state, write.previous_index)
+            self._records.append(records)
+
+    def skip_prefix(self, outline: Outline, entry: Entry) -> None:
+        """Start an empty log at the committed `entry`, which is the first of a segment."""
+        hard_state = self.initial_state.hard_state
+        if hard_state.term < entry.term:
+            hard_state = HardState(entry.term)
+        with self._lock_for_writing():
+            records = _encode_entries([entry])
+            self.initial_state = StoredState(hard_state, outline, entry.log_index)
+            self.skipped_index = entry.log_index - 1
+            self._write_state_file(self.initial_state, self.skipped_index)
+            self._records.skip_records(self.skipped_index)
+            self._records.append(records)
 
     def read_entries(self, first_index: int, last_index: int, max_bytes: int) -> list[Entry]:
         """Read as `RecordLog.read` does."""
         records = self._records.read(first_index, last_index, max_bytes)
-        return [decode(record, Entry) for record in records]
+        return [create_entry(*astuple(decode(record, _StoredEntry))) for record in records]
 
     def repair_entries(self, entries: Sequence[Entry]) -> None:
-        with self._write_lock:
-            self._records.repair(entries[0].log_index, [encode(entry) for entry in entries])
+        with self._lock_for_writing():
+            self._records.repair(entries[0].log_index, _encode_entries(entries))
 
     def close(self) -> None:
         with self._write_lock:
+            self._is_closed = True
             self._records.close()
 
-    def _matches_entries(self, outline: Outline) -> bool:
+    @contextmanager
+    def _lock_for_writing(self) -> Iterator[None]:
+        with self._write_lock:
+            if self._is_closed:
+                raise StorageError("the log store is closed")
+            yield
+
+    def _write_state_file(self, state: StoredState, stored_index: int) -> None:
+        described_index = round_down_to_segment(stored_index)
+        state_file = _StateFile(
+            2, state.hard_state, state.outline, described_index, self.skipped_index
+        )
+        if state_file != self._state_file:
+            self._state_file = None
+            write_snapshot(self._disk, STATE_FILE_NAME, encode(state_file))
+            self._state_file = state_file
+
+    def _matches_entries(self, outline: Outline, described_index: int) -> bool:
         """Detect a state file that is missing, or was copied at another time than the entries."""
-        # Logs that agree on the term of one entry are equal up to it, so one comparison suffices.
+        changes, has_match = dict(outline.changes), False
         for log_index in range(self._records.last_index, 0, -1):
+            # Logs that agree on the term of one entry are equal up to it.
+            if has_match and log_index <= described_index:
+                break
             with suppress(DamagedRecordError):
                 [entry] = self.read_entries(log_index, log_index, 1)
-                has_change = any(index == log_index for index, _ in outline.changes)
-                return entry.term == outline.get_term(log_index) and has_change == bool(
-                    entry.change
-                )
-        return self._records.last_index == 0
+                expected = (outline.get_term(log_index), changes.get(log_index))
+                if (entry.term, entry.change) != expected:
+                    return False
+                has_match = True
+        return has_match or self._records.last_index == 0
 
     def _rebuild_outline(self, is_only_copy: bool) -> Outline:
         outline, next_index, last_index = Outline(), 1, self._records.last_index

@@ -6,22 +6,29 @@ from collections.abc import Callable, Hashable
 from typing import Any, TypeVar, cast
 
 from roundledger.concurrency import get_monotonic_ms
+from roundledger.consensus.log import LogDivergedError
 from roundledger.ledger.transition import Outcome, apply_entry
 from roundledger.protocol.api.common import Read
+from roundledger.protocol.errors import CorruptMemoryError
+from roundledger.protocol.history import ChainLink
 from roundledger.protocol.replies import EpochSupersededError, UnavailableError
 from roundledger.server.replica.cluster import BRIEF_WAIT_MS, Cluster
 from roundledger.server.replica.peer_api import PEER_TIMEOUT_MS
 from roundledger.server.replica.settings import ReplicaSettings
 from roundledger.server.replica.state.history import HistoryStore
-from roundledger.server.replica.state.snapshots import SNAPSHOT_NAME, Snapshot, encode_snapshot
+from roundledger.server.replica.state.snapshots import SNAPSHOT_NAME, Snapshot
+from roundledger.server.replica.state.state_checks import StateChecker
 from roundledger.server.waiting import ChangeNotifier
 from roundledger.storage.disk import Disk, StorageError
+from roundledger.storage.framing import compute_checksum
 from roundledger.storage.snapshot import write_snapshot
 
 T = TypeVar("T")
 
 MIN_SNAPSHOT_INTERVAL_BYTES = 1024 * 1024
 MAX_MEMOIZED_VALUES = 256
+# A replica that is further behind the commit index does not hash its state.
+MAX_CHECK_LAG_ENTRIES = 2_000
 
 logger = logging.getLogger(__name__)
 
@@ -33,6 +40,7 @@ class Applier:
         disk: Disk,
         cluster: Cluster,
         history: HistoryStore,
+        checker: StateChecker,
         settings: ReplicaSettings,
     ) -> None:
         self.state = snapshot.state
@@ -44,6 +52,8 @@ class Applier:
         self._disk = disk
         self._cluster = cluster
         self._history = history
+        self._checker = checker
+        self._expected_head = self._get_head()
         self._settings = settings
         self._applied_ms = 0
         self._applied_bytes = 0
@@ -98,35 +108,55 @@ class Applier:
         await self._cluster.wait_until_serving()
         await self._cluster.log.wait_for_read_barrier(PEER_TIMEOUT_MS)
 
+    def verify_head(self) -> None:
+        """Guard the fields from which a leader takes new entries' indexes and times."""
+        if self._get_head() != self._expected_head:
+            raise CorruptMemoryError("the position of the state changed between two entries")
+
+    def _get_head(self) -> tuple[ChainLink, int, int]:
+        return self.state.link, self.state.epoch, self.state.time_ms
+
     async def _apply_entries(self) -> None:
-        async for batch in self._cluster.log.follow():
-            for _, encoded_entry in batch:
+        log, known_link = self._cluster.log, self._snapshot.known_link
+        async for batch in log.follow():
+            self.verify_head()
+            check_index = max((index for index, payload in batch if not payload), default=0)
+            for log_index, encoded_entry in batch:
                 outcome = apply_entry(self.state, encoded_entry)
                 self._applied_bytes += len(encoded_entry)
                 self._memoized_values.clear()
+                if log_index == known_link.log_index and self.state.link != known_link:
+                    raise LogDivergedError(f"another entry {log_index} was applied before")
                 if outcome.final_round:
-                    self._history.add_round(outcome.final_round, self._snapshot.unaudited_counts)
+                    self._history.add_round(outcome.final_round, self._snapshot)
+                if log_index == check_index >= log.commit_index - MAX_CHECK_LAG_ENTRIES:
+                    self._checker.capture_state(log_index)
                 for listener in self.entry_listeners:
                     listener(outcome)
-            self._applied_ms = get_monotonic_ms()
+            self._applied_ms, self._expected_head = get_monotonic_ms(), self._get_head()
             self.changes.notify()
 
     async def _write_snapshots(self) -> None:
         """Write one whenever applying the entries since the last would cost more than loading."""
-        snapshot_bytes = 0
+        checker, snapshot_index, snapshot_bytes = self._checker, self.state.log_index, 0
         while True:
-            due_index = self.state.log_index + self._settings.snapshot_interval_entries
+            due_index = snapshot_index + self._settings.snapshot_interval_entries
             due_bytes = self._applied_bytes + max(MIN_SNAPSHOT_INTERVAL_BYTES, snapshot_bytes)
-            while self.state.log_index < due_index and self._applied_bytes < due_bytes:
-                await self.changes.wait_for_change()
-            snapshot_bytes = await self._write_snapshot()
+            while checker.confirmed_index <= snapshot_index or (
+                checker.confirmed_index < due_index and self._applied_bytes < due_bytes
+            ):
+                await checker.changes.wait_for_change()
+            snapshot_index = checker.confirmed_index
+            try:
+                snapshot_bytes = await self._write_snapshot()
+            except (StorageError, UnavailableError) as error:
+                logger.warning("cannot write the state snapshot: %s", error)
 
     async def _write_snapshot(self) -> int:
-        payload = encode_snapshot(self._snapshot)
+        payload = self._checker.get_confirmed_payload()
+        # Computed now, so that a change during the wait makes the file damaged instead of wrong.
+        checksum = compute_checksum([payload])
         # A restart from this snapshot does not derive its final rounds again.
-        await self._history.wait_until_saved(self.state.final_round)
-        try:
-            await asyncio.to_thread(write_snapshot, self._disk, SNAPSHOT_NAME, payload)
-        except StorageError as error:
-            logger.warning("cannot write the state snapshot: %s", error)
+        await self._history.wait_until_saved(self._checker.confirmed_final_round)
+        await asyncio.to_thread(write_snapshot, self._disk, SNAPSHOT_NAME, payload, checksum)
         return len(payload)

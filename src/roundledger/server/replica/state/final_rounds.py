@@ -48,9 +48,11 @@ class FinalRounds:
         # One at a time, so that readers of old rounds cannot occupy the event loop.
         self._load_lock = asyncio.Lock()
 
-    async def get_round(self, round_number: int) -> LoadedRound:
+    async def get_round(self, round_number: int, max_unverified_ms: int = 0) -> LoadedRound:
         """`round_number` must be final on this replica."""
-        return await self._cache.get_value(round_number, lambda: self._load_round(round_number))
+        return await self._cache.get_value(
+            round_number, lambda: self._load_round(round_number), max_unverified_ms
+        )
 
     async def _load_round(self, round_number: int) -> LoadedRound:
         details = await self._history.load_details(round_number)

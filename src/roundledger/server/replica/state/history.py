@@ -6,33 +6,42 @@ copied from a peer or, if no peer has it, derived again.
 
 import asyncio
 import logging
-import zlib
 from collections.abc import Sequence
 from contextlib import suppress
 from itertools import count, islice, takewhile
-from typing import NamedTuple
-
-import msgspec
 
 from roundledger.ledger.certification import add_unaudited_counts
 from roundledger.ledger.transition import apply_entry
-from roundledger.protocol.api.reads import Phase, RoundRead, RoundSummary
-from roundledger.protocol.encoding import Record, decode, encode
+from roundledger.protocol.api.reads import RoundSummary
+from roundledger.protocol.digests import hash_values
+from roundledger.protocol.encoding import decode
 from roundledger.protocol.history import FinalRound
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.node import NodeContext
 from roundledger.server.replica.cluster import Cluster
-from roundledger.server.replica.peer_api import GET_STORED_ROUND, StoredRoundReply
-from roundledger.server.replica.state.snapshots import create_snapshot
-from roundledger.server.replica.state.summaries import build_summary
+from roundledger.server.replica.peer_api import (
+    GET_STORED_ROUND,
+    PEER_TIMEOUT_MS,
+    StoredBytesReply,
+    StoredRoundRequest,
+)
+from roundledger.server.replica.state.history_records import (
+    DETAILS_DIRECTORY,
+    TOTALS_DIRECTORY,
+    Records,
+    RoundDetails,
+    decode_summary,
+    decompress_record,
+    encode_records,
+    read_record,
+    write_records,
+)
+from roundledger.server.replica.state.snapshots import Snapshot, create_snapshot
+from roundledger.server.replica.state.state_checks import StateChecker
 from roundledger.server.waiting import ChangeNotifier
 from roundledger.storage.disk import StorageError
 from roundledger.storage.record_log import RecordLog
 
-# The directory names carry the format version. A new version starts empty and is derived again.
-DETAILS_DIRECTORY = "history-1/details"
-TOTALS_DIRECTORY = "history-1/totals"
-COMPRESSION_LEVEL = 1
 RETRY_DELAY_MS = 200
 MAX_WRITE_BATCH_ROUNDS = 256
 REBUILD_BATCH_BYTES = 256 * 1024
@@ -40,83 +49,16 @@ REBUILD_BATCH_BYTES = 256 * 1024
 logger = logging.getLogger(__name__)
 
 
-class RoundDetails(Record, frozen=True):
-    final_round: FinalRound
-    # By executor, up to this round. With them, a certificate needs no scan of earlier rounds.
-    unaudited_counts: dict[int, int]
-
-
-class _RoundTotals(Record, frozen=True):
-    """Stored apart from the details, so that listing rounds reads little."""
-
-    # Without its contributions.
-    final_round: FinalRound
-    reexecuted_count: int
-
-
-class _Records(NamedTuple):
-    details: bytes
-    totals: bytes
-
-
-def _encode_records(details: RoundDetails) -> _Records:
-    final_round = details.final_round
-    totals = _RoundTotals(
-        msgspec.structs.replace(final_round, contributions=()),
-        sum(contribution.is_reexecuted for contribution in final_round.contributions),
-    )
-    # The canonical encoder has no integer keys.
-    return _Records(
-        zlib.compress(msgspec.msgpack.encode(details), COMPRESSION_LEVEL), encode(totals)
-    )
-
-
-def _decode_details(record: bytes) -> RoundDetails:
-    return decode(zlib.decompress(record), RoundDetails)
-
-
-def _decode_summary(record: bytes) -> RoundSummary:
-    totals = decode(record, _RoundTotals)
-    final_round, commit = totals.final_round, totals.final_round.commit
-    return build_summary(
-        commit.round_number,
-        final_round.compute_base_digest(),
-        commit,
-        phase=Phase.FINAL,
-        contribution_count=commit.contribution_count,
-        reexecuted_count=totals.reexecuted_count,
-        loss_micronats=final_round.loss_micronats,
-        finalized_ms=final_round.finalized_ms,
-    )
-
-
-def _read_record(log: RecordLog, round_number: int) -> bytes:
-    """Return empty bytes for a record that is damaged, missing or a placeholder."""
-    try:
-        return b"".join(log.read(round_number, round_number, 1))
-    except StorageError:
-        return b""
-
-
-def _write_records(log: RecordLog, first_round: int, records: Sequence[bytes]) -> None:
-    """Store consecutive records. Placeholders take the indexes of earlier ones that are lost."""
-    stored_count = max(0, log.last_index + 1 - first_round)
-    if not all(
-        _read_record(log, first_round + offset) for offset in range(len(records))[:stored_count]
-    ):
-        log.repair(first_round, records)
-    log.append([*[b""] * (first_round - 1 - log.last_index), *records[stored_count:]])
-
-
 class HistoryStore:
-    def __init__(self, context: NodeContext, cluster: Cluster) -> None:
-        self.repair_count = 0
+    def __init__(self, context: NodeContext, cluster: Cluster, checker: StateChecker) -> None:
+        self.repair_count = self.uncopied_round_count = 0
         self._run = context.run
         self._cluster = cluster
+        self._checker = checker
         self._details = RecordLog(context.disk, DETAILS_DIRECTORY)
         self._totals = RecordLog(context.disk, TOTALS_DIRECTORY)
         # By round number: served from memory until they are durable.
-        self._unsaved: dict[int, _Records] = {}
+        self._unsaved: dict[int, Records] = {}
         # The latest round that no replica could supply, or 0.
         self._last_lost_round = 0
         self._changes = ChangeNotifier()
@@ -126,12 +68,17 @@ class HistoryStore:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._save_rounds())
+            tasks.create_task(self._copy_skipped_rounds(self._checker.confirmed_final_round))
             tasks.create_task(self._rebuild_lost_rounds())
 
-    def add_round(self, final_round: FinalRound, unaudited_counts: dict[int, int]) -> None:
-        """Store `final_round`, and advance `unaudited_counts` by it."""
-        add_unaudited_counts(unaudited_counts, final_round)
-        self._queue_round(RoundDetails(final_round, unaudited_counts))
+    def add_round(self, final_round: FinalRound, snapshot: Snapshot) -> None:
+        """Store `final_round`, and advance the counts and the history digest of `snapshot`."""
+        add_unaudited_counts(snapshot.unaudited_counts, final_round)
+        records = encode_records(RoundDetails(final_round, snapshot.unaudited_counts))
+        # Compressed bytes may differ between builds of zlib.
+        contents = map(decompress_record, records)
+        snapshot.history_digest = hash_values("history", snapshot.history_digest, *contents)
+        self._queue_rounds({final_round.commit.round_number: records})
 
     async def wait_until_saved(self, last_round: int) -> None:
         await self._changes.wait_until(
@@ -140,7 +87,8 @@ class HistoryStore:
 
     async def load_details(self, round_number: int) -> RoundDetails:
         record = await self._read_details(round_number)
-        return _decode_details(record or (await self._repair_round(round_number)).details)
+        record = record or decompress_record((await self._repair_round(round_number)).details)
+        return decode(record, RoundDetails)
 
     async def load_summaries(self, round_numbers: Sequence[int]) -> list[RoundSummary]:
         unsaved = self._unsaved
@@ -148,41 +96,69 @@ class HistoryStore:
         if saved_numbers := [number for number in round_numbers if number not in records]:
             async with self._read_lock:
                 records |= await asyncio.to_thread(
-                    lambda: {number: _read_record(self._totals, number) for number in saved_numbers}
+                    lambda: {number: read_record(self._totals, number) for number in saved_numbers}
                 )
         return [
-            _decode_summary(records[number] or (await self._repair_round(number)).totals)
+            decode_summary(
+                decompress_record(records[number])
+                or decompress_record((await self._repair_round(number)).totals)
+            )
             for number in round_numbers
         ]
 
-    async def get_stored_round(self, request: RoundRead) -> StoredRoundReply:
-        if record := await self._read_details(request.round_number):
-            return StoredRoundReply(record)
-        raise UnavailableError(f"no intact record of round {request.round_number}")
+    async def get_stored_round(self, request: StoredRoundRequest) -> StoredBytesReply:
+        """Give out only a record that a majority has derived alike."""
+        checker, round_number = self._checker, request.round_number
+        if await checker.changes.wait_until(
+            lambda: checker.confirmed_final_round >= round_number, PEER_TIMEOUT_MS
+        ) and (record := await self._read_details(round_number)):
+            return StoredBytesReply(record)
+        raise UnavailableError(f"no intact, confirmed record of round {round_number}")
 
     async def _read_details(self, round_number: int) -> bytes:
         if records := self._unsaved.get(round_number):
-            return records.details
+            return decompress_record(records.details)
         async with self._read_lock:
-            return await asyncio.to_thread(_read_record, self._details, round_number)
+            record = await asyncio.to_thread(read_record, self._details, round_number)
+        return decompress_record(record)
 
-    def _queue_round(self, details: RoundDetails) -> _Records:
-        records = self._unsaved[details.final_round.commit.round_number] = _encode_records(details)
+    def _queue_rounds(self, records_by_round: dict[int, Records]) -> None:
+        self._unsaved |= records_by_round
         self._changes.notify()
-        return records
 
-    async def _repair_round(self, round_number: int) -> _Records:
-        cluster, request = self._cluster, RoundRead(round_number=round_number)
-        # This replica comes first: its own details can replace damaged totals.
-        for node_name in (cluster.node_name, *cluster.peer_names):
+    async def _fetch_records(self, round_number: int, node_names: list[str]) -> Records:
+        """Move the nodes that fail to the end of `node_names`. If all do, start a rebuild."""
+        request = StoredRoundRequest(round_number)
+        for node_name in list(node_names):
             with suppress(UnavailableError):
-                reply = await cluster.call_replica(node_name, GET_STORED_ROUND, request)
+                reply = await self._cluster.call_replica(node_name, GET_STORED_ROUND, request)
                 self.repair_count += 1
-                logger.warning("repaired the record of round %d from %s", round_number, node_name)
-                return self._queue_round(_decode_details(reply.record))
+                return encode_records(decode(reply.data, RoundDetails))
+            node_names.append(node_names.pop(0))
         self._last_lost_round = max(self._last_lost_round, round_number)
         self._changes.notify()
         raise UnavailableError(f"the record of round {round_number} is being rebuilt from the log")
+
+    async def _repair_round(self, round_number: int) -> Records:
+        # This replica comes first: its own details can replace damaged totals.
+        node_names = [self._cluster.node_name, *self._cluster.peer_names]
+        records = await self._fetch_records(round_number, node_names)
+        if round_number > self.uncopied_round_count:
+            logger.warning("repaired the record of round %d from %s", round_number, node_names[0])
+        self._queue_rounds({round_number: records})
+        return records
+
+    async def _copy_skipped_rounds(self, last_round: int) -> None:
+        """Copy the rounds before a peer's snapshot. Round 1 comes last, and so marks the end."""
+        if not last_round or await self._read_details(1):
+            return
+        self.uncopied_round_count, peer_names = last_round, list(self._cluster.peer_names)
+        with suppress(UnavailableError):  # The rebuild from the log supplies the rest.
+            while numbers := range(1, self.uncopied_round_count + 1)[-MAX_WRITE_BATCH_ROUNDS:]:
+                self._queue_rounds({n: await self._fetch_records(n, peer_names) for n in numbers})
+                await self.wait_until_saved(numbers[-1])
+                self.uncopied_round_count -= len(numbers)
+        self.uncopied_round_count = 0
 
     async def _save_rounds(self) -> None:
         while True:
@@ -200,9 +176,9 @@ class HistoryStore:
                 del self._unsaved[round_number]
             self._changes.notify()
 
-    def _write_batch(self, first_round: int, batch: Sequence[_Records]) -> None:
-        _write_records(self._details, first_round, [records.details for records in batch])
-        _write_records(self._totals, first_round, [records.totals for records in batch])
+    def _write_batch(self, first_round: int, batch: Sequence[Records]) -> None:
+        write_records(self._details, first_round, [records.details for records in batch])
+        write_records(self._totals, first_round, [records.totals for records in batch])
 
     async def _rebuild_lost_rounds(self) -> None:
         while True:
@@ -212,7 +188,7 @@ class HistoryStore:
             while scratch.state.final_round < self._last_lost_round:
                 for encoded_entry in await self._read_log(scratch.state.log_index + 1):
                     if final_round := apply_entry(scratch.state, encoded_entry).final_round:
-                        self.add_round(final_round, scratch.unaudited_counts)
+                        self.add_round(final_round, scratch)
                 await self.wait_until_saved(scratch.state.final_round - MAX_WRITE_BATCH_ROUNDS)
             self._last_lost_round = 0
             self.repair_count += 1

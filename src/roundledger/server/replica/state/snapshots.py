@@ -27,6 +27,8 @@ class Snapshot:
     state: LedgerState
     # By executor: its contributions to final rounds that nobody re-executed.
     unaudited_counts: dict[int, int]
+    # A hash chain over the records of all final rounds, which have left the state.
+    history_digest: Digest
     # An entry that an earlier process applied, which the ledger must therefore contain.
     known_link: ChainLink
 
@@ -44,53 +46,54 @@ class _AnyVersion(msgspec.Struct):
     state: _Position
 
 
-class _StoredSnapshot(msgspec.Struct):
-    format_version: Literal[2]
-    state: _Position
+class StoredSnapshot(_AnyVersion):
     layout_digest: Digest
     encoded_state: bytes
     unaudited_counts: dict[int, int]
+    history_digest: Digest
 
 
 def create_snapshot(run: Run) -> Snapshot:
     state = create_state(run)
-    return Snapshot(state, {}, state.link)
+    return Snapshot(state, {}, run.run_id, state.link)
 
 
-def encode_snapshot(snapshot: Snapshot) -> bytes:
+def build_stored_snapshot(snapshot: Snapshot) -> StoredSnapshot:
     state = snapshot.state
-    stored = _StoredSnapshot(
+    return StoredSnapshot(
         2,
         _Position(state.run_id, state.log_index, state.chain_digest),
         compute_layout_digest(),
         encode_canonical_state(state),
         snapshot.unaudited_counts,
+        snapshot.history_digest,
     )
-    return msgspec.msgpack.encode(stored)  # The canonical encoder has no integer keys.
+
+
+def decode_snapshot(run: Run, payload: bytes) -> Snapshot:
+    """For another release's layout, return the initial state with that snapshot's link."""
+    check_encoded_version(SNAPSHOT_NAME, payload, _AnyVersion)
+    header = decode(payload, _AnyVersion)
+    if header.state.run_id != run.run_id:
+        raise ConfigurationError(
+            f"the data directory belongs to run {header.state.run_id.hex()}, "
+            f"not to run {run.run_id.hex()}"
+        )
+    link = ChainLink(header.state.log_index, header.state.chain_digest)
+    stored = decode(payload, StoredSnapshot) if header.format_version == 2 else None
+    if stored is None or stored.layout_digest != compute_layout_digest():
+        logger.info("rebuilding the state from the log: another release wrote %s", SNAPSHOT_NAME)
+        return Snapshot(create_state(run), {}, run.run_id, link)
+    state = decode_state(stored.encoded_state)
+    return Snapshot(state, stored.unaudited_counts, stored.history_digest, link)
 
 
 def load_snapshot(run: Run, disk: Disk) -> Snapshot:
-    """Return the stored snapshot. Without a usable one, the whole log is applied again."""
+    """Return the stored snapshot, or the initial one if there is none or it is damaged."""
     try:
-        payload = read_snapshot(disk, SNAPSHOT_NAME)
-        try:
-            header = decode(payload, _AnyVersion)
-        except DecodingError:
-            check_encoded_version(SNAPSHOT_NAME, payload, _StoredSnapshot)
-            raise
-        if header.state.run_id != run.run_id:
-            raise ConfigurationError(
-                f"the data directory belongs to run {header.state.run_id.hex()}, "
-                f"not to run {run.run_id.hex()}"
-            )
-        link = ChainLink(header.state.log_index, header.state.chain_digest)
-        stored = decode(payload, _StoredSnapshot) if header.format_version == 2 else None
-        if stored and stored.layout_digest == compute_layout_digest():
-            return Snapshot(decode_state(stored.encoded_state), stored.unaudited_counts, link)
-        logger.info("rebuilding the state from the log: another release wrote %s", SNAPSHOT_NAME)
-        return Snapshot(create_state(run), {}, link)
+        return decode_snapshot(run, read_snapshot(disk, SNAPSHOT_NAME))
     except MissingFileError:
         return create_snapshot(run)
     except (StorageError, DecodingError) as error:
-        logger.warning("rebuilding the state from the log: %s", error)
+        logger.warning("cannot use the state snapshot: %s", error)
         return create_snapshot(run)

@@ -1,0 +1,63 @@
+"""The latest confirmed ledger position that a follower has seen, kept across restarts.
+
+Replicas that have all lost their data cannot tell a new ledger from a first start. A follower
+can, and it neither follows nor reports to a ledger that lacks its anchor.
+"""
+
+import asyncio
+import logging
+from typing import Literal
+
+from roundledger.protocol.api.nodes import StateCheck
+from roundledger.protocol.checksums import is_intact
+from roundledger.protocol.encoding import Record, decode, encode
+from roundledger.protocol.versions import check_encoded_version
+from roundledger.storage.disk import Disk, MissingFileError, StorageError
+from roundledger.storage.snapshot import read_snapshot, write_snapshot
+
+ANCHOR_NAME = "ledger.anchor"
+
+logger = logging.getLogger(__name__)
+
+
+class _AnchorFile(Record, frozen=True):
+    format_version: Literal[1]
+    check: StateCheck
+
+
+class LedgerAnchor:
+    def __init__(self, disk: Disk) -> None:
+        self._disk = disk
+        self._check: StateCheck | None = None
+        self._has_changed = asyncio.Event()
+
+    def get_check(self) -> StateCheck | None:
+        return self._check if is_intact(self._check) else None
+
+    def advance(self, check: StateCheck) -> None:
+        current = self.get_check()
+        if current is None or check.log_index > current.log_index:
+            self._check = check
+            self._has_changed.set()
+
+    async def load(self) -> None:
+        try:
+            payload = await asyncio.to_thread(read_snapshot, self._disk, ANCHOR_NAME)
+        except MissingFileError:
+            return
+        except StorageError as error:
+            logger.warning("cannot read %s: %s", ANCHOR_NAME, error)
+            return
+        check_encoded_version(ANCHOR_NAME, payload, _AnchorFile)
+        self._check = decode(payload, _AnchorFile).check
+
+    async def save_changes(self) -> None:
+        while True:
+            await self._has_changed.wait()
+            self._has_changed.clear()
+            if check := self.get_check():
+                payload = encode(_AnchorFile(1, check))
+                try:
+                    await asyncio.to_thread(write_snapshot, self._disk, ANCHOR_NAME, payload)
+                except StorageError as error:
+                    logger.debug("cannot write %s: %s", ANCHOR_NAME, error)

@@ -1,0 +1,26 @@
+"""Which node may add what to the ledger. Every other command comes from a replica."""
+
+from roundledger.protocol import entries
+from roundledger.protocol.api.nodes import AggregatorReport
+from roundledger.protocol.replies import InvalidRequestError
+from roundledger.protocol.rpc import NodeRole, caller_node_name
+
+PROPOSER_ROLES: dict[type[entries.Command], NodeRole] = {
+    entries.RecordScreens: NodeRole.AGGREGATOR,
+    entries.RecordEquivocation: NodeRole.AGGREGATOR,
+    entries.RecordVerdict: NodeRole.REFEREE,
+    entries.RecordVariation: NodeRole.REFEREE,
+    entries.RecordLoss: NodeRole.REFEREE,
+}
+
+
+def check_proposer(command: entries.Command) -> None:
+    role, node_name = PROPOSER_ROLES.get(type(command)), caller_node_name.get()
+    if role is None or not role.select_names([node_name]):
+        raise InvalidRequestError(f"{node_name} may not propose {type(command).__name__}")
+
+
+def check_reporter(report: AggregatorReport) -> None:
+    expected_name = NodeRole.AGGREGATOR.format_name(report.aggregator_index)
+    if (node_name := caller_node_name.get()) != expected_name:
+        raise InvalidRequestError(f"{node_name} may not send the report of {expected_name}")

@@ -1,0 +1,65 @@
+"""Starts a replica that has no snapshot from a peer's, instead of applying the whole log.
+
+The log and the final rounds before that snapshot are copied while the replica serves.
+"""
+
+import asyncio
+import logging
+
+from roundledger.ledger.snapshots import compute_layout_digest
+from roundledger.protocol.api.nodes import SnapshotRequest
+from roundledger.protocol.replies import RequestError
+from roundledger.protocol.rpc import CheckedTransport
+from roundledger.server.node import NodeContext
+from roundledger.server.replica.log.endpoints import GET_OUTLINE, OutlineReply, OutlineRequest
+from roundledger.server.replica.log.store import LogStore
+from roundledger.server.replica.peer_api import COPY_SNAPSHOT
+from roundledger.server.replica.state.history_records import delete_history
+from roundledger.server.replica.state.snapshots import SNAPSHOT_NAME, Snapshot, decode_snapshot
+from roundledger.storage.disk import Disk, StorageError
+from roundledger.storage.record_log import round_down_to_segment
+from roundledger.storage.snapshot import write_snapshot
+
+# Each peer that does not answer delays the start by this long.
+CALL_TIMEOUT_MS = 1_000
+
+logger = logging.getLogger(__name__)
+
+
+async def copy_peer_snapshot(
+    context: NodeContext, peer_names: list[str], min_log_index: int
+) -> Snapshot | None:
+    """Store and return a confirmed snapshot, if a peer has one from `min_log_index` or later."""
+    transport, request = (
+        CheckedTransport(context.transport),
+        SnapshotRequest(compute_layout_digest()),
+    )
+    for name in peer_names:
+        try:
+            reply = await transport.call(name, COPY_SNAPSHOT, request, timeout_ms=CALL_TIMEOUT_MS)
+            snapshot = decode_snapshot(context.run, reply.data)
+            if (log_index := snapshot.state.log_index) < min_log_index:
+                return None
+            first_index = round_down_to_segment(log_index - 1) + 1
+            prefix = await transport.call(
+                name, GET_OUTLINE, OutlineRequest(first_index), timeout_ms=CALL_TIMEOUT_MS
+            )
+            await asyncio.to_thread(_store_snapshot, context.disk, reply.data, prefix)
+        except (RequestError, StorageError) as error:
+            logger.debug("cannot start from the snapshot of %s: %s", name, error)
+        else:
+            logger.info("starting from the snapshot of %s at log_index=%d", name, log_index)
+            return snapshot
+    return None
+
+
+def _store_snapshot(disk: Disk, payload: bytes, prefix: OutlineReply) -> None:
+    store = LogStore(disk, is_only_copy=False)
+    try:
+        if store.initial_state.last_index == 0:
+            store.skip_prefix(prefix.outline, prefix.last_entry)
+    finally:
+        store.close()
+    # No majority may have confirmed these records, and they would not be derived again.
+    delete_history(disk)
+    write_snapshot(disk, SNAPSHOT_NAME, payload)

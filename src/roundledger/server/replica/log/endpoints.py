@@ -1,0 +1,70 @@
+"""The calls between the replicas' logs."""
+
+from roundledger.consensus.log import Outline
+from roundledger.consensus.messages import AppendReply, Entry, LogPosition, PeerMessage, VoteReply
+from roundledger.protocol.api.common import Empty
+from roundledger.protocol.checksums import CheckedMessage
+from roundledger.protocol.encoding import Positive, Unsigned
+from roundledger.protocol.rpc import define_replica_endpoint
+
+
+class MessageRequest(CheckedMessage, frozen=True):
+    message: PeerMessage
+
+
+class MessageReply(CheckedMessage, frozen=True):
+    # The replies that need no write. The others follow as requests of their own.
+    replies: list[VoteReply | AppendReply]
+
+
+class ReadIndexReply(CheckedMessage, frozen=True):
+    commit_index: Unsigned
+
+
+class CopyRequest(CheckedMessage, frozen=True):
+    first: LogPosition
+
+
+class CopyReply(CheckedMessage, frozen=True):
+    # Empty if the replica's log does not contain `first`.
+    entries: tuple[Entry, ...]
+
+
+class OutlineRequest(CheckedMessage, frozen=True):
+    last_index: Positive
+
+
+class OutlineReply(CheckedMessage, frozen=True):
+    outline: Outline
+    last_entry: Entry
+
+
+class LatencyReply(CheckedMessage, frozen=True):
+    quorum_latency_ms: Unsigned
+
+
+class TakeOverRequest(CheckedMessage, frozen=True):
+    term: Unsigned
+    # How long the successor leads before it may hand over in turn.
+    min_tenure_ms: Unsigned
+
+
+DELIVER_MESSAGE = define_replica_endpoint(
+    "log.deliver_message", MessageRequest, MessageReply, "Deliver one consensus message."
+)
+GET_READ_INDEX = define_replica_endpoint(
+    "log.get_read_index", Empty, ReadIndexReply, "Confirm the leader's commit index."
+)
+COPY_ENTRIES = define_replica_endpoint(
+    "log.copy_entries", CopyRequest, CopyReply, "Copy entries that another replica cannot read."
+)
+GET_OUTLINE = define_replica_endpoint(
+    "log.get_outline", OutlineRequest, OutlineReply, "Describe a committed prefix of the log."
+)
+PING = define_replica_endpoint("log.ping", Empty, Empty, "Answer at once.")
+MEASURE_LATENCY = define_replica_endpoint(
+    "log.measure_latency", Empty, LatencyReply, "Measure the round trip to a majority."
+)
+TAKE_OVER = define_replica_endpoint(
+    "log.take_over", TakeOverRequest, Empty, "Campaign at the leader's request."
+)

@@ -1,0 +1,144 @@
+"""Moves the leadership from a slow or distant replica to one that reaches a majority sooner."""
+
+import asyncio
+import logging
+from contextlib import suppress
+from statistics import median_low
+
+from roundledger.concurrency import TaskScope, get_monotonic_ms, run_concurrently
+from roundledger.protocol.api.common import Empty
+from roundledger.protocol.replies import RequestError, UnavailableError
+from roundledger.protocol.rpc import NodeRole, Service, Transport
+from roundledger.server.replica.log import endpoints
+from roundledger.server.replica.log.replicated_log import ReplicatedLog
+
+PROBE_INTERVAL_MS = 500
+PING_TIMEOUT_MS = 1_000
+SAMPLE_COUNT = 11
+SAMPLE_INTERVAL_MS = 100
+# The leader's latency must exceed the successor's by this factor plus this margin.
+LATENCY_FACTOR = 1.5
+LATENCY_MARGIN_MS = 15
+# Load makes any leader slow. A handover that soon leads to another has gained nothing, so the
+# next tenure is this many times longer.
+TENURE_FACTOR = 4
+MIN_TENURE_MS = 5_000
+MAX_TENURE_MS = 1_800_000
+# The leader takes no proposals while its successor catches up, for at most this long.
+TRANSFER_TIMEOUT_MS = 1_000
+
+logger = logging.getLogger(__name__)
+
+
+class Handover:
+    def __init__(
+        self, log: ReplicatedLog, peer_indexes: list[int], transport: Transport, service: Service
+    ) -> None:
+        self._log = log
+        self._peer_names = {index: NodeRole.REPLICA.format_name(index) for index in peer_indexes}
+        self._transport = transport
+        # The term that this replica was last asked to lead, and that term's minimum length.
+        self._requested_tenure = (0, 0)
+        service.bind(endpoints.PING, self._answer_ping)
+        service.bind(endpoints.MEASURE_LATENCY, self._report_latency)
+        service.bind(endpoints.TAKE_OVER, self._take_over)
+
+    async def run(self) -> None:
+        log = self._log
+        while True:
+            await asyncio.sleep(PROBE_INTERVAL_MS / 1000)
+            await self._watch_term(log.term)
+
+    async def _watch_term(self, term: int) -> None:
+        log, start_ms = self._log, get_monotonic_ms()
+        requested_term, min_tenure_ms = self._requested_tenure
+        if requested_term != term:
+            min_tenure_ms = MIN_TENURE_MS // TENURE_FACTOR
+        while log.is_leader and log.term == term:
+            await asyncio.sleep(PROBE_INTERVAL_MS / 1000)
+            tenure_ms = get_monotonic_ms() - start_ms
+            if tenure_ms < min_tenure_ms or await self._ping_majority() <= LATENCY_MARGIN_MS:
+                continue
+            if (successor_index := await self._find_successor()) is not None:
+                next_tenure_ms = min(TENURE_FACTOR * min_tenure_ms, MAX_TENURE_MS)
+                if tenure_ms >= TENURE_FACTOR * min_tenure_ms:
+                    next_tenure_ms = MIN_TENURE_MS
+                await self._hand_over(
+                    successor_index, endpoints.TakeOverRequest(term, next_tenure_ms)
+                )
+
+    async def _find_successor(self) -> int | None:
+        own_ms, *peer_latencies_ms = await run_concurrently(
+            [self._measure_latency(), *map(self._fetch_latency, self._peer_names.values())]
+        )
+        best_ms, best_index = min(zip(peer_latencies_ms, self._peer_names, strict=True))
+        if own_ms <= LATENCY_FACTOR * best_ms + LATENCY_MARGIN_MS:
+            return None
+        logger.warning(
+            "handing over to replica %d, which reaches a majority in %d ms instead of %d ms",
+            *(best_index, best_ms, own_ms),
+        )
+        return best_index
+
+    async def _hand_over(self, successor_index: int, request: endpoints.TakeOverRequest) -> None:
+        log, name = self._log, self._peer_names[successor_index]
+        with suppress(RequestError, TimeoutError):
+            async with (
+                asyncio.timeout(TRANSFER_TIMEOUT_MS / 1000),
+                log.pause_proposals(request.term, successor_index),
+            ):
+                await self._transport.call(
+                    name, endpoints.TAKE_OVER, request, timeout_ms=TRANSFER_TIMEOUT_MS
+                )
+                while log.term == request.term:
+                    await log.wait_for_change()
+
+    async def _fetch_latency(self, name: str) -> int:
+        timeout_ms = SAMPLE_COUNT * SAMPLE_INTERVAL_MS + PING_TIMEOUT_MS
+        try:
+            reply = await self._transport.call(
+                name, endpoints.MEASURE_LATENCY, Empty(), timeout_ms=timeout_ms
+            )
+        except RequestError:
+            return PING_TIMEOUT_MS
+        return reply.quorum_latency_ms
+
+    async def _measure_latency(self) -> int:
+        async def take_sample(sample_index: int) -> int:
+            await asyncio.sleep(sample_index * SAMPLE_INTERVAL_MS / 1000)
+            return await self._ping_majority()
+
+        return median_low(await run_concurrently(map(take_sample, range(SAMPLE_COUNT))))
+
+    async def _ping_majority(self) -> int:
+        """Return the milliseconds until a majority has answered, at most `PING_TIMEOUT_MS`."""
+        start_ms, replies = get_monotonic_ms(), asyncio.Semaphore(0)
+
+        async def send_ping(name: str) -> None:
+            with suppress(RequestError):
+                await self._transport.call(
+                    name, endpoints.PING, Empty(), timeout_ms=PING_TIMEOUT_MS
+                )
+                replies.release()
+
+        with suppress(TimeoutError):
+            async with asyncio.timeout(PING_TIMEOUT_MS / 1000), TaskScope() as scope:
+                for name in self._peer_names.values():
+                    scope.create_task(send_ping(name))
+                for _ in range((len(self._peer_names) + 1) // 2):
+                    await replies.acquire()
+        return min(get_monotonic_ms() - start_ms, PING_TIMEOUT_MS)
+
+    async def _answer_ping(self, _: Empty) -> Empty:
+        return Empty()
+
+    async def _report_latency(self, _: Empty) -> endpoints.LatencyReply:
+        latency_ms = await self._measure_latency()
+        if not self._log.is_available():
+            raise UnavailableError("a replica that does not serve cannot take over")
+        return endpoints.LatencyReply(latency_ms)
+
+    async def _take_over(self, request: endpoints.TakeOverRequest) -> Empty:
+        self._requested_tenure = (request.term + 1, request.min_tenure_ms)
+        self._log.take_over(request.term)
+        return Empty()

@@ -1,0 +1,97 @@
+"""The stored records of final rounds. zlib's checksum covers each from its derivation on."""
+
+import zlib
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import msgspec
+
+from roundledger.protocol.api.reads import Phase, RoundSummary
+from roundledger.protocol.encoding import Record, decode, encode
+from roundledger.protocol.history import FinalRound
+from roundledger.server.replica.state.summaries import build_summary
+from roundledger.storage.disk import Disk, StorageError
+from roundledger.storage.record_log import RecordLog
+
+# The directory names carry the format version. A new version starts empty and is derived again.
+DETAILS_DIRECTORY = "history-2/details"
+TOTALS_DIRECTORY = "history-2/totals"
+COMPRESSION_LEVEL = 1
+
+
+class RoundDetails(Record, frozen=True):
+    final_round: FinalRound
+    # By executor, up to this round. With them, a certificate needs no scan of earlier rounds.
+    unaudited_counts: dict[int, int]
+
+
+class _RoundTotals(Record, frozen=True):
+    """Stored apart from the details, so that listing rounds reads little."""
+
+    # Without its contributions.
+    final_round: FinalRound
+    reexecuted_count: int
+
+
+class Records(NamedTuple):
+    details: bytes
+    totals: bytes
+
+
+def encode_records(details: RoundDetails) -> Records:
+    final_round = details.final_round
+    totals = _RoundTotals(
+        msgspec.structs.replace(final_round, contributions=()),
+        sum(contribution.is_reexecuted for contribution in final_round.contributions),
+    )
+    # The canonical encoder has no integer keys.
+    encoded = (msgspec.msgpack.encode(details), encode(totals))
+    return Records(*(zlib.compress(data, COMPRESSION_LEVEL) for data in encoded))
+
+
+def decompress_record(record: bytes) -> bytes:
+    """Return empty bytes for a record that is empty or has changed since its derivation."""
+    try:
+        return zlib.decompress(record)
+    except zlib.error:
+        return b""
+
+
+def decode_summary(record: bytes) -> RoundSummary:
+    totals = decode(record, _RoundTotals)
+    final_round, commit = totals.final_round, totals.final_round.commit
+    return build_summary(
+        commit.round_number,
+        final_round.compute_base_digest(),
+        commit,
+        phase=Phase.FINAL,
+        contribution_count=commit.contribution_count,
+        reexecuted_count=totals.reexecuted_count,
+        loss_micronats=final_round.loss_micronats,
+        finalized_ms=final_round.finalized_ms,
+    )
+
+
+def read_record(log: RecordLog, round_number: int) -> bytes:
+    """Return empty bytes for a record that is damaged, missing or a placeholder."""
+    try:
+        return b"".join(log.read(round_number, round_number, 1))
+    except StorageError:
+        return b""
+
+
+def write_records(log: RecordLog, first_round: int, records: Sequence[bytes]) -> None:
+    """Store consecutive records. Placeholders take the indexes of earlier ones that are lost."""
+    stored_count = max(0, log.last_index + 1 - first_round)
+    if any(
+        read_record(log, number) != record
+        for number, record in enumerate(records[:stored_count], first_round)
+    ):
+        log.repair(first_round, records)
+    log.append([*[b""] * (first_round - 1 - log.last_index), *records[stored_count:]])
+
+
+def delete_history(disk: Disk) -> None:
+    for directory in DETAILS_DIRECTORY, TOTALS_DIRECTORY:
+        for name in disk.list_files(directory):
+            disk.delete_file(f"{directory}/{name}")

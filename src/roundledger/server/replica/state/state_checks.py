@@ -1,0 +1,169 @@
+"""Compares this replica's state with the others' at each empty entry.
+
+Only a state that a majority has confirmed is stored or given to another node.
+"""
+
+import asyncio
+import logging
+from contextlib import suppress
+from typing import NamedTuple
+
+import msgspec
+
+from roundledger.concurrency import TaskScope
+from roundledger.consensus.log import LogDivergedError
+from roundledger.ledger.snapshots import hash_encoded_state
+from roundledger.protocol.api.nodes import RECHECK_INTERVAL_MS, SnapshotRequest, StateCheck
+from roundledger.protocol.checksums import is_intact
+from roundledger.protocol.errors import CorruptMemoryError
+from roundledger.protocol.manifest import compute_majority
+from roundledger.protocol.replies import RequestError, UnavailableError
+from roundledger.server.caching import LruCache
+from roundledger.server.replica import peer_api
+from roundledger.server.replica.cluster import BRIEF_WAIT_MS, Cluster
+from roundledger.server.replica.state.snapshots import (
+    SNAPSHOT_NAME,
+    Snapshot,
+    build_stored_snapshot,
+)
+from roundledger.server.waiting import ChangeNotifier
+from roundledger.storage.disk import Disk, StorageError
+
+RETAINED_CHECK_COUNT = 64
+RETRY_DELAY_MS = 200
+
+logger = logging.getLogger(__name__)
+
+
+class Capture(NamedTuple):
+    check: StateCheck
+    # The content of the snapshot file, which is equal on all replicas.
+    payload: bytes
+    final_round: int
+
+
+class StateChecker:
+    def __init__(self, snapshot: Snapshot, cluster: Cluster, disk: Disk) -> None:
+        self.latest: Capture | None = None
+        self.confirmed_index = 0
+        self.confirmed_final_round = snapshot.state.final_round
+        # Notified at each capture and each confirmation.
+        self.changes = ChangeNotifier()
+        self._snapshot = snapshot
+        self._cluster = cluster
+        self._disk = disk
+        self._confirmed: Capture | None = None
+        self._checks: LruCache[int, StateCheck] = LruCache(RETAINED_CHECK_COUNT)
+
+    def capture_state(self, log_index: int) -> None:
+        self.latest = self._build_capture(log_index)
+        self._checks.put(log_index, self.latest.check)
+        self.changes.notify()
+
+    async def run(self) -> None:
+        """Raise `CorruptMemoryError` or `LogDivergedError` once no majority can agree."""
+
+        def is_unconfirmed() -> bool:
+            return self.latest is not self._confirmed
+
+        while True:
+            await self.changes.wait_until(is_unconfirmed, RECHECK_INTERVAL_MS)
+            if (capture := self.latest) is None:
+                continue
+            log_index = capture.check.log_index
+            if capture is self._confirmed:
+                # A wrong value that stops the run would never reach another comparison.
+                is_idle = log_index == self._cluster.log.applied_index
+                if is_idle and self._build_capture(log_index) != capture:
+                    raise CorruptMemoryError(f"the state changed after log_index={log_index}")
+            elif await self._compare_with_peers(capture.check):
+                self._confirmed, self.confirmed_index = capture, log_index
+                self.confirmed_final_round = capture.final_round
+                self.changes.notify()
+            else:
+                await asyncio.sleep(RETRY_DELAY_MS / 1000)
+
+    def get_confirmed_check(self) -> StateCheck | None:
+        return self._confirmed.check if self._confirmed else None
+
+    def get_confirmed_payload(self) -> bytes:
+        if self._confirmed is None:
+            raise UnavailableError("no majority has confirmed this replica's state yet")
+        check, payload, _ = self._confirmed
+        if hash_encoded_state(payload) != check.snapshot_digest:
+            raise UnavailableError(f"the snapshot of log_index={check.log_index} has changed")
+        return payload
+
+    async def copy_snapshot(self, request: SnapshotRequest) -> peer_api.StoredBytesReply:
+        if self._cluster.log.is_available():
+            await self.changes.wait_until(lambda: self._confirmed, BRIEF_WAIT_MS)
+        if self._confirmed and self._confirmed.check.layout_digest != request.layout_digest:
+            raise UnavailableError(f"{self._cluster.node_name} runs another release")
+        return peer_api.StoredBytesReply(self.get_confirmed_payload())
+
+    async def get_check(self, request: peer_api.StateCheckRequest) -> StateCheck:
+        await self.changes.wait_until(lambda: self._checks.get(request.log_index), BRIEF_WAIT_MS)
+        if check := self._checks.get(request.log_index):
+            return check
+        raise UnavailableError(f"no state digest for log_index={request.log_index}")
+
+    def _build_capture(self, log_index: int) -> Capture:
+        stored = build_stored_snapshot(self._snapshot)
+        payload = msgspec.msgpack.encode(stored)  # The canonical encoder has no integer keys.
+        check = StateCheck(
+            log_index,
+            self._cluster.log.find_rejoin_nonce(log_index),
+            stored.state.chain_digest,
+            stored.layout_digest,
+            hash_encoded_state(stored.encoded_state),
+            hash_encoded_state(payload),
+        )
+        return Capture(check, payload, self._snapshot.state.final_round)
+
+    async def _compare_with_peers(self, own: StateCheck) -> bool:
+        """Return whether a majority of the unsuspended replicas of this release agrees."""
+        cluster = self._cluster
+        if not is_intact(own):
+            raise CorruptMemoryError(f"the digests of log_index={own.log_index} have changed")
+        unsuspended = [cluster.replica_names[i] for i in cluster.log.list_unsuspended_indexes()]
+        names = [name for name in unsuspended if name != cluster.node_name]
+        voter_count, agreeing_count = len(names) + 1, 1
+        differing: list[StateCheck] = []
+        replies: asyncio.Queue[StateCheck | None] = asyncio.Queue()
+        async with TaskScope() as scope:
+            for name in names:
+                scope.create_task(self._fetch_check(name, own.log_index, replies))
+            for _ in names:
+                if (check := await replies.get()) == own:
+                    agreeing_count += 1
+                elif check and check.layout_digest != own.layout_digest:
+                    voter_count -= 1
+                elif check:
+                    differing.append(check)
+                majority = compute_majority(voter_count)
+                if voter_count - len(differing) < majority:
+                    await self._stop_replica(own, differing)
+                if agreeing_count >= majority:
+                    break
+        return agreeing_count >= compute_majority(voter_count)
+
+    async def _fetch_check(
+        self, name: str, log_index: int, replies: asyncio.Queue[StateCheck | None]
+    ) -> None:
+        check, request = None, peer_api.StateCheckRequest(log_index)
+        with suppress(RequestError):
+            check = await self._cluster.call_replica(name, peer_api.GET_STATE_CHECK, request)
+        replies.put_nowait(check)
+
+    async def _stop_replica(self, own: StateCheck, differing: list[StateCheck]) -> None:
+        difference = f"at log_index={own.log_index} differs from that of {len(differing)} replicas"
+        if self._confirmed is None:
+            # The state came from this replica's disk, so a restart alone may reproduce it.
+            if all(check.chain_digest != own.chain_digest for check in differing):
+                raise LogDivergedError(
+                    f"the ledger {difference}: unless those have lost their data, start "
+                    f"{self._cluster.node_name} on an empty data directory"
+                )
+            with suppress(StorageError):
+                await asyncio.to_thread(self._disk.delete_file, SNAPSHOT_NAME)
+        raise CorruptMemoryError(f"the state {difference}")

@@ -1,0 +1,103 @@
+"""`ReplicatedLog` with an old state file, old damage, or a wrong value in memory."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import force_setattr, replace
+
+from roundledger.consensus.messages import AppendRequest, LogPosition
+from roundledger.protocol.encoding import decode, encode
+from roundledger.protocol.errors import CorruptMemoryError
+from roundledger.server.replica.log.endpoints import MessageRequest
+from roundledger.server.replica.log.store import STATE_FILE_NAME, LogStore
+from tests.consensus.cluster import Cluster, simulate
+from tests.consensus.test_replicated_log import FIRST_SEGMENT
+
+
+@pytest.mark.parametrize("later_entry_count", [1, 2_100])
+def test_older_state_file_of_the_same_term_hides_no_membership_change(later_entry_count):
+    cluster = Cluster(3)
+
+    async def scenario():
+        _, follower, restarted = await cluster.wait_until_settled()
+        await asyncio.sleep(0.1)
+        old_state_file = follower.disk.copy_image()[STATE_FILE_NAME]
+        restarted.restart()
+        await cluster.wait_until_settled()
+        await cluster.commit(*[b"x"] * later_entry_count)
+        await asyncio.sleep(0.1)
+        follower.crash()
+        expected = LogStore(follower.disk, is_only_copy=False).initial_state
+        follower.disk.restore_image(follower.disk.copy_image() | {STATE_FILE_NAME: old_state_file})
+        assert LogStore(follower.disk, is_only_copy=False).initial_state == expected
+
+    cluster.loop.run(scenario())
+
+
+@simulate(3, max_tail_bytes=1000)
+async def test_scrub_returns_to_old_entries_while_the_log_grows(cluster):
+    _, follower, _ = await cluster.wait_until_settled()
+    for step in range(20):
+        await cluster.commit(b"x" * 200)
+        await asyncio.sleep(0.5)
+        if step == 10:
+            expected = follower.disk.copy_image()[FIRST_SEGMENT][:30]
+            follower.disk.flip_bit(FIRST_SEGMENT, 17)
+    assert follower.disk.copy_image()[FIRST_SEGMENT][:20] == expected[:20]
+
+
+@pytest.mark.parametrize("field_name", ["entries", "commit_index"])
+def test_request_with_a_changed_field_counts_as_lost(field_name):
+    cluster, edited_requests = Cluster(3), []
+
+    def edit_message(source, target, endpoint, message_type, data):
+        request = decode(data, message_type)
+        is_append = message_type is MessageRequest and isinstance(request.message, AppendRequest)
+        if not is_append or not request.message.entries:
+            return data
+        if field_name == "entries":  # Before the request's checksum, so only the entry's can tell.
+            entries = (replace(request.message.entries[0], payload=b"y"),)
+            request = MessageRequest(replace(request.message, entries=entries))
+        else:
+            force_setattr(request.message, "commit_index", 2**20)
+        edited_requests.append(request)
+        return encode(request)
+
+    async def scenario():
+        leader, *_ = await cluster.wait_until_settled()
+        cluster.network.message_editors.append(edit_message)
+        log_index = leader.log.propose([b"x"], leader.log.term)
+        await asyncio.sleep(0.2)
+        assert edited_requests and log_index not in cluster.committed
+        cluster.network.message_editors.clear()
+        await cluster.wait_until_settled()
+        assert cluster.committed[log_index][1] == b"x"
+
+    cluster.loop.run(scenario())
+
+
+def corrupt_unsaved_entry(log):
+    log.propose([b"x"], log.term)
+    force_setattr(log._core.log._tail[-1], "payload", b"y")
+
+
+def corrupt_outline(log):
+    force_setattr(log._core.log.outline, "term_starts", (LogPosition(0, 0), LogPosition(0, 1)))
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+@pytest.mark.parametrize("corrupt_log", [corrupt_unsaved_entry, corrupt_outline])
+def test_wrong_value_in_memory_stops_the_replica_before_it_is_stored(replica_count, corrupt_log):
+    cluster = Cluster(replica_count)
+
+    async def scenario():
+        leader, *_ = await cluster.wait_until_settled()
+        await asyncio.sleep(0.1)
+        images.extend(replica.disk.copy_image() for replica in cluster.replicas)
+        corrupt_log(leader.log)
+        await asyncio.sleep(0.1)
+
+    images = []
+    with pytest.raises(CorruptMemoryError):
+        cluster.loop.run(scenario())
+    assert [replica.disk.copy_image() for replica in cluster.replicas] == images

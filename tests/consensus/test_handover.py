@@ -1,0 +1,59 @@
+"""A leader hands over only to a replica that reaches a majority much sooner."""
+
+import asyncio
+
+from tests.consensus.cluster import simulate
+
+
+def delay_messages(cluster, is_distant):
+    """Add 50 ms to each message from or to a replica whose name satisfies `is_distant`."""
+    transmit = cluster.network.transmit
+
+    def transmit_later(source, target, *arguments):
+        delay_seconds = 0.05 if is_distant(source) or is_distant(target) else 0
+        cluster.loop.call_later(delay_seconds, transmit, source, target, *arguments)
+
+    cluster.network.transmit = transmit_later
+
+
+@simulate(5)
+async def test_distant_leader_hands_over_once_without_an_election_timeout(cluster):
+    leader, *_ = await cluster.wait_until_settled()
+    term, end_seconds = leader.log.term, cluster.loop.time() + 4
+    delay_messages(cluster, lambda name: name == leader.name)
+    while cluster.loop.time() < end_seconds:
+        async with asyncio.timeout(0.24):
+            await cluster.commit(b"x")
+    assert cluster.find_leader(leader).log.term == term + 1
+    await asyncio.sleep(10)
+    assert cluster.find_leader().log.term == term + 1
+
+
+@simulate(3)
+async def test_leader_stays_if_every_replica_is_as_distant(cluster):
+    leader, *_ = await cluster.wait_until_settled()
+    term = leader.log.term
+    delay_messages(cluster, lambda _: True)
+    await asyncio.sleep(10)
+    assert leader.log.is_leader and leader.log.term == term
+
+
+@simulate(3)
+async def test_handovers_become_rare_if_leading_makes_any_replica_slow(cluster):
+    leader, *_ = await cluster.wait_until_settled()
+    term, logs = leader.log.term, {replica.name: replica.log for replica in cluster.replicas}
+    delay_messages(cluster, lambda name: logs[name].is_leader)
+    await asyncio.sleep(60)
+    assert cluster.find_leader().log.term == term + 3
+
+
+@simulate(3)
+async def test_leader_resumes_if_its_successor_does_not_take_over(cluster):
+    leader, *followers = await cluster.wait_until_settled()
+    for follower in followers:
+        follower.log.take_over = lambda _: None
+    delay_messages(cluster, lambda name: name == leader.name)
+    for _ in range(60):
+        async with asyncio.timeout(1.5):
+            await cluster.commit(b"x")
+    assert leader.log.is_leader

@@ -1,0 +1,107 @@
+"""Replicas that start without their data: one of them, or all."""
+
+import asyncio
+
+import pytest
+
+from roundledger.protocol.api import reads
+from roundledger.protocol.api.common import Read
+from roundledger.protocol.replies import UnavailableError
+from roundledger.server.replica.settings import ReplicaSettings
+from roundledger.server.replica.state.history_records import DETAILS_DIRECTORY, TOTALS_DIRECTORY
+from roundledger.server.replica.state.snapshots import SNAPSHOT_NAME
+from roundledger.storage.record_log import RecordLog
+from tests.replica.cluster import HOSTS, ReplicaCluster, ScriptedAggregator, simulate
+from tests.simulation.disk import MemoryDisk
+from tests.simulation.loop import wait_until
+
+
+def read_records(disk, directory, last_index):
+    copy = MemoryDisk()
+    copy.restore_image(disk.copy_image())
+    return RecordLog(copy, directory).read(1, last_index, 10**9)
+
+
+@pytest.mark.parametrize("is_wiped", [True, False])
+def test_replica_serves_from_a_peers_snapshot_and_copies_history_behind_it(monkeypatch, is_wiped):
+    monkeypatch.setattr("roundledger.storage.record_log.RECORDS_PER_SEGMENT", 8)
+    cluster = ReplicaCluster()
+    cluster.replica_settings = ReplicaSettings(snapshot_interval_entries=20)
+
+    async def scenario():
+        await cluster.finalize_rounds(5)
+        await cluster.wait_for_state_check()
+        await asyncio.sleep(0.1)
+        log_index, (name, peer_name) = cluster.state.log_index, cluster.list_follower_names()
+        disk = cluster.disks[name]
+        cluster.kill_process(name)
+        disk.wipe() if is_wiped else disk.flip_bit(SNAPSHOT_NAME)
+        cluster.start_node(name)
+        first_index = await wait_until(
+            lambda: cluster.nodes[name].state.log_index, interval_ms=0.01
+        )
+        assert first_index > 20 and not cluster.nodes[name].log.commit_index
+        await cluster.restart_replica(name)  # The copy continues after a crash.
+        await cluster.call_node(name, reads.GET_CERTIFICATE, reads.CertificateRead(2))
+        await asyncio.sleep(0.5)
+        for directory, count in ("log", log_index), (DETAILS_DIRECTORY, 5), (TOTALS_DIRECTORY, 5):
+            expected = read_records(cluster.disks[peer_name], directory, count)
+            assert read_records(disk, directory, count) == expected
+        cluster.kill_process(peer_name)
+        await cluster.finalize_rounds(1)
+
+    cluster.run_scenario(scenario)
+
+
+@pytest.mark.parametrize("is_wiped", [True, False])
+@pytest.mark.parametrize("restarts_aggregators", [True, False])
+def test_no_round_runs_on_a_ledger_that_lost_its_end(is_wiped, restarts_aggregators):
+    cluster = ReplicaCluster()
+
+    def copy_images():
+        return {name: cluster.disks[name].copy_image() for name in cluster.replica_names}
+
+    def restart_replicas(images):
+        for name in cluster.replica_names:
+            cluster.kill_process(name)
+            cluster.disks[name].restore_image(images.get(name, {}))
+            cluster.start_node(name)
+        cluster.session = cluster.create_session("client")
+
+    async def scenario():
+        old_images = {} if is_wiped else copy_images()
+        await cluster.finalize_rounds(2)
+        await cluster.wait_for_state_check()
+        await asyncio.sleep(0.3)
+        images = copy_images()
+        restart_replicas(old_images)
+        for index in range(3 * restarts_aggregators):
+            cluster.kill_process(f"aggregator-{index}")
+            cluster.aggregators[index] = ScriptedAggregator(cluster, index)
+        for index in HOSTS:
+            await cluster.enroll_participant(index)
+        await asyncio.sleep(3)
+        assert cluster.state.head_round == 0
+        for aggregator in cluster.aggregators:
+            assert not aggregator.follower.is_current
+            assert [item.code for item in aggregator.problems.list_problems()] == ["ledger_forked"]
+
+        restart_replicas(images)
+        await wait_until(lambda: cluster.state.final_round == 2)
+        await cluster.finalize_rounds(1)
+        assert not cluster.aggregators[0].problems.list_problems()
+
+    cluster.run_scenario(scenario)
+
+
+@simulate()
+async def test_cut_off_replica_gives_no_status_from_below_min_log_index(cluster):
+    name = cluster.list_follower_names()[0]
+    cluster.network.partition([name], set(cluster.replica_names) - {name})
+    await asyncio.sleep(2)
+    own_index = cluster.nodes[name].state.log_index
+    status = await cluster.call_node(name, reads.GET_STATUS, Read(min_log_index=own_index))
+    assert not status.is_serving
+    for request in Read(min_log_index=own_index + 1), Read(epoch=1):
+        with pytest.raises(UnavailableError):
+            await cluster.call_node(name, reads.GET_STATUS, request)

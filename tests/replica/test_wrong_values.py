@@ -1,0 +1,204 @@
+"""P8: one wrong value in one node's memory reaches neither the ledger nor another node."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import force_setattr, replace
+
+from roundledger.protocol import entries
+from roundledger.protocol.api import nodes, reads
+from roundledger.protocol.errors import CorruptMemoryError
+from roundledger.protocol.evidence import EquivocationProof
+from roundledger.protocol.replies import UnavailableError
+from roundledger.server.replica import peer_api
+from roundledger.server.replica.leader.pending_headers import PendingHeaders
+from roundledger.server.replica.leader.planner import Planner
+from roundledger.server.replica.leader.reports import GroupReports
+from roundledger.server.replica.settings import ReplicaSettings
+from roundledger.server.replica.state.snapshots import load_snapshot
+from tests.replica.cluster import ReplicaCluster, flip_bit, simulate
+from tests.simulation.loop import wait_until
+
+
+def flip_header(header):
+    body = replace(header.body, trace_commitment=flip_bit(header.body.trace_commitment))
+    return replace(header, body=body)
+
+
+def corrupt_result_once(monkeypatch, owner, name, corrupt_result):
+    """`corrupt_result` returns the wrong result, or nothing to wait for a later call."""
+    original, wrong_results = getattr(owner, name), []
+
+    def call_with_corruption(*arguments):
+        result = original(*arguments)
+        if result and not wrong_results and (wrong_result := corrupt_result(result)):
+            wrong_results.append(wrong_result)
+            return wrong_result
+        return result
+
+    monkeypatch.setattr(owner, name, call_with_corruption)
+    return wrong_results
+
+
+@pytest.mark.parametrize(
+    ("owner", "name", "corrupt_result"),
+    [
+        (GroupReports, "find_results", lambda items: (replace(items[0], optimizer=bytes(32)),)),
+        (PendingHeaders, "take_admissible", lambda items: (flip_header(items[0]), *items[1:])),
+    ],
+)
+def test_leader_logs_no_wrong_plan_and_the_run_continues(monkeypatch, owner, name, corrupt_result):
+    cluster = ReplicaCluster()
+
+    async def scenario():
+        commands = cluster.record_commands()
+        wrong_results = corrupt_result_once(monkeypatch, owner, name, corrupt_result)
+        await cluster.finalize_rounds(2)
+        logged = [getattr(item, "results", getattr(item, "headers", ())) for item in commands]
+        assert not any(wrong_results[0][0] in items for items in logged)
+        assert not cluster.state.convictions
+
+    cluster.run_scenario(scenario)
+
+
+def test_leader_logs_no_finalization_that_the_reports_do_not_support(monkeypatch):
+    cluster = ReplicaCluster()
+
+    async def scenario():
+        for aggregator in cluster.aggregators:
+            aggregator.holds_bytes = False
+        await cluster.commit_round()
+        await cluster.pass_audits()
+        command = entries.Finalize(cluster.state.oldest_round.seal_index)
+        wrong_plans = corrupt_result_once(
+            monkeypatch, Planner, "plan_commands", lambda _: [command]
+        )
+        await wait_until(lambda: wrong_plans)
+        await asyncio.sleep(1)
+        assert cluster.state.final_round == 0
+
+    cluster.run_scenario(scenario)
+
+
+@simulate()
+async def test_leader_logs_no_time_ahead_of_its_monotonic_clock(cluster):
+    cluster.nodes[cluster.get_leader_name()]._leader._planner.clock.time_ms += 2**20
+    await cluster.finalize_rounds(1)
+    assert cluster.state.time_ms <= 1000 * cluster.loop.time()
+
+
+@simulate()
+async def test_flipped_reported_header_convicts_nobody(cluster):
+    header, other_header = cluster.build_header(0), cluster.build_header(1)
+    await cluster.upload_headers([header])
+    report = cluster.aggregators[0].build_report([flip_header(header), other_header])
+    with pytest.raises(UnavailableError, match="not signed by its executor"):
+        await cluster.aggregators[0].follower.call_replica(nodes.REPORT_STRIPES, report)
+    command = entries.RecordEquivocation(EquivocationProof(header, flip_header(header)))
+    with pytest.raises(UnavailableError, match="fails a check"):
+        await cluster.aggregators[0].follower.propose(command)
+    await asyncio.sleep(0.2)
+    assert not cluster.state.convictions
+    assert sorted(cluster.state.open_round.contributions) == [0, 1]
+
+
+@simulate()
+async def test_proposal_that_changes_after_its_construction_is_refused(cluster):
+    request = nodes.ProposeRequest(entries.RecordScreens(1, ()))
+    force_setattr(request, "command", entries.RecordScreens(3, ()))
+    with pytest.raises(UnavailableError, match="fails its checksum"):
+        await cluster.aggregators[0].follower.call_replica(nodes.PROPOSE, request)
+
+
+def corrupt_lineage_count(state):
+    state.lineage_reexecuted_count ^= 1 << 10
+
+
+def corrupt_loss(state):
+    """The value leaves the state at the finalization, for the stored record of the round."""
+    state.oldest_round.loss_micronats = 1
+
+
+def corrupt_chain(state):
+    state.chain_digest = flip_bit(state.chain_digest)
+
+
+@pytest.mark.parametrize("corrupt_state", [corrupt_lineage_count, corrupt_loss, corrupt_chain])
+def test_diverged_replica_stops_and_rebuilds(corrupt_state):
+    cluster = ReplicaCluster()
+    cluster.replica_settings = ReplicaSettings(snapshot_interval_entries=15)
+
+    async def scenario():
+        await cluster.finalize_rounds(1)
+        await cluster.commit_round()
+        await cluster.wait_for_state_check()
+        name = cluster.list_follower_names()[0]
+        cluster.expected_errors = (CorruptMemoryError,)
+        corrupt_state(cluster.nodes[name].state)
+        await cluster.pass_audits()
+        await wait_until(lambda: cluster.exit_errors)
+        assert list(cluster.exit_errors) == [name]
+        cluster.start_node(name)
+        await wait_until(cluster.nodes[name].is_ready)
+        await cluster.wait_for_state_check()
+        request = reads.RoundRead(2)
+        replies = [
+            await cluster.call_node(item, reads.GET_ROUND, request) for item in cluster.nodes
+        ]
+        assert len({reply.summary for reply in replies}) == 1
+        stored_state = load_snapshot(cluster.run, cluster.disks[name]).state
+        assert stored_state.log_index and stored_state.lineage_reexecuted_count < 1 << 10
+
+    cluster.run_scenario(scenario)
+
+
+@simulate(last_round=1)
+async def test_wrong_state_is_found_while_the_ledger_is_idle(cluster):
+    await cluster.finalize_rounds(1)
+    await asyncio.sleep(10)
+    log_index, follower = cluster.state.log_index, cluster.aggregators[0].follower
+    expected_count = cluster.state.lineage_reexecuted_count
+    name, cluster.expected_errors = cluster.list_follower_names()[0], (CorruptMemoryError,)
+    corrupt_lineage_count(cluster.nodes[name].state)
+    corrupt_lineage_count(follower.state)
+    await asyncio.sleep(6)
+    assert list(cluster.exit_errors) == [name]
+    assert follower.state.lineage_reexecuted_count == expected_count
+    assert follower.is_current and follower.state.log_index == log_index
+
+
+@simulate()
+async def test_unconfirmed_state_is_given_to_no_other_node(cluster):
+    await cluster.wait_for_state_check()
+    name, cluster.expected_errors = cluster.list_follower_names()[0], (CorruptMemoryError,)
+    corrupt_lineage_count(cluster.nodes[name].state)
+    follower = cluster.aggregators[0].follower
+    await follower._load_snapshot(name)
+    assert follower.state.lineage_reexecuted_count == 0
+    await cluster.finalize_rounds(1)
+    transport = cluster.network.create_transport(cluster.get_leader_name())
+    with pytest.raises(UnavailableError):
+        request = peer_api.StoredRoundRequest(1)
+        await asyncio.sleep(0.05)
+        await transport.call(name, peer_api.GET_STORED_ROUND, request, timeout_ms=6_000)
+
+
+@simulate()
+async def test_diverged_follower_reloads_without_going_back(cluster):
+    follower, log_indexes = cluster.aggregators[0].follower, []
+    follower.entry_listeners.append(lambda _: log_indexes.append(follower.state.log_index))
+    follower.reset_listeners.append(lambda: log_indexes.append(follower.state.log_index))
+    corrupt_lineage_count(follower.state)
+    await cluster.finalize_rounds(1)
+    await wait_until(lambda: follower.state == cluster.state, timeout_ms=5_000)
+    assert log_indexes == sorted(log_indexes)
+
+
+@simulate()
+async def test_cached_final_round_that_has_changed_is_loaded_again(cluster):
+    await cluster.finalize_rounds(1)
+    name, request = cluster.get_leader_name(), reads.RoundRead(1)
+    expected = await cluster.call_node(name, reads.GET_ROUND, request)
+    cached = await cluster.nodes[name].service.dispatch(reads.GET_ROUND, request)
+    force_setattr(cached.headers[0].body, "update_digest", bytes(32))
+    assert (await cluster.call_node(name, reads.GET_ROUND, request)).headers == expected.headers
