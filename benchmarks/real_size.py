@@ -52,11 +52,14 @@ def parse_options() -> argparse.Namespace:
     add("--rounds", type=int, default=3, help="end when this round is final")
     add("--round-seconds", type=float, help="seal at deadlines instead of when every host is in")
     add("--compute-seconds", type=float, default=0, help="the slowest host's time for an update")
+    add("--mixed-fleet", action="store_true", help="hosts of five speeds audit every update")
+    add("--equivocation-round", type=int, help="convict a host in the middle of this round")
     add("--upload-mbit", type=float, default=0, help="each host's cap; default: none")
     add("--download-mbit", type=float, default=0, help="each host's cap; default: none")
     add("--cheater", action="store_true", help="convict a host once all rounds are committed")
     add("--late-joiner", action="store_true", help="add a host without weights in round 2")
     add("--servers", nargs="+", default=[], help="the server machines' names or addresses")
+    add("--referee", help="a machine for the referee; default: referees share the servers")
     add("--archives", nargs="+", type=Path, default=[], help="TOML files of archive settings")
     add("--machine", help="this machine's entry of --servers")
     add("--share", nargs=2, type=int, default=(0, 1), metavar=("INDEX", "COUNT"))
@@ -66,6 +69,8 @@ def parse_options() -> argparse.Namespace:
     required = {"prepare": "servers", "servers": "machine", "hosts": "records", "report": "records"}
     if options.step and not (options.directory and getattr(options, required[options.step])):
         parser.error(f"step {options.step} needs --directory and --{required[options.step]}")
+    if (options.mixed_fleet or options.equivocation_round) and not options.round_seconds:
+        parser.error("--mixed-fleet and --equivocation-round need --round-seconds")
     options.host_processes = options.host_processes or max(
         1, min(count_usable_cores() // CORES_PER_HOST_PROCESS, choose_process_count(options.hosts))
     )

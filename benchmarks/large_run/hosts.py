@@ -30,7 +30,7 @@ from roundledger.training.program import Program, create_initial_stripe
 from roundledger.training.registry import load_program
 from roundledger.training.trace import compute_output
 
-HOST_THREAD_COUNT = 2
+MIN_HOST_THREAD_COUNT = 2
 AUDITORS_PER_THREAD = 4
 SUM_BATCH_COUNT = 32
 _PROGRESS_COMMANDS = entries.OpenRound, entries.Seal, entries.Finalize, entries.RecordVerdict
@@ -58,7 +58,9 @@ async def run_hosts(path: Path, share: slice, process_count: int) -> MachineReco
     ledger = LedgerRecord()
     replica_urls = [node_urls[name] for name in run.manifest.list_replica_names()]
     audit_thread_count = 1 + len(workload.auditors[share]) // AUDITORS_PER_THREAD
-    hosts = create_fleet("hosts", process_count, HOST_THREAD_COUNT, worker.INITIAL_WEIGHTS_OPTION)
+    arguments = [worker.INITIAL_WEIGHTS_OPTION] + [worker.MIXED_FLEET_OPTION] * workload.is_mixed
+    thread_count = max(MIN_HOST_THREAD_COUNT, count_usable_cores() // process_count - 2)
+    hosts = create_fleet("hosts", process_count, thread_count, *arguments)
     async with (
         hosts,
         create_fleet("others", 1, audit_thread_count) as others,

@@ -9,7 +9,7 @@ from benchmarks.large_run.records import MachineRecord, SlotTimes
 from benchmarks.large_run.workload import Workload
 from benchmarks.reporting import summarize_samples
 from roundledger.protocol.encoding import encode
-from roundledger.protocol.history import CommittedRound
+from roundledger.protocol.history import CommittedRound, Rollback
 from roundledger.protocol.manifest import Manifest
 from roundledger.training.codecs import create_codec
 
@@ -106,18 +106,25 @@ class Report:
     def _compute_goodput(self) -> float:
         """Every slot of an honest host that starts with the run is due."""
         workload = self._workload
-        honest_indexes = set(range(len(workload.hosts))).difference(workload.list_cheaters())
+        honest_indexes = set(range(len(workload.hosts))).difference(
+            workload.list_cheaters(), workload.slow_hosts
+        )
         filled_count = sum(index in honest_indexes for _, index in self._final_slots)
         start = self._get_time(self._ledger.open_indexes[1])
-        seconds = self._get_time(self._final_rounds[-1].commit.commit_index) - start
+        # A round that is only summed again is committed a second time, and delays no host.
+        last_index = self._final_rounds[-1].commit.commit_index
+        end_index = self._ledger.open_indexes.get(workload.final_round + 1, last_index)
+        seconds = self._get_time(end_index) - start
         scheduled_seconds = workload.final_round * self._manifest.policy.round_ms / 1000
         due_count = workload.final_round * len(honest_indexes)
         return filled_count / due_count * min(1, scheduled_seconds / seconds)
 
     def _measure_rollback(self) -> dict[str, object]:
         ledger = self._ledger
-        if not (ledger.rollbacks and ledger.dispute_indexes):
+        if not ledger.rollbacks:
             return {}
+        if not ledger.dispute_indexes:
+            return self._measure_resummation(ledger.rollbacks[0])
         rollback, verdict = ledger.rollbacks[0], ledger.verdicts[0]
         convicted = self._get_time(rollback.log_index)
         rederived = self._get_time(self._final_rounds[-1].commit.commit_index)
@@ -129,6 +136,22 @@ class Report:
             "verdict_reexecutions": [item.reexecution is not None for item in ledger.verdicts],
             "rollback_rounds": len(rollback.abandoned),
             "rollback_seconds": rederived - convicted,
+        }
+
+    def _measure_resummation(self, rollback: Rollback) -> dict[str, object]:
+        ledger, convicted = self._ledger, self._get_time(rollback.log_index)
+        open_round = rollback.first_round + len(rollback.abandoned)
+        recommitted = max(
+            self._get_time(commit.commit_index)
+            for commit in ledger.commits.values()
+            if commit.round_number < open_round
+        )
+        opened, next_opened = (self._get_time(ledger.open_indexes[open_round + i]) for i in (0, 1))
+        return {
+            "rollback_rounds": len(rollback.abandoned),
+            "rollback_seconds": recommitted - convicted,
+            "conviction_seconds_into_round": convicted - opened,
+            "next_round_late_seconds": next_opened - opened - self._manifest.policy.round_ms / 1000,
         }
 
     def _measure_late_joiners(self) -> dict[str, object]:

@@ -9,8 +9,10 @@ import msgspec
 import uvloop
 
 from benchmarks.large_run.records import SlotTimes
+from benchmarks.large_run.workload import get_mixed_compute_fraction
 from roundledger.client import events
 from roundledger.concurrency import run_concurrently
+from roundledger.harness.behaviors.base import BehaviorContext
 from roundledger.harness.fleet_messages import WorkerCommand
 from roundledger.harness.fleet_worker import FleetWorker, serve_fleet
 from roundledger.harness.scripted import HarnessEvent, ParticipantSpec, ScriptedParticipant
@@ -20,6 +22,8 @@ from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport
 
 # With this argument, the process computes the initial weights first, as `roundledger join` does.
 INITIAL_WEIGHTS_OPTION = "--initial-weights"
+# With this one, each host's slots and audits share one device of the host's speed.
+MIXED_FLEET_OPTION = "--mixed-fleet"
 
 
 class SlotTimer:
@@ -59,6 +63,15 @@ class SlotTimer:
                     file.write(msgspec.json.encode(times) + b"\n")
 
 
+class PacedParticipant(ScriptedParticipant):
+    def install_behaviors(self, spec: ParticipantSpec, context: BehaviorContext) -> None:
+        if MIXED_FLEET_OPTION in sys.argv:
+            round_seconds = context.run.manifest.policy.round_ms / 1000
+            seconds = round_seconds * get_mixed_compute_fraction(spec.participant_index)
+            context.engine.pace = lambda _: seconds
+        super().install_behaviors(spec, context)
+
+
 class TimingWorker(FleetWorker):
     async def execute_command(self, command: WorkerCommand) -> None:
         if command.specs and INITIAL_WEIGHTS_OPTION in sys.argv:
@@ -70,7 +83,7 @@ class TimingWorker(FleetWorker):
         self, spec: ParticipantSpec, transport: Transport
     ) -> ScriptedParticipant:
         timer = SlotTimer(transport, Path(sys.argv[2]))
-        return ScriptedParticipant(
+        return PacedParticipant(
             spec, self._resources, self._pool, timer, Random(), timer.record_event
         )
 

@@ -2,12 +2,14 @@
 
 import argparse
 from pathlib import Path
+from random import Random
 
 from msgspec import Struct
 from msgspec.structs import asdict, replace
 
 from roundledger.client.context import ParticipantSettings
-from roundledger.harness.behaviors import AnyBehavior, CorruptOperation, Straggle
+from roundledger.harness.behaviors import AnyBehavior, CorruptOperation, Equivocate, Straggle
+from roundledger.harness.loadtest.plan import DUE_ROUND_FRACTION
 from roundledger.harness.scripted import ParticipantSpec
 from roundledger.owner.creation import create_run
 from roundledger.owner.settings import (
@@ -19,11 +21,13 @@ from roundledger.owner.settings import (
     TrainingSettings,
 )
 from roundledger.owner.signing import Owner
+from roundledger.protocol.manifest import Rederivation
 from roundledger.protocol.recipe import LARGE_MODEL_CODEC, LARGE_MODEL_OPTIMIZER
 from roundledger.protocol.rpc import NodeRole
 from roundledger.server.aggregator.settings import ArchiveSettings
 from roundledger.storage.local_files import read_record_file, write_record_file
 from roundledger.storage.settings_files import read_settings
+from roundledger.training.codecs import create_codec
 
 COPY_COUNT = 3
 # One machine's share of 1.2 billion parameters on 16 machines. It runs three aggregators with three
@@ -33,11 +37,17 @@ STRIPES_PER_GROUP = 3
 HOSTS_PER_AUDITOR = 40
 MIN_AUDITOR_COUNT = 2
 WINDOW_ROUNDS = 2
+SAMPLE_RATE = 0.05
 UNPACED_WINDOW_SECONDS = 1
 BEACON_LENGTH = 2**16
 CHEATER_INDEX = 0
 # The fastest host computes in this share of the slowest one's time.
 MIN_COMPUTE_FRACTION = 5 / 6
+# The share of a round that each class of a mixed fleet computes for, and its log-normal spread.
+MIXED_COMPUTE_FRACTIONS = (0.1875, 0.26, 0.3575, 0.4925, 0.68)
+MIXED_COMPUTE_SPREAD = 0.1
+# Its class finishes in the middle of a round.
+EQUIVOCATOR_INDEX = 3
 BYTES_PER_MEGABIT = 125_000
 _WORKLOAD_FILE = "workload.bin"
 
@@ -50,9 +60,18 @@ class Workload(Struct, frozen=True):
     late_joiners: tuple[ParticipantSpec, ...]
     # Auditors wait for the commit of `final_round`, so that a conviction abandons every round.
     has_cheater: bool
+    has_equivocator: bool
+    is_mixed: bool
+    # Those that could not finish within 85% of a round even if the servers took no time.
+    slow_hosts: frozenset[int]
 
     def list_cheaters(self) -> list[int]:
-        return [CHEATER_INDEX] if self.has_cheater else []
+        return [CHEATER_INDEX] * self.has_cheater + [EQUIVOCATOR_INDEX] * self.has_equivocator
+
+
+def get_mixed_compute_fraction(host_index: int) -> float:
+    fraction = MIXED_COMPUTE_FRACTIONS[host_index % len(MIXED_COMPUTE_FRACTIONS)]
+    return fraction * Random(host_index).lognormvariate(0, MIXED_COMPUTE_SPREAD)
 
 
 def read_workload(path: Path) -> Workload:
@@ -74,9 +93,14 @@ def create_large_run(path: Path, options: argparse.Namespace) -> Owner:
         ),
         rounds=_build_round_settings(options),
         # Coverage keeps up with the window, because every non-final round stays on the disks.
-        audits=AuditSettings(coverage_rounds=WINDOW_ROUNDS, best_effort=False),
+        audits=AuditSettings(audit_rate=1)
+        if options.mixed_fleet
+        else AuditSettings(
+            audit_rate=SAMPLE_RATE, coverage_rounds=WINDOW_ROUNDS, best_effort=False
+        ),
         cluster=ClusterSettings(
             machines=tuple(options.servers),
+            referee_machines=(options.referee,) if options.referee else (),
             replica_count=5 if len(options.servers) >= 5 else 3,
             aggregator_count=COPY_COUNT * group_count,
             copy_count=COPY_COUNT,
@@ -94,7 +118,8 @@ def _build_round_settings(options: argparse.Namespace) -> RoundSettings:
     if options.round_seconds:
         return RoundSettings(
             round_seconds=options.round_seconds,
-            window_seconds=WINDOW_ROUNDS * options.round_seconds,
+            window_seconds=None if options.mixed_fleet else WINDOW_ROUNDS * options.round_seconds,
+            rederivation=Rederivation.SELECTIVE,
             last_round=options.rounds if options.cheater else None,
             start_host_count=options.hosts,
         )
@@ -120,10 +145,16 @@ def _assign_archives(owner: Owner, archives: list[ArchiveSettings]) -> None:
 def write_workload(owner: Owner, options: argparse.Namespace) -> None:
     hosts = []
     for index, invitation in enumerate(
-        owner.create_invitations(options.hosts + options.late_joiner)
+        owner.create_invitations(
+            options.hosts + options.late_joiner, is_auditor=options.mixed_fleet
+        )
     ):
         share = MIN_COMPUTE_FRACTION + (1 - MIN_COMPUTE_FRACTION) * index / options.hosts
         behaviors: list[AnyBehavior] = [Straggle(round(1000 * share * options.compute_seconds))]
+        if options.mixed_fleet:
+            behaviors.clear()
+        if options.equivocation_round and index == EQUIVOCATOR_INDEX:
+            behaviors.append(Equivocate(first_round=options.equivocation_round))
         if options.cheater and index == CHEATER_INDEX:
             behaviors.insert(0, CorruptOperation(step_index=1))
         hosts.append(
@@ -135,9 +166,15 @@ def write_workload(owner: Owner, options: argparse.Namespace) -> None:
             )
         )
     auditor_count = max(MIN_AUDITOR_COUNT, options.hosts // HOSTS_PER_AUDITOR)
-    auditors = tuple(
-        ParticipantSpec(invitation, settings=ParticipantSettings(accepts_substitution=False))
-        for invitation in owner.create_invitations(auditor_count, is_host=False, is_auditor=True)
+    auditors = (
+        ()
+        if options.mixed_fleet
+        else tuple(
+            ParticipantSpec(invitation, settings=ParticipantSettings(accepts_substitution=False))
+            for invitation in owner.create_invitations(
+                auditor_count, is_host=False, is_auditor=True
+            )
+        )
     )
     workload = Workload(
         final_round=options.rounds,
@@ -145,5 +182,21 @@ def write_workload(owner: Owner, options: argparse.Namespace) -> None:
         auditors=auditors,
         late_joiners=tuple(hosts[options.hosts :]),
         has_cheater=options.cheater,
+        has_equivocator=bool(options.equivocation_round),
+        is_mixed=options.mixed_fleet,
+        slow_hosts=_list_slow_hosts(options) if options.mixed_fleet else frozenset(),
     )
     write_record_file(owner.directory.path / _WORKLOAD_FILE, "workload", workload, is_secret=True)
+
+
+def _list_slow_hosts(options: argparse.Namespace) -> frozenset[int]:
+    megabits = (
+        create_codec(LARGE_MODEL_CODEC).get_encoded_bytes(options.parameters) / BYTES_PER_MEGABIT
+    )
+    rates = filter(None, (options.upload_mbit, options.download_mbit))
+    max_fraction = (
+        DUE_ROUND_FRACTION - sum(megabits / rate for rate in rates) / options.round_seconds
+    )
+    return frozenset(
+        i for i in range(options.hosts) if get_mixed_compute_fraction(i) > max_fraction
+    )

@@ -70,8 +70,10 @@ def plan_placement(cluster: ClusterSettings, stripe_count: int) -> Placement:
     hosts = [normalize_host(host) for host in cluster.machines] or [LOOPBACK_HOST]
     if len(set(hosts)) != len(hosts):
         raise ConfigurationError(f"machines={hosts} names a machine twice")
-    if len(set(map(is_loopback, hosts))) != 1:
-        raise ConfigurationError(f"machines={hosts} mixes loopback with other addresses")
+    referee_hosts = list(map(normalize_host, cluster.referee_machines)) or hosts
+    machines = list(dict.fromkeys(hosts + referee_hosts))
+    if len(set(map(is_loopback, machines))) != 1:
+        raise ConfigurationError(f"{machines=} mixes loopback with other addresses")
     aggregator_count = cluster.aggregator_count or max(cluster.replica_count, len(hosts))
     copy_count = cluster.copy_count or min(cluster.replica_count, aggregator_count)
     if aggregator_count > stripe_count * copy_count and cluster.aggregator_count:
@@ -80,7 +82,7 @@ def plan_placement(cluster: ClusterSettings, stripe_count: int) -> Placement:
             "so an aggregator would hold nothing"
         )
     aggregator_count = min(aggregator_count, stripe_count * copy_count)
-    default_referee_count = min(len(hosts), compute_majority(cluster.replica_count))
+    default_referee_count = min(len(referee_hosts), compute_majority(cluster.replica_count))
     node_counts = {
         NodeRole.REPLICA: cluster.replica_count,
         NodeRole.AGGREGATOR: aggregator_count,
@@ -89,8 +91,9 @@ def plan_placement(cluster: ClusterSettings, stripe_count: int) -> Placement:
     nodes = []
     used_port_counts: Counter[str] = Counter()
     for role, node_count in node_counts.items():
+        role_hosts = referee_hosts if role is NodeRole.REFEREE else hosts
         for index in range(node_count):
-            host = hosts[index % len(hosts)]
+            host = role_hosts[index % len(role_hosts)]
             port = cluster.first_port + used_port_counts[host]
             nodes.append(NodeLocation(role, index, host, port))
             used_port_counts[host] += 2

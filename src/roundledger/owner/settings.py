@@ -180,6 +180,8 @@ class ClusterSettings(Struct, frozen=True, forbid_unknown_fields=True):
     copy_count: NodeCount | None = None
     # One referee must be up. Default: 1 on one machine, otherwise a majority of replica_count.
     referee_count: NodeCount | None = None
+    # Machines for the referees, which hold and execute the whole model. Default: `machines`.
+    referee_machines: Annotated[tuple[str, ...], Meta(max_length=MAX_NODE_COUNT)] = ()
     # On each machine, every node takes two ports from here on: for clients, then for nodes.
     first_port: Annotated[int, Meta(ge=1, le=64_000)] = 7400
     # Use TLS on loopback too. Everywhere else it is always on.
