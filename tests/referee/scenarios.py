@@ -5,6 +5,7 @@ from functools import partial
 
 from roundledger.client.compute import ComputeEngine
 from roundledger.client.context import ParticipantContext, ParticipantSettings, RunResources
+from roundledger.client.reference import fetch_base_weights
 from roundledger.client.responder import DisputeResponder
 from roundledger.client.runner import ProgramRunner
 from roundledger.client.transfers import Downloader
@@ -66,12 +67,11 @@ async def fetch_task(cluster, round_number, host_index):
     """Return a host's header in a committed round, with the stripe digests of its base."""
     state = await cluster.wait_for_state(lambda state: state.head_round >= round_number)
     reader = cluster.observer.reader
-    headers = (await reader.fetch_round(round_number)).headers
-    [header] = [header for header in headers if header.body.slot.host_index == host_index]
-    parent = (
-        (await reader.fetch_round(round_number - 1)).summary.commit if round_number > 1 else None
+    reply = await reader.fetch_round(round_number)
+    [header] = [header for header in reply.headers if header.body.slot.host_index == host_index]
+    return participation.DisputeTask(
+        header, await fetch_base_weights(reader, state.manifest, reply)
     )
-    return participation.DisputeTask(header, state.build_checkpoint(parent).stripe_weights)
 
 
 def record_verdicts(cluster):
