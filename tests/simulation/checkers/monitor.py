@@ -164,7 +164,7 @@ class Monitor:
         if latest.epoch > previous.epoch:
             head_round = previous.head.round_number
             counts["rollback_of_four_rounds"] += head_round - state.head_round >= 4
-            counts["rollback_during_rederivation"] += head_round + 1 < state.last_opened_round
+            counts["conviction_during_rederivation"] += head_round + 1 < state.last_opened_round
         counts["base_differs_from_parent"] += latest.head.base is not latest.head.parent
         counts["advisory"] = len(state.advisories)
         for conviction in state.convictions.values():
