@@ -11,24 +11,16 @@ from msgspec.structs import asdict
 from benchmarks.reporting import create_parser, print_result
 from roundledger.network.runtime import count_usable_cores
 from roundledger.owner.forecast.audits import forecast_audits
-from roundledger.owner.forecast.model import Workload
-from roundledger.protocol.manifest import MILLION, AuditPolicy, Coverage, Policy
+from roundledger.owner.forecast.fleet import Workload
+from roundledger.protocol.manifest import MILLION, AuditPolicy, Coverage, PolicyV2
 
 HOST_COUNT, AUDITOR_COUNT, DROPOUT_RATE = 600, 6, 0.08
 MAX_PROCESS_COUNT = 8
-# Each volunteer can re-execute this many contributions in a round, besides computing its own.
-VOLUNTEER_AUDIT_RATE = 2
 
 
 def build_case(audits_per_round: int, auditor_count: int = AUDITOR_COUNT, **policy_fields):
     workload = Workload(HOST_COUNT, audits_per_round, auditor_count, DROPOUT_RATE)
     return AuditPolicy(**policy_fields), workload
-
-
-def build_volunteer_case(colluder_rate: float):
-    audits_per_round = VOLUNTEER_AUDIT_RATE * HOST_COUNT
-    workload = Workload(HOST_COUNT, audits_per_round, HOST_COUNT, DROPOUT_RATE, True, colluder_rate)
-    return AuditPolicy(sample_ppm=MILLION), workload
 
 
 def build_block_case(audits_per_round: int, block_length: int, **policy_fields):
@@ -54,14 +46,20 @@ CASES = {
     "150/block_7": build_block_case(150, 7),
     "150/block_5/no_sample": build_block_case(150, 5, sample_ppm=0),
     "300/latest": build_case(300),
-    "volunteers/honest": build_volunteer_case(0),
-    "volunteers/colluding": build_volunteer_case(0.05),
+    "volunteers": (
+        AuditPolicy(MILLION),
+        Workload(HOST_COUNT, 0, 0, DROPOUT_RATE, auditing_share=1),
+    ),
 }
 
 
 def run_case(round_count: int | None, seed: int, name: str) -> dict[str, object]:
     audit_policy, workload = CASES[name]
-    return asdict(forecast_audits(Policy(audit=audit_policy), workload, round_count, seed))
+    return asdict(
+        forecast_audits(
+            PolicyV2(draws_at_acceptance=True, audit=audit_policy), workload, round_count, seed
+        )
+    )
 
 
 def main() -> None:

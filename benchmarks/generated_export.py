@@ -15,7 +15,7 @@ from roundledger.ledger.conditions import find_finality_blocker, find_open_block
 from roundledger.ledger.state import create_state
 from roundledger.ledger.transition import Outcome, apply_entry
 from roundledger.network.runtime import count_usable_cores, tune_garbage_collector
-from roundledger.planning.audits import needs_beacon, plan_audits
+from roundledger.planning.audits.version1 import needs_beacon, plan_audits
 from roundledger.protocol import entries
 from roundledger.protocol.audits import AuditPass, compute_knowledge_digest
 from roundledger.protocol.certificates import Certificate, Cosignature

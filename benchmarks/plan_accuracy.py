@@ -11,7 +11,7 @@ from benchmarks.reporting import create_parser, print_result
 from roundledger.harness.behaviors import SkipRounds
 from roundledger.harness.fleet import choose_process_count
 from roundledger.owner.forecast.audits import WARM_UP_FACTOR, forecast_audits
-from roundledger.owner.forecast.model import Workload
+from roundledger.owner.forecast.fleet import Workload
 from roundledger.owner.forecast.resources import forecast_resources
 from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
 from tests.support.observation import measure_steady_state

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from roundledger.ledger.conditions import find_finality_blocker
 from roundledger.ledger.state import create_state, decode_state, encode_state
 from roundledger.ledger.transition import apply_entry
-from roundledger.planning.audits import needs_beacon, plan_audits
+from roundledger.planning.audits.version1 import needs_beacon, plan_audits
 from roundledger.planning.substitutes import SubstitutePlanner
 from roundledger.protocol import entries
 from roundledger.protocol.audits import AuditPass, Challenge, SlotResult

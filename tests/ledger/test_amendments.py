@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from roundledger.planning.audits import needs_beacon
+from roundledger.planning.audits.version1 import needs_beacon
 from roundledger.protocol.entries import ApplyOrder
 from roundledger.protocol.manifest import Coverage
 from roundledger.protocol.orders import AmendAuditPolicy, EndRun, Order, ReplaceBeacon, Resume

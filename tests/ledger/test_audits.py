@@ -3,8 +3,8 @@ from collections import Counter
 import pytest
 
 from roundledger.ledger.audits.duties import list_referee_audits
-from roundledger.planning.audits import plan_audits
-from roundledger.planning.throughput import AuditThroughput
+from roundledger.planning.audits.throughput import AuditThroughput
+from roundledger.planning.audits.version1 import plan_audits
 from roundledger.protocol import entries, orders
 from roundledger.protocol.audits import AuditPass, AuditReason
 from roundledger.protocol.digests import hash_values

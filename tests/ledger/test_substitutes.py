@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from roundledger.planning.audits import plan_audits
+from roundledger.planning.audits.version1 import plan_audits
 from roundledger.protocol import entries
 from roundledger.protocol.audits import get_claimed_result
 from roundledger.protocol.manifest import Coverage

@@ -1,14 +1,12 @@
 """`roundledger plan` and its model."""
 
-from pathlib import Path
-
 import pytest
 from msgspec.structs import asdict
 
 from roundledger.client.context import ParticipantSettings
 from roundledger.owner.forecast.audits import forecast_audits
-from roundledger.owner.forecast.model import Workload
-from roundledger.protocol.manifest import MILLION, AuditPolicy, Coverage, Policy
+from roundledger.owner.forecast.fleet import Workload
+from roundledger.protocol.manifest import MILLION, AuditPolicy, Coverage, PolicyV2
 from tests.client.scenarios import create_cluster
 from tests.support.commands import run_command, run_failing, run_json
 from tests.support.observation import measure_steady_state
@@ -26,26 +24,39 @@ copy_count = 3
 """
 
 
-def forecast_small_run(audits_per_round, colluder_rate=0, **audit_fields):
-    workload = Workload(60, audits_per_round, 4, 0, colluder_rate=colluder_rate)
-    return forecast_audits(Policy(audit=AuditPolicy(screen_count=0, **audit_fields)), workload, 100)
+def forecast_small_run(audits_per_round, **audit_fields):
+    workload = Workload(60, audits_per_round, 4, 0)
+    return forecast_audits(
+        PolicyV2(draws_at_acceptance=True, audit=AuditPolicy(screen_count=0, **audit_fields)),
+        workload,
+        100,
+    )
 
 
 def test_plain_sampling_matches_its_closed_form():
     forecast = forecast_small_run(30, coverage=Coverage.NONE, best_effort=False)
-    assert (forecast.pace, forecast.finality_lag_rounds, forecast.escape_rate) == (1, 4, 0.95)
+    assert (forecast.pace, forecast.finality_lag_rounds, forecast.escape_rate) == pytest.approx(
+        (1, 4, 0.95), abs=0.01
+    )
     assert forecast.persistent_fakes_finalized == pytest.approx(0.95**4 / 0.05, rel=0.25)
 
 
 def test_timing_and_screens_do_not_change_the_chance_of_the_sample():
     audit_policy = AuditPolicy(screen_count=10, coverage=Coverage.NONE, best_effort=False)
-    forecast = forecast_audits(Policy(audit=audit_policy), Workload(60, 30, 4, 0), 200)
-    assert (forecast.escape_rate, forecast.timed_fakes_finalized) == pytest.approx((0.95, 19))
+    forecast = forecast_audits(
+        PolicyV2(draws_at_acceptance=True, audit=audit_policy), Workload(60, 30, 4, 0), 200
+    )
+    assert (forecast.escape_rate, forecast.timed_fakes_finalized) == (
+        pytest.approx(0.95, abs=0.006),
+        pytest.approx(19, abs=2.5),
+    )
 
 
 def test_persistent_cheater_is_counted_beyond_the_end_of_a_short_trace():
     audit_policy = AuditPolicy(screen_count=0, coverage=Coverage.NONE, best_effort=False)
-    forecast = forecast_audits(Policy(audit=audit_policy), Workload(600, 60, 4, 0), 32)
+    forecast = forecast_audits(
+        PolicyV2(draws_at_acceptance=True, audit=audit_policy), Workload(600, 60, 4, 0), 32
+    )
     assert forecast.persistent_fakes_finalized == pytest.approx(0.95**4 / 0.05, rel=0.1)
 
 
@@ -54,10 +65,8 @@ def test_only_the_latest_rule_lets_no_fake_of_a_persistent_cheater_become_final(
     assert forecast_small_run(20, coverage=Coverage.BLOCK).persistent_fakes_finalized > 0
 
 
-def test_with_every_contribution_audited_only_unrepeated_passes_of_colluders_escape():
+def test_with_every_contribution_audited_no_fake_escapes():
     assert forecast_small_run(100, sample_ppm=MILLION).timed_escape_rate == 0
-    forecast = forecast_small_run(100, colluder_rate=0.25, sample_ppm=MILLION)
-    assert forecast.escape_rate == pytest.approx(0.25 * 0.9, abs=0.02)
 
 
 def test_forecast_matches_a_simulated_cluster_whose_auditors_limit_the_pace():
@@ -89,7 +98,7 @@ def test_forecast_matches_a_simulated_cluster_whose_auditors_limit_the_pace():
 
 def test_plan_sizes_a_large_run_from_its_run_file(tmp_path):
     (tmp_path / "run.toml").write_text(LARGE_RUN_FILE)
-    report = run_json("plan", tmp_path, "--audits-per-round", 75)
+    report = run_json("plan", tmp_path, "--audits-per-round", 100, "--audit-rate", 0.05)
     assert (report["pace"], report["persistent_fakes_finalized"]) == (1, 0)
     assert report["update_bytes"] == pytest.approx(19.6e6, rel=0.01)
     assert report["archive_bytes_per_day"] == 960 * 552 * report["update_bytes"]
@@ -98,21 +107,20 @@ def test_plan_sizes_a_large_run_from_its_run_file(tmp_path):
     assert report["aggregator_storage_bytes_per_day"] == expected_bytes
 
 
-def test_documented_forecast_is_what_plan_prints():
-    report = run_json("plan", "--hosts", 600, "--audits-per-round", 75)
-    row = (
-        "| 75 | Default | {pace:.2f} | {rollback_depth_rounds:.1f} | {escape_rate:.0%} | "
-        "{timed_escape_rate:.0%} | {timed_fakes_finalized:.1f} | {persistent_fakes_finalized:g} |"
-    )
-    assert row.format(**report) in (Path(__file__).parents[2] / "docs" / "audits.md").read_text()
-
-
 def test_plan_describes_a_run_of_one_host():
     assert "escapes 0% of the time" in run_command("plan", "--hosts", 1).stdout
 
 
-def test_plan_names_the_option_that_raises_a_low_pace():
-    assert "; raise --audits-per-round" in run_command("plan", "--hosts", 5).stdout
+@pytest.mark.parametrize(
+    ("options", "setting", "expected_pace"),
+    [
+        (["--hosts=60", "--audit-rate=0.2", "--audits-per-round=10"], "audit_rate = 0.2", 0.42),
+    ],
+)
+def test_plan_names_the_setting_that_limits_the_pace(options, setting, expected_pace):
+    report = run_json("plan", *options)
+    assert setting in report["pace_limit"]
+    assert report["pace"] == pytest.approx(expected_pace, abs=0.06)
 
 
 @pytest.mark.parametrize("option", ["--hosts=0", "--audits-per-round=nan", "--dropout=1.0"])

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from roundledger.consensus.membership import NO_QUORUM
 from roundledger.ledger.admission import Admission
-from roundledger.ledger.audits import selection
+from roundledger.ledger.audits.version1 import selection
 from tests.simulation.patching import replace_attribute
 
 
@@ -132,16 +132,15 @@ def finalize_with_an_open_challenge(find_finality_blocker, state, *arguments):
     return find_finality_blocker(replace(state, disputes=[]), *arguments)
 
 
-@register_bug("P6", "ledger.conditions:find_finality_blocker")
-def finalize_with_pending_audits(find_finality_blocker, state, *arguments):
-    return find_finality_blocker(
-        replace(state, audits=replace(state.audits, pending={})), *arguments
-    )
+@register_bug("P6", "ledger.audits.hooks:find_audit_blocker")
+def finalize_with_pending_audits(find_audit_blocker, state, round_, **options):
+    audits = replace(round_.audits, required_ids={})
+    return find_audit_blocker(state, replace(round_, audits=audits), **options)
 
 
-@register_bug("P6", "ledger.audits.coverage:iterate_uncovered")
-def finalize_substituted_slots_without_coverage(iterate_uncovered, *arguments):
-    return (item for item in iterate_uncovered(*arguments) if not item.is_substituted)
+@register_bug("P6", "ledger.audits.coverage:iterate_coverable")
+def finalize_substituted_slots_without_coverage(iterate_coverable, *arguments):
+    return (item for item in iterate_coverable(*arguments) if not item.is_substituted)
 
 
 @register_bug("P6", "ledger.rounds:accept_headers")

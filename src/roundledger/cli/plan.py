@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import math
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -10,14 +9,14 @@ import typer
 
 from roundledger.cli.options import JsonOption
 from roundledger.cli.output import print_report
+from roundledger.protocol.errors import ConfigurationError
 
 if TYPE_CHECKING:
     from roundledger.owner.forecast.audits import AuditForecast
     from roundledger.owner.forecast.resources import ResourceForecast
 
-DEFAULT_HOSTS_PER_AUDIT = 4
+MIN_DEFAULT_AUDITORS = 3
 DEFAULT_HOSTS_PER_AUDITOR = 100
-MIN_EXPECTED_PACE = 0.95
 
 
 def plan_run(
@@ -25,23 +24,41 @@ def plan_run(
         Path | None, typer.Argument(help="A run file or its directory. Default: default settings.")
     ] = None,
     hosts: Annotated[int, typer.Option(help="The number of enrolled hosts.")] = 600,
-    audits_per_round: Annotated[
-        float | None,
-        typer.Option(help="What all auditors can re-execute in one round. Default: hosts / 4."),
+    compute_seconds: Annotated[
+        list[float] | None,
+        typer.Option(
+            help="The time that a host takes for one contribution. Repeat it for equally large "
+            "classes of hosts. Default: five classes, from 19% to 68% of a round."
+        ),
     ] = None,
+    auditing_share: Annotated[
+        float | None,
+        typer.Option(
+            help="The share of hosts that audit. Default: 1, or 0 with --audits-per-round."
+        ),
+    ] = None,
+    audits_per_round: Annotated[
+        float, typer.Option(help="What all dedicated auditors can re-execute in one round.")
+    ] = 0,
     auditors: Annotated[
         int | None,
-        typer.Option(help="The auditors that share it. Default: hosts / 100, at least 3."),
+        typer.Option(
+            help="The dedicated auditors that share it. Default: hosts / 100, at least 3."
+        ),
+    ] = None,
+    audit_rate: Annotated[
+        float | None, typer.Option(help="Try this rate instead of the run's.")
     ] = None,
     dropout: Annotated[float, typer.Option(help="The chance that a host misses a round.")] = 0.08,
     as_json: JsonOption = False,
 ) -> None:
     """Forecast what an audit capacity buys, and the bandwidth and storage per day."""
-    from msgspec.structs import asdict
+    from msgspec.structs import asdict, replace
 
+    from roundledger.ledger.audits.explanations import describe_assurance
     from roundledger.owner.directory import RunDirectory
     from roundledger.owner.forecast.audits import forecast_audits
-    from roundledger.owner.forecast.model import MIN_AUDITOR_COUNT, Workload
+    from roundledger.owner.forecast.fleet import MIXED_DUTIES, Workload
     from roundledger.owner.forecast.resources import forecast_resources
     from roundledger.owner.settings import RunSettings
     from roundledger.storage.settings_files import read_settings
@@ -50,11 +67,20 @@ def plan_run(
     if source is not None:
         path = RunDirectory(source).run_file_path if source.is_dir() else source
         settings = read_settings(path, RunSettings)
-    if audits_per_round is None:
-        audits_per_round = math.ceil(hosts / DEFAULT_HOSTS_PER_AUDIT)
+    if audit_rate is not None:
+        if not 0 <= audit_rate <= 1:
+            raise ConfigurationError(f"--audit-rate={audit_rate} is not in 0..1")
+        settings = replace(settings, audits=replace(settings.audits, audit_rate=audit_rate))
     if auditors is None:
-        auditors = max(MIN_AUDITOR_COUNT, hosts // DEFAULT_HOSTS_PER_AUDITOR)
-    workload = Workload(hosts, audits_per_round, auditors, dropout)
+        auditors = max(MIN_DEFAULT_AUDITORS, hosts // DEFAULT_HOSTS_PER_AUDITOR) * bool(
+            audits_per_round
+        )
+    if auditing_share is None:
+        auditing_share = 0 if audits_per_round else 1
+    duties = tuple(seconds / settings.rounds.round_seconds for seconds in compute_seconds or ())
+    workload = Workload(
+        hosts, audits_per_round, auditors, dropout, duties or MIXED_DUTIES, auditing_share
+    )
     resources = forecast_resources(settings, workload)
     audits = forecast_audits(settings.build_policy(), workload)
     ledger_bytes = round(audits.ledger_bytes_per_round * resources.rounds_per_day)
@@ -65,8 +91,9 @@ def plan_run(
             **asdict(resources),
             "ledger_bytes_per_day": ledger_bytes,
         },
-        f"{hosts:,} hosts with {dropout:.0%} dropout, and {audits_per_round:,g} audits per round "
-        f"by {auditors:,} honest auditors:",
+        describe_assurance(settings.audits.build_policy()),
+        f"{hosts:,} hosts with {dropout:.0%} dropout, of which {auditing_share:.0%} audit, and "
+        f"{auditors:,} dedicated auditors with {audits_per_round:,g} audits per round:",
         *_format_rows(_describe_audits(audits, settings.rounds.round_seconds)),
         f"Per day at full pace ({resources.rounds_per_day:,g} rounds), with "
         f"{resources.parameter_count:,} parameters:",
@@ -81,7 +108,7 @@ def _format_rows(rows: dict[str, str]) -> list[str]:
 
 def _describe_audits(forecast: AuditForecast, round_seconds: float) -> dict[str, str]:
     lag_rounds, timed_count = forecast.finality_lag_rounds, forecast.timed_fakes_finalized
-    hint = "; raise --audits-per-round" if forecast.pace < MIN_EXPECTED_PACE else ""
+    hint = f", because {forecast.pace_limit}" if forecast.pace_limit else ""
     return {
         "pace": f"{forecast.pace:.0%} of the scheduled round rate{hint}",
         "finality lag": f"{lag_rounds:.1f} round lengths ({lag_rounds * round_seconds:,.0f} s)",

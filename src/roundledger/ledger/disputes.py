@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Iterator
 
 from roundledger.ledger.audits import hooks as audit_hooks
+from roundledger.ledger.audits.rechecks import complete_recheck, has_recheck
 from roundledger.ledger.rollback import apply_convictions
 from roundledger.ledger.state import (
     ChallengeLimitError,
@@ -219,6 +220,7 @@ def check_verdict(state: LedgerState, command: RecordVerdict) -> None:
         or (contribution.strike_index and contribution.finding is None)
         for contribution in _list_contributions(state, header)
     )
+    completes_audit |= verdict.reexecution is not None and has_recheck(state, header)
     has_finding = list_convictions(state, command) or _needs_advisory(state, command)
     if not (has_finding or disputes or completes_audit):
         raise RejectedCommandError("the header is already settled")
@@ -239,6 +241,7 @@ def record_verdict(state: LedgerState, command: RecordVerdict) -> None:
         if not is_false:
             audit_hooks.record_referee_pass(state, contribution)
     _set_unconfirmed_challenges(state, header, unconfirmed_challenges)
+    complete_recheck(state, header, is_correct=verdict.reexecution == get_claimed_result(header))
     round_ = state.rounds.get(header.slot.round_number)
     disproved = round_.select_influential(contributions) if round_ and is_false else []
     if convictions or disproved:

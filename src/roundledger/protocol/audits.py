@@ -16,7 +16,13 @@ class AuditReason(StrEnum):
     SCREEN = "screen"
     REPEAT = "repeat"
     COVERAGE = "coverage"
+    # Another auditor has the audit and is slow to answer. Only tasks have this reason.
+    DUPLICATE = "duplicate"
     BEST_EFFORT = "best_effort"
+
+    @property
+    def is_required(self) -> bool:
+        return self not in (AuditReason.DUPLICATE, AuditReason.BEST_EFFORT)
 
 
 class SlotResult(Record, frozen=True):

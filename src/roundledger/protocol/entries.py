@@ -4,6 +4,7 @@ from roundledger.protocol.audits import AuditPass, Challenge
 from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest, create_hasher
+from roundledger.protocol.draws import DrawAudits, RequestRechecks, UpdateAuditors
 from roundledger.protocol.encoding import Buffer, Record, Unsigned
 from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.evidence import EquivocationProof, Verdict
@@ -156,6 +157,9 @@ Command = (
     | RecordEquivocation
     | RecordVariation
     | Finalize
+    | UpdateAuditors
+    | DrawAudits
+    | RequestRechecks
 )
 
 

@@ -89,8 +89,13 @@ class Policy(Record, frozen=True):
     def rederivation(self) -> Rederivation:
         return Rederivation.FULL
 
+    @property
+    def draws_at_acceptance(self) -> bool:
+        return False
+
 
 class PolicyV2(Policy, frozen=True):
+    draws_at_acceptance: bool = False
     rederivation: Rederivation = Rederivation.FULL
 
 

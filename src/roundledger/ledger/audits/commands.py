@@ -1,28 +1,72 @@
 """The part of the transition that applies the entries about audits."""
 
-from typing import assert_never
+from collections.abc import Sequence
 
-from roundledger.ledger.audits import assignment, pending, selection
-from roundledger.ledger.state import LedgerState
+from roundledger.ledger.audits import draws, passes, rechecks
+from roundledger.ledger.audits.lifecycle import select_contribution
+from roundledger.ledger.audits.pool import invalidate_draws
+from roundledger.ledger.audits.version1 import assignment, selection
+from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.protocol import entries
 from roundledger.protocol.audits import AuditReason
+from roundledger.protocol.beacon import hash_beacon_value
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.draws import DrawAudits, RequestRechecks, UpdateAuditors
 
 AuditCommand = (
-    entries.RevealBeacon | entries.RecordScreens | entries.AssignAudits | entries.RecordPasses
+    entries.RevealBeacon
+    | entries.RecordScreens
+    | entries.AssignAudits
+    | entries.RecordPasses
+    | UpdateAuditors
+    | DrawAudits
+    | RequestRechecks
 )
 
 
+def _reveal_beacon(state: LedgerState, value: Digest) -> None:
+    audits = state.audits
+    if hash_beacon_value(value) != audits.beacon_value:
+        raise RejectedCommandError(f"value is not at beacon position {audits.beacon_position + 1}")
+    audits.beacon_value = value
+    audits.beacon_position += 1
+    if audits.draws_at_acceptance:
+        audits.revealed_round += 1
+        invalidate_draws(state)
+    else:
+        selection.draw_audits(state)
+
+
+def _record_screens(state: LedgerState, seal_index: int, host_indexes: Sequence[int]) -> None:
+    round_ = state.get_sealed_round(seal_index)
+    if round_.audits.is_screened:
+        raise RejectedCommandError(f"round {round_.round_number} is already screened")
+    if absent_hosts := sorted(set(host_indexes) - round_.host_indexes):
+        raise RejectedCommandError(f"round {round_.round_number} has no hosts {absent_hosts}")
+    round_.audits.is_screened = True
+    for host_index in host_indexes:
+        select_contribution(state, round_, host_index, AuditReason.SCREEN)
+
+
 def apply_audit_command(state: LedgerState, command: AuditCommand) -> None:
+    draws_at_acceptance = state.audits.draws_at_acceptance
     match command:
         case entries.RevealBeacon(value):
-            selection.reveal_beacon(state, value)
+            _reveal_beacon(state, value)
         case entries.RecordScreens(seal_index, host_indexes):
-            selection.record_screens(state, seal_index, host_indexes)
-        case entries.AssignAudits(capacity_changes, coverage, best_effort):
-            selection.select_targets(state, coverage, AuditReason.COVERAGE)
-            selection.select_targets(state, best_effort, AuditReason.BEST_EFFORT)
-            assignment.assign_audits(state, capacity_changes)
-        case entries.RecordPasses(passes):
-            pending.record_passes(state, passes)
+            _record_screens(state, seal_index, host_indexes)
+        case entries.RecordPasses(signed_passes):
+            passes.record_passes(state, signed_passes)
+        case DrawAudits() if draws_at_acceptance:
+            draws.apply_draws(state, command)
+        case UpdateAuditors() if draws_at_acceptance:
+            draws.update_auditors(state, command)
+        case RequestRechecks() if draws_at_acceptance:
+            rechecks.request_rechecks(state, command)
+        case entries.AssignAudits() if not draws_at_acceptance:
+            selection.select_targets(state, command.coverage, AuditReason.COVERAGE)
+            selection.select_targets(state, command.best_effort, AuditReason.BEST_EFFORT)
+            assignment.assign_audits(state, command.capacity_changes)
         case _:
-            assert_never(command)
+            version = state.manifest.format_version
+            raise RejectedCommandError(f"format version {version} has no {type(command).__name__}")

@@ -1,42 +1,97 @@
 """The audits that the state asks of auditors and of the referee."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
+from functools import partial
 
-from roundledger.ledger.audits.pending import needs_referee
-from roundledger.ledger.audits.selection import AUDIT_PRIORITIES
+from roundledger.ledger.audits import eligibility
+from roundledger.ledger.audits.lifecycle import AUDIT_PRIORITIES
 from roundledger.ledger.audits.state import Audit
+from roundledger.ledger.audits.version1 import assignment
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.api.participation import AuditTask
+from roundledger.protocol.audits import AuditReason
+from roundledger.protocol.draws import DrawAudits, DrawKind
+from roundledger.protocol.entries import AssignAudits, Command, Tick
+
+_UNCOUNTED_REASONS = {
+    DrawKind.DUPLICATE: AuditReason.DUPLICATE,
+    DrawKind.SPARE: AuditReason.BEST_EFFORT,
+}
 
 
-def _build_tasks(state: LedgerState, audits: Iterable[Audit]) -> tuple[AuditTask, ...]:
-    ordered = sorted(audits, key=lambda audit: (AUDIT_PRIORITIES[audit.reason], audit.round_number))
-    return tuple(
-        AuditTask(
-            audit.contribution_id,
-            audit.reason,
-            audit.signed_header,
-            state.get_stripe_weights(audit.signed_header.body),
-        )
-        for audit in ordered
-    )
+def _build_tasks(
+    state: LedgerState, audits: Iterable[Audit], auditor_index: int | None = None
+) -> tuple[AuditTask, ...]:
+    def build_task(audit: Audit) -> AuditTask:
+        reason = audit.reason
+        if auditor_index in audit.assignments:
+            reason = _UNCOUNTED_REASONS.get(audit.assignments[auditor_index].kind, reason)
+        stripe_weights = state.get_stripe_weights(audit.signed_header.body)
+        return AuditTask(audit.contribution_id, reason, audit.signed_header, stripe_weights)
+
+    def get_priority(task: AuditTask) -> tuple[int, int]:
+        # Behind every first audit, an overloaded auditor's repeats would hold finality.
+        is_promoted = task.reason is AuditReason.REPEAT and state.audits.draws_at_acceptance
+        priority = 0 if is_promoted else AUDIT_PRIORITIES[task.reason]
+        return priority, task.header.body.slot.round_number
+
+    return tuple(sorted(map(build_task, audits), key=get_priority))
+
+
+def get_audit_queues(state: LedgerState) -> Mapping[int, Iterable[int]]:
+    """Return the ids of each auditor's audits. The result is valid until the next entry."""
+    if state.audits.draws_at_acceptance:
+        return state.audits.queues
+    queues = defaultdict(list)
+    for audit in state.audits.pending.values():
+        # An overdue audit is offered to all who ever had it, which needs no further entry.
+        is_overdue = state.time_ms >= audit.deadline_ms
+        for index in audit.assignees if is_overdue else audit.assignees[-1:]:
+            if index in state.active_auditors:
+                queues[index].append(audit.contribution_id)
+    return queues
+
+
+def list_audit_tasks(
+    state: LedgerState, queues: Mapping[int, Iterable[int]], auditor_index: int
+) -> tuple[AuditTask, ...]:
+    """Return the auditor's tasks in order of priority. `queues` is from `get_audit_queues`."""
+    if auditor_index not in queues:
+        return ()
+    audits = map(state.audits.pending.__getitem__, queues[auditor_index])
+    return _build_tasks(state, audits, auditor_index)
 
 
 def group_audit_tasks(state: LedgerState) -> dict[int, tuple[AuditTask, ...]]:
-    """Return each auditor's current assignments, in order of priority."""
-    queues = defaultdict(list)
-    for audit in state.audits.pending.values():
-        if audit.assignees and audit.assignees[-1] in state.active_auditors:
-            queues[audit.assignees[-1]].append(audit)
-    return {index: _build_tasks(state, audits) for index, audits in queues.items()}
+    queues = get_audit_queues(state)
+    return {index: list_audit_tasks(state, queues, index) for index in queues}
+
+
+def list_tasked_auditors(state: LedgerState, command: Command) -> list[int]:
+    """Return the auditors to whom `command`, which the state has just applied, gave a task."""
+    audits = state.audits.pending.values()
+    match command:
+        case DrawAudits():
+            return [index for draw in command.draws for index in draw.auditor_indexes]
+        case AssignAudits():
+            deadline_ms = state.time_ms + state.policy.audit_timeout_ms
+            return [audit.assignees[-1] for audit in audits if audit.deadline_ms == deadline_ms]
+        case Tick() if not state.audits.draws_at_acceptance:
+            overdue = (audit for audit in audits if state.time_ms >= audit.deadline_ms)
+            return [index for audit in overdue for index in audit.assignees[:-1]]
+        case _:
+            return []
 
 
 def list_referee_audits(state: LedgerState) -> tuple[AuditTask, ...]:
-    live_auditors, time_ms = state.audits.capacities.keys(), state.time_ms
-    audits = (
-        item
-        for item in state.audits.pending.values()
-        if needs_referee(state, item, live_auditors, time_ms)
+    """Return the referee's tasks in order of priority. Those of final rounds are best-effort."""
+    audits = state.audits
+    if not audits.draws_at_acceptance:
+        return _build_tasks(state, assignment.list_referee_audits(state))
+    unassigned = map(audits.pending.__getitem__, audits.unassigned_ids)
+    tasks = _build_tasks(state, filter(partial(eligibility.needs_referee, state), unassigned))
+    return tasks + tuple(
+        AuditTask(0, AuditReason.BEST_EFFORT, item.header, item.stripe_weights)
+        for item in audits.rechecks
     )
-    return _build_tasks(state, audits)

@@ -1,11 +1,17 @@
 """Everything that the other rules of the ledger tell the audits, or ask of them."""
 
-from roundledger.ledger.audits.coverage import is_covered
-from roundledger.ledger.audits.pending import extend_coverage, refresh_audit
-from roundledger.ledger.audits.state import ParticipantAudits, RoundAudits
+from roundledger.ledger.audits import draws, pool
+from roundledger.ledger.audits.coverage import extend_coverage, is_covered
+from roundledger.ledger.audits.lifecycle import (
+    BACKLOG_REASONS,
+    discard_audit,
+    is_fully_audited,
+    refresh_audit,
+)
+from roundledger.ledger.audits.standing import find_standing_blocker
+from roundledger.ledger.audits.state import ContributionAudits, ParticipantAudits, RoundAudits
 from roundledger.ledger.state import Contribution, LedgerState, Round
 from roundledger.protocol.api.reads import Blocker
-from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.digests import Digest, hash_values
 from roundledger.protocol.enrollment import Invite
 from roundledger.protocol.manifest import AuditPolicy
@@ -19,6 +25,8 @@ def create_participant_audits(state: LedgerState, invite: Invite) -> Participant
 def record_role_change(state: LedgerState, participant_index: int) -> None:
     if participant_index not in state.active_auditors:
         state.audits.capacities.pop(participant_index, None)
+        if state.audits.draws_at_acceptance and state.participants[participant_index].is_auditor:
+            draws.remove_auditor(state, participant_index)
 
 
 def amend_policy(state: LedgerState, policy: AuditPolicy) -> None:
@@ -27,53 +35,80 @@ def amend_policy(state: LedgerState, policy: AuditPolicy) -> None:
 
 def replace_beacon(state: LedgerState, commitment: Digest) -> None:
     state.audits.beacon_commitment = state.audits.beacon_value = commitment
-    state.audits.beacon_position = 0
+    state.audits.beacon_position, state.audits.revealed_round = 0, state.final_round
+    pool.invalidate_draws(state)
 
 
 def create_round_audits(state: LedgerState, round_number: int) -> RoundAudits:
     """Call once, when `round_number` first opens."""
-    return RoundAudits(state.audits.policy)
+    if not state.audits.draws_at_acceptance:
+        return RoundAudits(state.audits.policy)
+    if older := state.rounds.get(round_number - 2):
+        older.audits.deck = None
+    previous = state.rounds.get(round_number - 1)
+    deck = pool.build_deck(state, previous.audits.deck if previous else None)
+    return RoundAudits(state.audits.policy, deck=deck)
 
 
 def record_acceptance(state: LedgerState, round_: Round, contribution: Contribution) -> None:
     """Call after `contribution` has filled its slot."""
+    if state.audits.draws_at_acceptance:
+        draws.start_audit(state, round_, contribution)
 
 
 def record_removal(state: LedgerState, round_: Round, contribution: Contribution) -> None:
     """Call after `contribution` has left `round_.contributions`. A drawn audit survives that."""
-    if contribution.audits.reason or contribution.unconfirmed_challenges:
+    if contribution.strike_index:
+        refresh_audit(state, contribution)
+    elif contribution.audits.reason or contribution.unconfirmed_challenges:
         round_.abandoned[contribution.contribution_id] = contribution
+    else:
+        discard_audit(state, contribution.contribution_id)
+    host_index = contribution.header.slot.host_index
+    round_.audits.undrawn_hosts.pop(host_index, None)
+    round_.audits.unselected_hosts.pop(host_index, None)
+    pool.invalidate_draws(state)
 
 
 def record_seal(state: LedgerState, round_: Round) -> None:
-    round_.audits.policy = state.audits.policy
-    round_.audits.is_screened = not (round_.audits.policy.screen_count and round_.contributions)
+    if state.audits.draws_at_acceptance:
+        draws.refresh_sample(round_)
+    else:
+        round_.audits.policy = state.audits.policy
+    has_screens = round_.audits.policy.screen_count and not is_fully_audited(state, round_)
+    round_.audits.is_screened = not (has_screens and round_.contributions)
 
 
 def record_voided_seal(round_: Round) -> None:
-    round_.audits.unselected_hosts = {}
+    round_.audits.is_sample_drawn = False
+    if round_.audits.draw_index:
+        round_.audits.unselected_hosts = {}  # A version 1 round ranks them again at its next seal.
+
+
+def _void_passes(state: LedgerState, facts: ContributionAudits) -> None:
+    standing = tuple(index for index in facts.auditor_indexes if index not in state.convictions)
+    if standing != facts.auditor_indexes:
+        facts.auditor_indexes, facts.has_voided_pass = standing, True
+        if not standing:
+            # The next auditor must not know that nobody will repeat its pass.
+            facts.needs_repeat = facts.needs_repeat or None
 
 
 def record_convictions(state: LedgerState) -> None:
     """Remove convicted auditors' passes from non-final rounds, with the coverage they gave."""
+    pool.invalidate_draws(state)
     for participant in state.participants.values():
         participant.audits.covered_indexes = participant.audits.final_covered_indexes.copy()
     for round_ in state.rounds.values():
         for contribution in round_.iterate_all_contributions():
-            contribution.audits.auditor_indexes = tuple(
-                index
-                for index in contribution.audits.auditor_indexes
-                if index not in state.convictions
-            )
-            if not contribution.audits.auditor_indexes:
-                # The next auditor must not know that nobody will repeat its pass.
-                contribution.audits.needs_repeat = contribution.audits.needs_repeat or None
+            _void_passes(state, contribution.audits)
             extend_coverage(state, contribution)
             refresh_audit(state, contribution)
 
 
 def record_dispute_change(state: LedgerState, contribution: Contribution) -> None:
     """Call after a dispute about `contribution` has opened, and after each verdict on it."""
+    pool.invalidate_draws(state)
     refresh_audit(state, contribution)
 
 
@@ -81,11 +116,12 @@ def record_referee_pass(state: LedgerState, contribution: Contribution) -> None:
     """The referee re-executed `contribution` and obtained the result in its header."""
     contribution.audits.is_passed_by_referee = True
     extend_coverage(state, contribution)
+    refresh_audit(state, contribution)
 
 
 def list_liable_auditors(contribution: Contribution) -> tuple[int, ...]:
     """Return the auditors to convict if `contribution` proves false."""
-    return contribution.audits.auditor_indexes
+    return contribution.audits.auditor_indexes + contribution.audits.uncounted_indexes
 
 
 def has_pending_audit(state: LedgerState, contribution: Contribution) -> bool:
@@ -94,26 +130,23 @@ def has_pending_audit(state: LedgerState, contribution: Contribution) -> bool:
 
 def is_assigned(state: LedgerState, contribution: Contribution, auditor_index: int) -> bool:
     audit = state.audits.pending.get(contribution.contribution_id)
-    return audit is not None and auditor_index in audit.assignees
+    return audit is not None and audit.is_assigned_to(auditor_index)
 
 
 def count_backlog_rounds(state: LedgerState) -> int:
     """Count the rounds whose sample or screen audits are unfinished."""
-    reasons = (AuditReason.SAMPLE, AuditReason.SCREEN)
     undrawn = {
         round_.round_number
         for round_ in state.rounds.values()
-        if round_.is_sealed and not (round_.is_sample_drawn and round_.audits.is_screened)
+        if round_.is_sealed and not (round_.audits.is_sample_drawn and round_.audits.is_screened)
     }
-    pending = {
-        audit.round_number for audit in state.audits.pending.values() if audit.reason in reasons
-    }
+    pending = {number for number, round_ in state.rounds.items() if round_.audits.backlog_ids}
     # A challenge hands the audit to the referee, who has yet to finish it.
     disputed = {
         dispute.header.slot.round_number
         for dispute in state.disputes
         if (contribution := state.find_contribution(dispute.header))
-        and contribution.audits.reason in reasons
+        and contribution.audits.reason in BACKLOG_REASONS
         and not contribution.is_reexecuted
     }
     return len(undrawn | pending | disputed)
@@ -122,14 +155,11 @@ def count_backlog_rounds(state: LedgerState) -> int:
 def find_audit_blocker(state: LedgerState, round_: Round, is_window_open: bool) -> Blocker | None:
     """Return why audits keep the committed `round_` from becoming final, if they do."""
     number = round_.round_number
-    if not round_.is_sample_drawn:
+    if not round_.audits.is_sample_drawn:
         return Blocker("sample", f"the sample of round {number} is not drawn")
     if not round_.audits.is_screened:
         return Blocker("screens", f"round {number} is not screened")
-    if pending_count := sum(
-        audit.is_required and audit.round_number == number
-        for audit in state.audits.pending.values()
-    ):
+    if pending_count := len(round_.audits.required_ids):
         return Blocker("audits", f"round {number} has {pending_count} required audits pending")
     if is_window_open:
         return None
@@ -137,13 +167,17 @@ def find_audit_blocker(state: LedgerState, round_: Round, is_window_open: bool) 
         return Blocker("coverage", f"executors of round {number} await a coverage audit")
     if any(audit.round_number == number for audit in state.audits.undrawn_repeats.values()):
         return Blocker("repeats", f"the repeats of round {number} are not drawn")
+    if not state.audits.draws_at_acceptance:
+        return None  # The leader applies `find_standing_blocker` itself.
+    if blocker := find_standing_blocker(state, round_):
+        return blocker
+    if state.audits.revealed_round < number:
+        return Blocker("reveal", f"the secret of round {number} is not revealed")
     return None
 
 
 def record_finalization(state: LedgerState, round_: Round) -> None:
     """Call before the state drops `round_`."""
     for contribution in round_.iterate_all_contributions():
-        state.audits.pending.pop(
-            contribution.contribution_id, None
-        )  # Only best-effort audits remain.
+        discard_audit(state, contribution.contribution_id)  # Only best-effort audits remain.
         extend_coverage(state, contribution, is_final=True)

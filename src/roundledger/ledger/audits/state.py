@@ -1,47 +1,97 @@
-"""The audits' share of the ledger state. Only this package changes it."""
+"""The audits' share of the ledger state. Only this package changes it.
+
+A `dict[..., None]` is a set in insertion order, so that equal ledgers give equal snapshots.
+"""
+
+from enum import IntEnum, auto
 
 from msgspec import Struct, field
 
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
+from roundledger.protocol.draws import UNCOUNTED_KINDS, DrawKind, Recheck
 from roundledger.protocol.manifest import AuditPolicy, Manifest
 
 
+class AuditPhase(IntEnum):
+    """`lifecycle.PHASE_RULES` describes each."""
+
+    UNSELECTED = auto()
+    OPTIONAL = auto()
+    PENDING = auto()
+    PASSED = auto()
+    REPEATING = auto()
+    STANDING = auto()
+    DISPUTED = auto()
+    CONFIRMING = auto()
+    REFEREED = auto()
+    DROPPED = auto()
+
+
 class ParticipantAudits(Struct, array_like=True, gc=False):
-    # A pseudorandom number, not of the participant's choosing, for assigning audits.
+    # A pseudorandom number, not of the participant's choosing.
     rank_key: int
+    # Keys with the same operator never audit each other.
+    operator_id: Digest | None = None
     # By `Contribution.is_substituted`: the highest accept index among the contributions it executed
     # that passed an audit, and the same over final rounds alone, where no pass can be voided.
     covered_indexes: list[int] = field(default_factory=lambda: [0, 0])
     final_covered_indexes: list[int] = field(default_factory=lambda: [0, 0])
+    # The ledger time of its latest pass, and how long after the assignment that came.
+    answer_ms: int | None = None
+    latency_ms: int = 0
+    # The number of its next contributions that are audited twice.
+    probation_count: int = 0
 
 
 class ContributionAudits(Struct, array_like=True, gc=False):
+    phase: AuditPhase = AuditPhase.UNSELECTED
     # The most urgent reason for which it was selected, or None if it never was.
     reason: AuditReason | None = None
-    # The auditors whose passes stand.
+    # The unconvicted auditors whose passes count, and those who passed a duplicate or a spare.
     auditor_indexes: tuple[int, ...] = ()
+    uncounted_indexes: tuple[int, ...] = ()
     is_passed_by_referee: bool = False
+    has_voided_pass: bool = False
     # None until the beacon has decided whether a second auditor repeats the pass.
     needs_repeat: bool | None = None
     # Under block coverage: the id of the contribution that the beacon drew from its block.
     block_audit_id: int | None = None
+    # These key its draws: the headers that its slot accepted earlier, and `Draw.attempt`.
+    header_count: int = 0
+    attempt: int = 0
 
     @property
     def is_reexecuted(self) -> bool:
         return self.is_passed_by_referee or bool(self.auditor_indexes)
 
 
-class Audit(Struct):
-    """An audit that has not passed yet. A contribution has at most one."""
+class AuditAssignment(Struct, array_like=True, gc=False):
+    kind: DrawKind
+    assigned_ms: int
+    forces_repeat: bool
+    # It has timed out. A late pass still counts.
+    is_expired: bool = False
+
+    @property
+    def is_counted(self) -> bool:
+        return self.kind not in UNCOUNTED_KINDS
+
+
+class Audit(Struct, gc=False):
+    """The re-execution that a contribution waits for. It has at most one."""
 
     contribution_id: int
     signed_header: SignedHeader
     reason: AuditReason
-    # The last one is the current assignee. A late pass from an earlier one counts as well.
+    # Version 1. The last one is the current assignee. An earlier one's late pass counts as well.
     assignees: list[int] = field(default_factory=list)
     deadline_ms: int = 0
+    # Version 2. By auditor index.
+    assignments: dict[int, AuditAssignment] = field(default_factory=dict)
+    # The replacements that timeouts have made due and that are not drawn yet.
+    replacement_count: int = 0
 
     @property
     def round_number(self) -> int:
@@ -51,32 +101,106 @@ class Audit(Struct):
     def is_required(self) -> bool:
         return self.reason is not AuditReason.BEST_EFFORT
 
+    @property
+    def has_current_assignment(self) -> bool:
+        return any(item.is_counted and not item.is_expired for item in self.assignments.values())
+
+    @property
+    def latest_auditor(self) -> int | None:
+        counted = [index for index, item in self.assignments.items() if item.is_counted]
+        return next(reversed(self.assignees or counted or self.assignments), None)
+
+    def is_assigned_to(self, auditor_index: int) -> bool:
+        return auditor_index in self.assignments or auditor_index in self.assignees
+
+
+class Deck(Struct):
+    """The cards of one round. Their order is secret."""
+
+    # In ascending order. A host's rank selects its card.
+    host_indexes: list[int]
+    card_count: int
+    # By auditor index: its part of the deck, out of `pool.TOTAL_SHARE`.
+    shares: dict[int, int]
+    # The `AuditorPool.fleet_size` that capped the shares.
+    fleet_size: int
+
 
 class RoundAudits(Struct):
-    # The terms in force at the round's latest seal.
+    # The terms in force at the round's first opening, or in version 1 at its latest seal.
     policy: AuditPolicy
-    # The reveal that drew its latest sample. That value also assigns the round's audits.
+    # Both describe its current seal.
+    is_sample_drawn: bool = False
+    is_screened: bool = False
+    # The hosts whose contributions nothing has selected. In version 1 they are in beacon order.
+    unselected_hosts: dict[int, None] = field(default_factory=dict)
+    # The ids of its pending audits that hold finality, and of those that count as backlog.
+    required_ids: dict[int, None] = field(default_factory=dict)
+    backlog_ids: dict[int, None] = field(default_factory=dict)
+
+    # Version 1. The reveal that drew its latest sample, whose value also assigns its audits.
     beacon_value: bytes = b""
     draw_index: int = 0
     # One more than the highest participant index at that reveal.
     probe_modulus: int = 1
-    is_screened: bool = False
-    # The hosts whose contributions nothing has selected, as a set in beacon order.
-    unselected_hosts: dict[int, None] = field(default_factory=dict)
+
+    # Version 2. Only the two newest rounds keep their decks.
+    deck: Deck | None = None
+    # By host index: the number of headers that its slot has accepted.
+    header_counts: dict[int, int] = field(default_factory=dict)
+    # The hosts whose contributions await their sample draw.
+    undrawn_hosts: dict[int, None] = field(default_factory=dict)
+
+
+class AuditorPool(Struct):
+    """The auditors that the draws of a version 2 ledger cover. All keys are auditor indexes."""
+
+    # The log index of the latest entry that could change the result of a draw.
+    version: int = 0
+    online: dict[int, None] = field(default_factory=dict)
+    # Those that did not deliver, and whether each has answered since.
+    lapsed: dict[int, bool] = field(default_factory=dict)
+    # Online and not lapsed.
+    ready: dict[int, None] = field(default_factory=dict)
+    # Earlier sizes of those two sets, as (size, ledger time of its end), in descending size.
+    online_peaks: list[tuple[int, int]] = field(default_factory=list)
+    ready_peaks: list[tuple[int, int]] = field(default_factory=list)
+    # The number of auditors to which the cap on a key's share refers.
+    fleet_size: int = 0
+    weights: dict[int, int] = field(default_factory=dict)
+    next_weights: dict[int, int] = field(default_factory=dict)
+    # For the newest deck: each key's share without the carry-over, and its draws since.
+    target_shares: dict[int, int] = field(default_factory=dict)
+    dealt_counts: dict[int, int] = field(default_factory=dict)
 
 
 class AuditState(Struct):
+    draws_at_acceptance: bool
     policy: AuditPolicy
     beacon_commitment: Digest
     beacon_value: Digest
     beacon_position: int = 0
     # By contribution id.
     pending: dict[int, Audit] = field(default_factory=dict)
-    # Required audits that have passed and await the beacon's decision about a repeat.
+    # Audits that have passed and await the beacon's decision about a repeat.
     undrawn_repeats: dict[int, Audit] = field(default_factory=dict)
-    # By the index of each live, active auditor. See `AuditCapacity`.
+
+    # Version 1. By the index of each live, active auditor. See `AuditCapacity`.
     capacities: dict[int, int] = field(default_factory=dict)
+
+    # Version 2. The round whose secret is `beacon_value`.
+    revealed_round: int = 0
+    block_draw_count: int = 0
+    pool: AuditorPool = field(default_factory=AuditorPool)
+    # The ids of the pending audits that need one more auditor.
+    unassigned_ids: dict[int, None] = field(default_factory=dict)
+    # By auditor index: the ids of the pending audits that are assigned to it.
+    queues: dict[int, dict[int, None]] = field(default_factory=dict)
+    rechecks: list[Recheck] = field(default_factory=list)
+    # By final round: the hosts whose contributions the referee has confirmed since finality.
+    rechecked_hosts: dict[int, list[int]] = field(default_factory=dict)
 
 
 def create_audit_state(manifest: Manifest) -> AuditState:
-    return AuditState(manifest.policy.audit, manifest.beacon_commitment, manifest.beacon_commitment)
+    policy, commitment = manifest.policy, manifest.beacon_commitment
+    return AuditState(policy.draws_at_acceptance, policy.audit, commitment, commitment)

@@ -9,26 +9,25 @@ from statistics import fmean
 
 from msgspec import Struct, structs
 
+from roundledger.owner.forecast.fleet import MAX_MODELLED_HOSTS, Workload
 from roundledger.owner.forecast.model import (
-    MAX_MODELLED_HOSTS,
-    MIN_AUDITOR_COUNT,
     LedgerModel,
     TracedContribution,
     TracedRound,
-    Workload,
 )
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.errors import ConfigurationError
-from roundledger.protocol.manifest import Policy
+from roundledger.protocol.manifest import MILLION, Policy
 
 # In history bounds: the rounds before the steady state, which are not measured.
 WARM_UP_FACTOR = 2
 MAX_HISTORY_BOUND = 128
 # Enough for a standard error of half a percentage point in the escape rates.
 DEFAULT_CONTRIBUTION_COUNT = 40_000
-MAX_DEFAULT_ROUND_COUNT = 1_000
+MAX_DEFAULT_ROUND_COUNT = 300
 # A timing that occurs less often would look safest through noise alone.
 MIN_TIMING_COUNT = 300
+MIN_FULL_PACE = 0.98
 
 
 class AuditForecast(Struct, frozen=True):
@@ -36,7 +35,7 @@ class AuditForecast(Struct, frozen=True):
     pace: float
     # The mean time from commit to finality, in round lengths.
     finality_lag_rounds: float
-    # The mean number of committed rounds that a conviction abandons.
+    # The mean number of committed rounds that a proved fake makes every host recompute.
     rollback_depth_rounds: float
     # The chance that one fake which no screen selects becomes final: in any round, and in the
     # round that is safest for a cheater who reads the ledger.
@@ -47,6 +46,8 @@ class AuditForecast(Struct, frozen=True):
     timed_fakes_finalized: float | None
     persistent_fakes_finalized: float
     ledger_bytes_per_round: int
+    # The setting that keeps `pace` below MIN_FULL_PACE, or None.
+    pace_limit: str | None
 
 
 def forecast_audits(
@@ -62,9 +63,11 @@ def forecast_audits(
     warm_up_count = WARM_UP_FACTOR * policy.history_bound
     if round_count is None:
         sufficient_count = DEFAULT_CONTRIBUTION_COUNT // workload.host_count
+        sufficient_count *= policy.audit.sample_ppm < MILLION  # Nothing escapes a full audit.
         round_count = max(warm_up_count, min(sufficient_count, MAX_DEFAULT_ROUND_COUNT))
     last_round = warm_up_count + round_count
-    trace = LedgerModel(policy, workload, seed).trace_rounds(last_round)
+    model = LedgerModel(policy, workload, seed)
+    trace = model.trace_rounds(last_round)
     before, *rounds = trace[warm_up_count - 1 : last_round]
 
     contributions = [item for round_ in rounds for item in round_.contributions.values()]
@@ -83,8 +86,11 @@ def forecast_audits(
     lag_ms = fmean(round_.final_ms - round_.commit_ms for round_ in rounds)
     ledger_bytes = rounds[-1].ledger_bytes - before.ledger_bytes
     measured_rounds = range(warm_up_count + 1, last_round + 1)
+    pace = scheduled_ms / max(scheduled_ms, rounds[-1].commit_ms - before.commit_ms)
+    limits = model.pace_limits.most_common(1) if pace < MIN_FULL_PACE else []
     return AuditForecast(
-        pace=scheduled_ms / max(scheduled_ms, rounds[-1].commit_ms - before.commit_ms),
+        pace=pace,
+        pace_limit=limits[0][0] if limits else None,
         finality_lag_rounds=lag_ms / policy.round_ms,
         rollback_depth_rounds=fmean(depth for round_ in rounds for depth in round_.rollback_depths),
         escape_rate=escape_rate,
@@ -103,7 +109,7 @@ def _scale_down(policy: Policy, workload: Workload, scale: float) -> tuple[Polic
         workload,
         host_count=round(workload.host_count / scale),
         audits_per_round=workload.audits_per_round / scale,
-        auditor_count=max(MIN_AUDITOR_COUNT, round(workload.auditor_count / scale)),
+        auditor_count=max(min(workload.auditor_count, 3), round(workload.auditor_count / scale)),
     )
 
 

@@ -4,7 +4,7 @@ from collections import Counter
 
 from msgspec import Struct
 
-from roundledger.owner.forecast.model import Workload
+from roundledger.owner.forecast.fleet import Workload
 from roundledger.owner.placement import plan_placement
 from roundledger.owner.settings import RunSettings
 from roundledger.protocol.recipe import WEIGHT_BYTES

@@ -141,7 +141,7 @@ class BrowsingService:
     def _summarize_slot(self, contribution: Contribution) -> SlotSummary:
         header, pending_audit = contribution.header, None
         if audit := self._state.audits.pending.get(contribution.contribution_id):
-            pending_audit = PendingAudit(audit.reason, next(reversed(audit.assignees), None))
+            pending_audit = PendingAudit(audit.reason, audit.latest_auditor)
         return SlotSummary(
             round_number=header.slot.round_number,
             host_index=header.slot.host_index,

@@ -4,7 +4,7 @@ import asyncio
 
 from roundledger.concurrency import run_concurrently
 from roundledger.ledger import duties
-from roundledger.ledger.audits.duties import group_audit_tasks
+from roundledger.ledger.audits.duties import get_audit_queues, list_audit_tasks
 from roundledger.ledger.authentication import get_public_key
 from roundledger.ledger.conditions import find_open_blocker
 from roundledger.ledger.transition import Outcome
@@ -115,8 +115,8 @@ class DutyService:
         state = self._state
         if participant_index not in state.active_auditors:
             return ()
-        tasks = self._applier.memoize("audit_tasks", lambda: group_audit_tasks(state))
-        return tasks.get(participant_index, ())
+        queues = self._applier.memoize("audit_queues", lambda: get_audit_queues(state))
+        return list_audit_tasks(state, queues, participant_index)
 
     def _describe_delay(self) -> str | None:
         blocker = self._applier.memoize("open_blocker", lambda: find_open_blocker(self._state))

@@ -5,6 +5,7 @@ that starts from a snapshot uses the snapshot's index, so versions on different 
 differ without a change, but are never equal across one.
 """
 
+from roundledger.ledger.audits.duties import list_tasked_auditors
 from roundledger.ledger.conditions import find_open_blocker
 from roundledger.ledger.state import LedgerState
 from roundledger.ledger.transition import Outcome
@@ -59,10 +60,6 @@ class DutyVersions:
     def _list_affected(self, command: entries.Command) -> list[int]:
         state = self._state
         match command:
-            case entries.AssignAudits():
-                deadline_ms = state.time_ms + state.policy.audit_timeout_ms
-                audits = state.audits.pending.values()
-                return [audit.assignees[-1] for audit in audits if audit.deadline_ms == deadline_ms]
             case entries.AppointSubstitutes(_, appointments):
                 return [appointment.substitute_index for appointment in appointments]
             case entries.Accept(signed_headers):
@@ -84,7 +81,7 @@ class DutyVersions:
                     *self._list_reopened(),
                 ]
             case _:
-                return []
+                return list_tasked_auditors(state, command)
 
     def _list_released(self, header: Header) -> list[int]:
         """Return who can stop working on the slot of `header`, or turn to another open round."""

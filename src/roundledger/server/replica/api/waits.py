@@ -9,7 +9,7 @@ from roundledger.server.replica.presence import PresenceTable
 
 MAX_LISTED_INDEXES = 10
 _HOST_CODES = ("min_contributions", "thin_round", "recomputation")
-_AUDIT_CODES = ("audits", "coverage", "backlog_bound", "audit_pace")
+_AUDIT_CODES = ("audits", "auditors", "passes", "coverage", "backlog_bound", "audit_pace")
 _REFEREE_CODES = ("dispute", "struck", *_AUDIT_CODES)
 _AGGREGATOR_CODES = ("aggregation", "screens")
 
@@ -67,11 +67,7 @@ def _describe_auditors(state: LedgerState, presence: PresenceTable) -> Iterator[
     else:
         audits = [audit for audit in state.audits.pending.values() if audit.is_required]
         first_round = min((audit.round_number for audit in audits), default=0)
-        assignees = {
-            next(reversed(audit.assignees), None)
-            for audit in audits
-            if audit.round_number == first_round
-        }
+        assignees = {audit.latest_auditor for audit in audits if audit.round_number == first_round}
         yield from _describe_awaited("auditors", auditors & assignees, presence)
         if None in assignees and presence.is_known:
             yield from _describe_awaited(

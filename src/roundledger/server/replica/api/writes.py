@@ -4,15 +4,18 @@ The replica that receives a request verifies it and judges it behind a read barr
 therefore never based on stale state, and a refused or repeated request logs nothing.
 """
 
+import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
+from roundledger.concurrency import get_monotonic_ms
 from roundledger.ledger import disputes, participants
-from roundledger.ledger.audits.pending import find_answered_audit
+from roundledger.ledger.audits.passes import find_answered_audit
 from roundledger.ledger.audits.state import Audit
 from roundledger.ledger.authentication import verify_command_signatures
 from roundledger.ledger.certification import build_final_slot
 from roundledger.ledger.state import ChallengeLimitError, RejectedCommandError
+from roundledger.planning.audits.base import compute_batch_interval_ms
 from roundledger.protocol import entries
 from roundledger.protocol.api import participation
 from roundledger.protocol.api.common import Reply
@@ -116,13 +119,19 @@ class WriteService:
         await self._applier.wait_for_index(request.min_log_index)
         if not all(find_answered_audit(state, item.audit_pass.body) for item in request.passes):
             await self._applier.synchronize()
+        # A resent pass costs one hash, and no signature check.
+        unique_passes = {
+            (item.audit_pass.body.contribution_id, item.audit_pass.body.auditor_index): item
+            for item in request.passes
+        }
         passes = []
-        for pass_index, presented in enumerate(request.passes):
-            if pass_index % VERIFICATIONS_PER_ITERATION == 0:
-                await self._pacer.wait_for_turn()
-            if self._verify_pass(presented):
+        for presented in unique_passes.values():
+            if self._find_answered_audit(presented):
+                await self._verify_signatures(entries.RecordPasses((presented.audit_pass,)))
                 passes.append(presented.audit_pass)
         if passes:
+            if interval_ms := compute_batch_interval_ms(state):
+                await asyncio.sleep((interval_ms - get_monotonic_ms() % interval_ms) / 1000)
             await self._passes.submit_item(passes)
         return Reply(state.position)
 
@@ -199,12 +208,11 @@ class WriteService:
         contribution = loaded.final_round.contributions[leaf_index]
         return build_final_slot(self._state, base_commit, contribution)
 
-    def _verify_pass(self, presented: participation.PresentedPass) -> Audit | None:
+    def _find_answered_audit(self, presented: participation.PresentedPass) -> Audit | None:
         """Return the pending audit that the pass answers, if there is one."""
         run_id, step_digests = self._run.run_id, presented.step_digests
-        auditor_index = presented.audit_pass.body.auditor_index
-        self._signatures.verify_statement(presented.audit_pass, auditor_index)
         audit_pass = presented.audit_pass.body
+        auditor_index = audit_pass.auditor_index
         subject = f"the step_digests of contribution {audit_pass.contribution_id}"
         knowledge_digest = compute_knowledge_digest(run_id, auditor_index, step_digests)
         if knowledge_digest != audit_pass.knowledge_digest:
@@ -218,7 +226,7 @@ class WriteService:
 
     async def _record_passes(self, requests: list[list[Signed[AuditPass]]]) -> None:
         passes = {
-            signed_pass.body.contribution_id: signed_pass
+            (signed_pass.body.contribution_id, signed_pass.body.auditor_index): signed_pass
             for request in requests
             for signed_pass in request
             if find_answered_audit(self._state, signed_pass.body)

@@ -12,7 +12,7 @@ import msgspec
 from roundledger.ledger import conditions
 from roundledger.ledger.state import Contribution, LedgerState, Round
 from roundledger.ledger.transition import Outcome
-from roundledger.planning.audit_planner import AuditPlanner
+from roundledger.planning.audit_planner import create_audit_planner
 from roundledger.planning.slow_storage import SlowStorageGuard
 from roundledger.planning.substitutes import SubstitutePlanner
 from roundledger.planning.thin_rounds import ThinRoundGuard
@@ -65,7 +65,7 @@ class Planner:
         self.finality_blocker: Blocker | None = None
         self._state = state
         self._settings = settings
-        self._audits = AuditPlanner(state, beacons)
+        self._audits = create_audit_planner(state, beacons)
         self._headers = PendingHeaders(state)
         # In order of expiry.
         self._presence_expiry_ms: dict[Presence, int] = {}

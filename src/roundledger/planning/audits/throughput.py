@@ -19,14 +19,18 @@ class AuditThroughput:
         self._pass_counts: Counter[int] = Counter()
 
     def record_passes(self, command: RecordPasses, time_ms: int) -> None:
+        self._expire_passes(time_ms)
         for signed_pass in command.passes:
             self._passes.append((time_ms, signed_pass.body.auditor_index))
             self._pass_counts[signed_pass.body.auditor_index] += 1
 
     def limit_capacities(self, capacities: Mapping[int, int], time_ms: int) -> dict[int, int]:
-        while self._passes and self._passes[0][0] <= time_ms - self._round_ms:
-            self._pass_counts[self._passes.popleft()[1]] -= 1
+        self._expire_passes(time_ms)
         return {
             index: min(capacity, 1 + self._pass_counts[index] // PASSES_PER_QUEUED_AUDIT)
             for index, capacity in capacities.items()
         }
+
+    def _expire_passes(self, time_ms: int) -> None:
+        while self._passes and self._passes[0][0] <= time_ms - self._round_ms:
+            self._pass_counts[self._passes.popleft()[1]] -= 1

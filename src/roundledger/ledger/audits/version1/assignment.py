@@ -7,19 +7,46 @@ Going on or off line can therefore forgo an audit, but cannot attract another.
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence, Set
 
-from roundledger.ledger.audits.pending import get_excluded_auditors, needs_referee
+from roundledger.ledger.audits.coverage import is_predictable
 from roundledger.ledger.audits.state import Audit
 from roundledger.ledger.state import LedgerState
-from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.digests import hash_values
 from roundledger.protocol.entries import AuditCapacity
-from roundledger.protocol.manifest import Coverage
 
 # A Mersenne prime: an affine map modulo it is a random permutation.
 _RANK_MODULUS = 2**61 - 1
 # A ranking starts with this many random indexes. If most participants audit, one of those is a
 # candidate, and the others need not be ranked.
 _PROBE_COUNT = 16
+
+
+def get_excluded_auditors(state: LedgerState, audit: Audit) -> set[int]:
+    header, contribution = audit.signed_header.body, state.get_audited_contribution(audit)
+    excluded = {header.slot.host_index, header.executor_index, *contribution.audits.auditor_indexes}
+    if challenges := contribution.unconfirmed_challenges:
+        if contribution.audits.auditor_indexes:
+            # A pass contradicts the challengers, and only the referee can convict either side.
+            return set(state.participants)
+        excluded.update(challenge.challenger_index for challenge in challenges)
+    return excluded
+
+
+def needs_referee(state: LedgerState, audit: Audit, live_auditors: Set[int], time_ms: int) -> bool:
+    """Return whether `audit` is required, and exclusions leave it no auditor that answers.
+
+    If no auditor is live, or all are late, audits wait, since their work would overload a referee.
+    """
+    if not audit.is_required:
+        return False
+    unavailable = get_excluded_auditors(state, audit)
+    if time_ms >= audit.deadline_ms and not live_auditors.isdisjoint(unavailable):
+        unavailable.update(audit.assignees)
+    return (live_auditors or state.active_auditors) <= unavailable
+
+
+def list_referee_audits(state: LedgerState) -> list[Audit]:
+    live_auditors, audits = state.audits.capacities.keys(), state.audits.pending.values()
+    return [item for item in audits if needs_referee(state, item, live_auditors, state.time_ms)]
 
 
 def list_due_audits(state: LedgerState, live_auditors: Set[int], time_ms: int) -> list[Audit]:
@@ -76,21 +103,6 @@ def _assign_audit(state: LedgerState, audit: Audit, preferred_auditors: Set[int]
     return auditor_index
 
 
-def _balances_load(state: LedgerState, audit: Audit) -> bool:
-    """Return whether `audit` goes to an auditor with free capacity, which a colluder always has.
-
-    Its target is predictable, so a host that could collude would simply not fake it. A substitute
-    can have many slots in a round, and one colluder must not attract the audits of them all.
-    """
-    coverage = state.rounds[audit.round_number].audits.policy.coverage
-    is_predictable = audit.reason is AuditReason.COVERAGE and coverage is Coverage.LATEST
-    return (
-        is_predictable
-        and not audit.assignees
-        and not state.get_audited_contribution(audit).is_substituted
-    )
-
-
 def assign_audits(state: LedgerState, capacity_changes: Sequence[AuditCapacity]) -> None:
     capacities = state.audits.capacities
     for change in capacity_changes:
@@ -100,7 +112,8 @@ def assign_audits(state: LedgerState, capacity_changes: Sequence[AuditCapacity])
             capacities.pop(change.auditor_index, None)
     balanced_audits = []
     for audit in list_due_audits(state, capacities.keys(), state.time_ms):
-        if _balances_load(state, audit):
+        contribution = state.get_audited_contribution(audit)
+        if not audit.assignees and is_predictable(state, contribution, audit.reason):
             balanced_audits.append(audit)
         else:
             _assign_audit(state, audit, capacities.keys())

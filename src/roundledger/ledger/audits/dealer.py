@@ -1,0 +1,189 @@
+"""The draws of a version 2 ledger, as functions of the state and of each round's secret.
+
+The leader computes them to log their results, and replay to check those. No draw depends on update
+bytes, arrival order or ledger hashes, which a submitter could grind.
+"""
+
+from bisect import bisect_left, bisect_right
+from collections.abc import Callable, Mapping
+from itertools import accumulate
+
+from roundledger.ledger.audits.eligibility import is_candidate
+from roundledger.ledger.audits.pool import TOTAL_SHARE, compute_shares, is_pool_depleted
+from roundledger.ledger.audits.state import Deck
+from roundledger.ledger.state import Contribution, LedgerState, Round
+from roundledger.protocol.digests import Digest, create_hasher, hash_values
+from roundledger.protocol.draws import Draw, DrawKind
+from roundledger.protocol.manifest import MILLION
+
+# A weighted draw tries this many times for a candidate before it lists all candidates.
+MAX_TRIAL_COUNT = 8
+# Each barred card is a second chance for the remaining keys. A deck is therefore unused while over
+# 1 / this of it belongs to absent keys, or the fleet has outgrown its cap by as much.
+DECK_TOLERANCE_DIVISOR = 8
+_KEY_BYTES = 8
+
+
+class _ShareTable:
+    def __init__(self, shares: Mapping[int, int]) -> None:
+        self._indexes = sorted(shares)
+        self._ends = list(accumulate(map(shares.__getitem__, self._indexes)))
+        self.total = self._ends[-1]
+
+    def find_auditor(self, point: int) -> int:
+        return self._indexes[bisect_right(self._ends, point % self.total)]
+
+
+class _ShuffledDeck:
+    def __init__(self, deck: Deck, seed: Digest) -> None:
+        self._deck = deck
+        self._table = _ShareTable(deck.shares)
+        self._offset = int.from_bytes(seed[:_KEY_BYTES])
+        data = create_hasher("shuffle").update(seed).digest(_KEY_BYTES * deck.card_count)
+        keys = [data[start : start + _KEY_BYTES] for start in range(0, len(data), _KEY_BYTES)]
+        self._positions = sorted(range(deck.card_count), key=keys.__getitem__)
+
+    def find_card(self, host_index: int) -> int | None:
+        host_indexes, card_count = self._deck.host_indexes, self._deck.card_count
+        rank = bisect_left(host_indexes, host_index)
+        if host_indexes[rank : rank + 1] != [host_index]:
+            return None
+        point = self._offset + self._positions[rank] * self._table.total // card_count
+        return self._table.find_auditor(point)
+
+
+def build_draw(contribution: Contribution, kind: DrawKind, *auditor_indexes: int) -> Draw:
+    slot, attempt = contribution.signed_header.body.slot, contribution.audits.attempt
+    target = slot.round_number, slot.host_index, contribution.contribution_id
+    return Draw(*target, attempt, kind, auditor_indexes)
+
+
+class Dealer:
+    """`get_beacon_value` returns the value at a position of the state's current beacon chain."""
+
+    def __init__(self, state: LedgerState, get_beacon_value: Callable[[int], Digest]) -> None:
+        self._state = state
+        self._get_beacon_value = get_beacon_value
+        # By round number, for the latest revealed value.
+        self._revealed_value = b""
+        self._secrets: dict[int, Digest] = {}
+        # By the round's secret, oldest first.
+        self._decks: dict[Digest, _ShuffledDeck] = {}
+        # The remaining caches are valid for this version of the pool.
+        self._pool_version = -1
+        self._shares: dict[int, int] = {}
+        self._table: _ShareTable | None = None
+        self._usable_decks: dict[int, bool] = {}
+
+    def compute_number(self, purpose: str, contribution: Contribution, *keys: int) -> int:
+        """Return a secret number that depends on the slot of `contribution`, not on its content."""
+        slot, header_count = contribution.signed_header.body.slot, contribution.audits.header_count
+        values = slot.round_number, slot.host_index, header_count, *keys
+        secret = self._get_secret(slot.round_number)
+        return int.from_bytes(
+            hash_values(purpose, self._state.run_id, secret, *values)[:_KEY_BYTES]
+        )
+
+    def is_sampled(self, round_: Round, contribution: Contribution) -> bool:
+        number = self.compute_number("sample", contribution)
+        return number % MILLION < round_.audits.policy.sample_ppm
+
+    def draw_seal_sample(self, round_: Round) -> Contribution:
+        """Return the one contribution to audit in a sealed round whose sample came out empty."""
+        contributions = round_.contributions.values()
+        return min(contributions, key=lambda item: self.compute_number("seal-sample", item))
+
+    def is_repeated(self, contribution: Contribution) -> bool:
+        round_ = self._state.rounds[contribution.signed_header.body.slot.round_number]
+        number = self.compute_number("repeat", contribution, contribution.audits.auditor_indexes[0])
+        return number % MILLION < round_.audits.policy.repeat_ppm
+
+    def compute_block_seed(self) -> Digest:
+        state = self._state
+        secret = self._get_secret(state.last_opened_round)
+        return hash_values("block-seed", state.run_id, secret, state.audits.block_draw_count)
+
+    def get_shares(self) -> Mapping[int, int]:
+        """Return the positive shares of the ready auditors."""
+        self._refresh_caches()
+        if not self._shares:
+            pool = self._state.audits.pool
+            self._shares = compute_shares(pool.ready, pool.weights, pool.fleet_size)
+        return self._shares
+
+    def draw_auditors(self, contribution: Contribution) -> Draw | None:
+        """Return the next counted draw of `contribution`, or None if it covers nobody."""
+        state = self._state
+        if is_pool_depleted(state.audits.pool):
+            return None
+        self._refresh_caches()
+        if (card := self._find_card(contribution)) is not None:
+            return build_draw(contribution, DrawKind.CARD, card)
+        audit = state.audits.pending.get(contribution.contribution_id)
+        replacement_count = audit.replacement_count if audit else 0
+        drawn: list[int] = []
+        for _ in range(max(1, replacement_count)):
+            if (auditor_index := self._draw_weighted(contribution, drawn)) is not None:
+                drawn.append(auditor_index)
+        kind = DrawKind.REPLACEMENT if replacement_count else DrawKind.FRESH
+        return build_draw(contribution, kind, *drawn) if drawn else None
+
+    def _get_secret(self, round_number: int) -> Digest:
+        audits = self._state.audits
+        if self._revealed_value != audits.beacon_value:
+            self._revealed_value, self._secrets = audits.beacon_value, {}
+        if round_number not in self._secrets:
+            # A challenge can follow a round's reveal. Its later draws use the next round's secret.
+            position = audits.beacon_position + max(1, round_number - audits.revealed_round)
+            self._secrets[round_number] = self._get_beacon_value(position)
+        return self._secrets[round_number]
+
+    def _refresh_caches(self) -> None:
+        if self._pool_version != self._state.audits.pool.version:
+            self._pool_version = self._state.audits.pool.version
+            self._shares, self._table, self._usable_decks = {}, None, {}
+
+    def _is_deck_usable(self, round_number: int, deck: Deck) -> bool:
+        if round_number not in self._usable_decks:
+            pool = self._state.audits.pool
+            absent_share = sum(map(deck.shares.__getitem__, deck.shares.keys() - pool.ready.keys()))
+            self._usable_decks[round_number] = (
+                DECK_TOLERANCE_DIVISOR * absent_share <= TOTAL_SHARE
+                and DECK_TOLERANCE_DIVISOR * (pool.fleet_size - deck.fleet_size) <= deck.fleet_size
+            )
+        return self._usable_decks[round_number]
+
+    def _find_card(self, contribution: Contribution) -> int | None:
+        state, facts, slot = self._state, contribution.audits, contribution.signed_header.body.slot
+        deck = state.rounds[slot.round_number].audits.deck
+        if facts.attempt or facts.header_count or deck is None:
+            return None
+        is_revealed = slot.round_number <= state.audits.revealed_round
+        if is_revealed or not self._is_deck_usable(slot.round_number, deck):
+            return None
+        secret = self._get_secret(slot.round_number)
+        if secret not in self._decks:
+            seed = hash_values("deck", state.run_id, secret)
+            self._decks = dict([*self._decks.items()][-1:]) | {secret: _ShuffledDeck(deck, seed)}
+        card = self._decks[secret].find_card(slot.host_index)
+        return card if card is not None and is_candidate(state, contribution, card) else None
+
+    def _draw_weighted(self, contribution: Contribution, drawn: list[int]) -> int | None:
+        state, shares = self._state, self.get_shares()
+
+        def is_available(index: int) -> bool:
+            return index not in drawn and is_candidate(state, contribution, index)
+
+        def compute_point(trial: int) -> int:
+            keys = contribution.audits.attempt, len(drawn), trial
+            return self.compute_number("auditor", contribution, *keys)
+
+        self._table = self._table or _ShareTable(shares)
+        for trial in range(MAX_TRIAL_COUNT):
+            if is_available(index := self._table.find_auditor(compute_point(trial))):
+                return index
+        if not (candidates := list(filter(is_available, state.audits.pool.ready))):
+            return None
+        weighted = {index: shares[index] for index in candidates if index in shares}
+        table = _ShareTable(weighted or dict.fromkeys(candidates, 1))
+        return table.find_auditor(compute_point(MAX_TRIAL_COUNT))

@@ -1,0 +1,79 @@
+"""Checks the logged draws of a version 2 ledger against the secrets that it reveals later."""
+
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
+from functools import partial
+
+from roundledger.ledger.audits.dealer import Dealer
+from roundledger.ledger.audits.draws import find_target, needs_seal_sample
+from roundledger.ledger.state import LedgerState, Round
+from roundledger.protocol.audits import AuditReason
+from roundledger.protocol.beacon import hash_beacon_value
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.draws import SECRET_KINDS, DrawAudits
+from roundledger.protocol.errors import VerificationError
+
+
+class _UnrevealedSecretError(Exception):
+    """The round is not final, or the owner replaced its beacon chain."""
+
+
+class DrawChecker:
+    """`revealed_values` need no trust: one is used only if it extends the state's chain."""
+
+    def __init__(self, state: LedgerState, revealed_values: Iterable[Digest]) -> None:
+        self.checked_count = 0
+        self._state = state
+        self._successors = {hash_beacon_value(value): value for value in revealed_values}
+        self._dealer = Dealer(state, self._get_beacon_value)
+
+    def check_draws(self, command: DrawAudits) -> None:
+        """Call before the state applies `command`."""
+        if command.pool_version != self._state.audits.pool.version:
+            return
+        for subject, logged, compute_expected in self._iterate_results(command):
+            with suppress(_UnrevealedSecretError):
+                if logged != compute_expected():
+                    raise VerificationError(f"{subject} does not follow from the beacon")
+                self.checked_count += 1
+
+    def _iterate_results(
+        self, command: DrawAudits
+    ) -> Iterator[tuple[str, object, Callable[[], object]]]:
+        state, dealer = self._state, self._dealer
+        samples = (item for item in command.selections if item.reason is AuditReason.SAMPLE)
+        sampled_rounds = {item.contribution_id: item.round_number for item in samples}
+        for number, round_ in state.rounds.items():
+            for item in map(round_.contributions.__getitem__, round_.audits.undrawn_hosts):
+                if (key := item.contribution_id) < command.next_undrawn_id:
+                    draw_sample = partial(dealer.is_sampled, round_, item)
+                    yield (
+                        f"the sample draw of contribution {key}",
+                        key in sampled_rounds,
+                        draw_sample,
+                    )
+            sampled_ids = [key for key, value in sampled_rounds.items() if value == number]
+            if sampled_ids and needs_seal_sample(round_):
+                yield f"the sample of round {number}", sampled_ids, partial(self._draw_ids, round_)
+        for repeat in command.repeats:
+            if audit := state.audits.undrawn_repeats.get(key := repeat.contribution_id):
+                draw_repeat = partial(dealer.is_repeated, state.get_audited_contribution(audit))
+                yield f"the repeat draw of contribution {key}", repeat.is_repeated, draw_repeat
+        if command.block_seed:
+            yield "block_seed", command.block_seed, dealer.compute_block_seed
+        for draw in command.draws:
+            target = find_target(state, draw)
+            if target and target.audits.attempt == draw.attempt and draw.kind in SECRET_KINDS:
+                subject = f"the auditor of contribution {draw.contribution_id}"
+                yield subject, draw, partial(dealer.draw_auditors, target)
+
+    def _draw_ids(self, round_: Round) -> list[int]:
+        return [self._dealer.draw_seal_sample(round_).contribution_id]
+
+    def _get_beacon_value(self, position: int) -> Digest:
+        value = self._state.audits.beacon_value
+        for _ in range(position - self._state.audits.beacon_position):
+            if value not in self._successors:
+                raise _UnrevealedSecretError
+            value = self._successors[value]
+        return value

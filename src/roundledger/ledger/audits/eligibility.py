@@ -1,0 +1,50 @@
+"""Who may audit a contribution in a version 2 ledger, and when the referee must."""
+
+from roundledger.ledger.audits.pool import is_pool_depleted
+from roundledger.ledger.audits.state import Audit
+from roundledger.ledger.state import Contribution, LedgerState
+
+
+def may_audit(state: LedgerState, contribution: Contribution, auditor_index: int) -> bool:
+    header, passed_indexes = contribution.signed_header.body, contribution.audits.auditor_indexes
+    party_indexes = (header.slot.host_index, header.executor_index, *passed_indexes)
+    if auditor_index in party_indexes:
+        return False
+    for challenge in contribution.unconfirmed_challenges:
+        # A pass contradicts the challengers, and only the referee can convict either side.
+        if passed_indexes or challenge.challenger_index == auditor_index:
+            return False
+    participants = state.participants
+    operator_id = participants[auditor_index].audits.operator_id
+    return operator_id is None or all(
+        participants[index].audits.operator_id != operator_id for index in party_indexes
+    )
+
+
+def is_candidate(state: LedgerState, contribution: Contribution, auditor_index: int) -> bool:
+    """Return whether a draw for `contribution` covers `auditor_index`.
+
+    A duplicate excludes nobody, or being idle at the right time would change the odds.
+    """
+    audit = state.audits.pending.get(contribution.contribution_id)
+    assignment = audit.assignments.get(auditor_index) if audit else None
+    return (
+        auditor_index in state.audits.pool.ready
+        and not (assignment and assignment.is_counted)
+        and may_audit(state, contribution, auditor_index)
+    )
+
+
+def needs_referee(state: LedgerState, audit: Audit) -> bool:
+    """Return whether `audit` is required, and exclusions leave it no auditor that answers.
+
+    If the auditors are absent, or all are late, audits wait, since they would overload a referee.
+    """
+    if not audit.is_required or audit.has_current_assignment:
+        return False
+    contribution, pool = state.get_audited_contribution(audit), state.audits.pool
+    if is_pool_depleted(pool):
+        return not any(may_audit(state, contribution, index) for index in state.active_auditors)
+    if any(is_candidate(state, contribution, index) for index in pool.ready):
+        return False
+    return not all(may_audit(state, contribution, index) for index in pool.ready)

@@ -1,0 +1,140 @@
+"""The auditors that draws cover, their capped shares, and each round's deck.
+
+See journal/audits-at-acceptance.md for the attack that each rule prevents.
+"""
+
+from collections.abc import Iterable, Mapping
+
+from roundledger.ledger.audits.state import AuditorPool, Deck
+from roundledger.ledger.state import LedgerState
+
+TOTAL_SHARE = 2**32
+# No key's share exceeds this percentage of 1 / `fleet_size`.
+MAX_SHARE_PERCENT = 250
+# `fleet_size` is the most auditors that were online within this many round lengths.
+PEAK_ROUND_COUNT = 40
+# Audits wait while fewer than `fleet_size` / this are ready.
+MIN_READY_DIVISOR = 8
+# Cards that no host is dealt keep late hosts from inferring theirs from the earlier draws.
+MIN_UNDEALT_CARD_COUNT = 600
+
+
+def is_pool_short(pool: AuditorPool) -> bool:
+    """Return whether too few auditors are ready to keep every share below the cap."""
+    return MAX_SHARE_PERCENT * len(pool.ready) < 100 * pool.fleet_size
+
+
+def is_pool_depleted(pool: AuditorPool) -> bool:
+    return MIN_READY_DIVISOR * len(pool.ready) < max(1, pool.fleet_size)
+
+
+def compute_shares(
+    auditor_indexes: Iterable[int], weights: Mapping[int, int], fleet_size: int
+) -> dict[int, int]:
+    """Divide `TOTAL_SHARE` by weight. What exceeds the cap goes to the others, weighted or not."""
+    ranking = sorted(((weights.get(index, 0), index) for index in auditor_indexes), reverse=True)
+    if not ranking:
+        return {}
+    max_share = TOTAL_SHARE * MAX_SHARE_PERCENT // (100 * fleet_size)
+    max_share = max(max_share, TOTAL_SHARE // len(ranking))
+    remaining_share, remaining_weight = TOTAL_SHARE, sum(weight for weight, _ in ranking)
+    shares = {}
+    for rank, (weight, index) in enumerate(ranking):
+        if remaining_weight:
+            share = min(max_share, remaining_share * weight // remaining_weight)
+        else:
+            share = min(max_share, remaining_share // (len(ranking) - rank))
+        remaining_share -= share
+        remaining_weight -= weight
+        if share:
+            shares[index] = share
+    return shares
+
+
+def record_peak(peaks: list[tuple[int, int]], size: int, time_ms: int, round_ms: int) -> None:
+    """Record that a set had `size` members until `time_ms`."""
+    start_ms = time_ms - PEAK_ROUND_COUNT * round_ms
+    peaks[:] = [item for item in peaks if item[0] > size and item[1] > start_ms]
+    peaks.append((size, time_ms))
+
+
+def find_peak(peaks: list[tuple[int, int]], size: int, time_ms: int, round_ms: int) -> int:
+    """Return the largest recent size of a set that has `size` members now."""
+    start_ms = time_ms - PEAK_ROUND_COUNT * round_ms
+    return max(size, next((peak for peak, end_ms in peaks if end_ms > start_ms), 0))
+
+
+def compute_fleet_size(state: LedgerState, time_ms: int) -> int:
+    """Lapsed keys count, unless they alone would keep audits waiting for good."""
+    pool, round_ms = state.audits.pool, state.policy.round_ms
+    online_peak = find_peak(pool.online_peaks, len(pool.online), time_ms, round_ms)
+    ready_peak = find_peak(pool.ready_peaks, len(pool.ready), time_ms, round_ms)
+    peak = online_peak if MIN_READY_DIVISOR * ready_peak >= online_peak else ready_peak
+    return min(peak, len(state.active_auditors))
+
+
+def invalidate_draws(state: LedgerState) -> None:
+    """Reject the draws that the leader computed before this entry, which replay could not check."""
+    state.audits.pool.version = state.log_index
+
+
+def change_members(state: LedgerState, online: Iterable[int], offline: Iterable[int]) -> None:
+    """Also applies the lapses and answers since the previous call."""
+    pool, round_ms = state.audits.pool, state.policy.round_ms
+    record_peak(pool.online_peaks, len(pool.online), state.time_ms, round_ms)
+    record_peak(pool.ready_peaks, len(pool.ready), state.time_ms, round_ms)
+    pool.online |= {index: None for index in online if index in state.active_auditors}
+    for index in offline:
+        pool.online.pop(index, None)
+    pool.lapsed = {index: False for index, has_answered in pool.lapsed.items() if not has_answered}
+    pool.ready = pool.online.copy()
+    for index in pool.lapsed:
+        pool.ready.pop(index, None)
+    pool.fleet_size = compute_fleet_size(state, state.time_ms)
+    invalidate_draws(state)
+
+
+def _list_expected_hosts(state: LedgerState) -> list[int]:
+    """Hosts that have left get no card, or the deck would grow and deal less evenly."""
+    recent_rounds = list(state.rounds.values())[-2:]
+    if not recent_rounds:
+        return sorted(state.active_hosts)
+    recent_hosts = set().union(*(round_.host_indexes for round_ in recent_rounds))
+    for index in reversed(state.participants):
+        if state.participants[index].enroll_index < recent_rounds[0].open_index:
+            break
+        recent_hosts.add(index)
+    return sorted(recent_hosts & state.active_hosts)
+
+
+def _compute_carry_over(pool: AuditorPool, previous: Deck | None) -> dict[int, int]:
+    """Return each key's undealt cards beyond its share of them, with `TOTAL_SHARE` for one card."""
+    if previous is None:
+        return {}
+    undealt_count = previous.card_count - sum(pool.dealt_counts.values())
+    return {
+        index: previous.shares.get(index, 0) * previous.card_count
+        - pool.dealt_counts.get(index, 0) * TOTAL_SHARE
+        - share * undealt_count
+        for index, share in pool.target_shares.items()
+    }
+
+
+def build_deck(state: LedgerState, previous: Deck | None) -> Deck | None:
+    """Fix the weights of a new round, and refill the cards that `previous` did not deal."""
+    pool = state.audits.pool
+    invalidate_draws(state)
+    carry_over = _compute_carry_over(pool, previous)
+    pool.weights |= pool.next_weights
+    pool.next_weights, pool.dealt_counts = {}, {}
+    if not pool.ready or is_pool_short(pool):
+        return None
+    pool.target_shares = compute_shares(pool.ready, pool.weights, pool.fleet_size)
+    host_indexes = _list_expected_hosts(state)
+    card_count = len(host_indexes) + max(len(host_indexes), MIN_UNDEALT_CARD_COUNT)
+    balances = {
+        index: max(0, share * card_count + carry_over.get(index, 0))
+        for index, share in pool.target_shares.items()
+    }
+    shares = compute_shares(balances, balances, pool.fleet_size)
+    return Deck(host_indexes, card_count, shares, pool.fleet_size)

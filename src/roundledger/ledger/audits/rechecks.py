@@ -1,0 +1,31 @@
+"""The referee's re-execution of final contributions whose passes no longer stand."""
+
+from roundledger.ledger.state import LedgerState
+from roundledger.protocol.contributions import Header
+from roundledger.protocol.draws import RequestRechecks
+
+# Bounds the state. The leader requests more as the referee answers.
+MAX_PENDING_RECHECKS = 64
+
+
+def has_recheck(state: LedgerState, header: Header) -> bool:
+    return any(item.header.body == header for item in state.audits.rechecks)
+
+
+def request_rechecks(state: LedgerState, command: RequestRechecks) -> None:
+    for recheck in command.rechecks[: MAX_PENDING_RECHECKS - len(state.audits.rechecks)]:
+        header = recheck.header.body
+        rechecked_hosts = state.audits.rechecked_hosts.get(header.slot.round_number, ())
+        is_requested = header.slot.host_index in rechecked_hosts or has_recheck(state, header)
+        if header.slot.round_number <= state.final_round and not is_requested:
+            state.audits.rechecks.append(recheck)
+
+
+def complete_recheck(state: LedgerState, header: Header, is_correct: bool) -> None:
+    """Call when the referee has re-executed `header`."""
+    audits, slot = state.audits, header.slot
+    if has_recheck(state, header):
+        audits.rechecks = [item for item in audits.rechecks if item.header.body != header]
+        if is_correct:
+            audits.rechecked_hosts.setdefault(slot.round_number, []).append(slot.host_index)
+            state.certificate_link = state.link

@@ -1,0 +1,92 @@
+"""When a pass stands. Finality, certificates and every report of verified work use only this."""
+
+from collections.abc import Iterator, Set
+
+from roundledger.ledger.audits.coverage import iterate_coverable
+from roundledger.ledger.audits.lifecycle import PHASE_RULES
+from roundledger.ledger.state import Contribution, LedgerState, Round
+from roundledger.protocol.api.reads import Blocker
+from roundledger.protocol.history import FinalContribution, Finding, Offence
+from roundledger.protocol.manifest import Coverage
+
+
+def _list_contradicted_keys(state: LedgerState) -> set[int]:
+    """Return the keys that passed or executed a header that is in an open dispute."""
+    return {
+        index
+        for dispute in state.disputes
+        for index in (dispute.header.executor_index, *dispute.auditor_indexes)
+    }
+
+
+def _has_standing_pass(contribution: Contribution, contradicted_keys: Set[int]) -> bool:
+    facts = contribution.audits
+    return PHASE_RULES[facts.phase].is_verified and (
+        facts.is_passed_by_referee or contradicted_keys.isdisjoint(facts.auditor_indexes)
+    )
+
+
+def is_verified(state: LedgerState, contribution: Contribution) -> bool:
+    """Return whether a contribution of a non-final round has a standing pass."""
+    return _has_standing_pass(contribution, _list_contradicted_keys(state))
+
+
+def is_still_verified(
+    state: LedgerState, round_number: int, contribution: FinalContribution
+) -> bool:
+    """Return whether a contribution of the final round `round_number` has a standing pass."""
+    auditor_indexes, convictions = contribution.auditor_indexes, state.convictions
+    if not auditor_indexes or any(index not in convictions for index in auditor_indexes):
+        return contribution.is_reexecuted
+    is_discredited = contribution.executor_index in convictions or all(
+        convictions[index].offence is Offence.FALSE_PASS for index in auditor_indexes
+    )
+    rechecked_hosts = state.audits.rechecked_hosts.get(round_number, ())
+    return not is_discredited or contribution.host_index in rechecked_hosts
+
+
+def _iterate_all_contributions(state: LedgerState) -> Iterator[Contribution]:
+    for round_ in state.rounds.values():
+        yield from round_.iterate_all_contributions()
+        yield from round_.struck.values()
+
+
+def _iterate_weakly_covered(
+    state: LedgerState, round_: Round, contradicted_keys: Set[int]
+) -> Iterator[Contribution]:
+    """Yield the unaudited contributions of `round_` that no standing pass covers."""
+    weak_ids, covered_indexes = set(), dict[tuple[int, bool], int]()
+    for item in _iterate_all_contributions(state):
+        if not item.is_reexecuted:
+            continue
+        # A varying slot counts as checked.
+        if _has_standing_pass(item, contradicted_keys) or item.finding is Finding.VARYING:
+            key = item.header.executor_index, item.is_substituted
+            covered_indexes[key] = max(covered_indexes.get(key, 0), item.accept_index)
+        else:
+            weak_ids.add(item.contribution_id)
+    for item in iterate_coverable(round_):
+        key = executor_index, kind = item.header.executor_index, item.is_substituted
+        final_index = state.participants[executor_index].audits.final_covered_indexes[kind]
+        if max(final_index, covered_indexes.get(key, 0)) <= item.accept_index:
+            yield item
+    if round_.audits.policy.coverage is Coverage.BLOCK:
+        for item in round_.contributions.values():
+            if item.audits.block_audit_id in weak_ids:
+                yield item
+
+
+def find_standing_blocker(state: LedgerState, round_: Round) -> Blocker | None:
+    """Return a blocker if `round_` rests on a pass, of any round, that does not stand."""
+    contradicted_keys, contributions = _list_contradicted_keys(state), round_.contributions.values()
+    passed = [item for item in contributions if item.is_reexecuted]
+    weak = [item for item in passed if not _has_standing_pass(item, contradicted_keys)]
+    if not weak and len(passed) < len(contributions):
+        weak = list(_iterate_weakly_covered(state, round_, contradicted_keys))
+    if not weak:
+        return None
+    return Blocker(
+        "passes",
+        f"{len(weak)} contributions of round {round_.round_number} rest on a pass whose repeat "
+        "is pending or whose auditor is contradicted in an open dispute",
+    )

@@ -1,0 +1,7 @@
+"""The leader's decisions about audits.
+
+base, version1, version2    a planner for each ledger version
+auditors, weights           who is online, whose audits have timed out, and each key's capacity
+idle_work                   duplicates, spare audits and probes
+targets, throughput         the coverage and best-effort audits of a sampled run, and how many
+"""

@@ -1,0 +1,188 @@
+"""Keeps a version 2 ledger's pool of auditors current: presence, timeouts and weights."""
+
+import heapq
+from collections import defaultdict, deque
+from collections.abc import Iterator, Set
+from functools import cache, partial
+from statistics import median
+
+from roundledger.ledger.audits.pool import MAX_SHARE_PERCENT, compute_fleet_size
+from roundledger.ledger.state import LedgerState
+from roundledger.planning.audits.weights import DUE_SHARE, Device, compute_capacities
+from roundledger.protocol.draws import (
+    UNCOUNTED_KINDS,
+    AuditorWeight,
+    AuditTimeout,
+    DrawAudits,
+    UpdateAuditors,
+)
+from roundledger.protocol.entries import Accept, Command, RecordPasses, Tick
+from roundledger.protocol.manifest import MILLION
+
+WEIGHT_PER_AUDIT = 1000
+# A key's time for one execution is the least of this many latest latencies, each an upper bound.
+LATENCY_COUNT = 8
+# In round lengths. Below the minimum, latencies measure the network. The default is for new keys.
+MIN_DUTY, DEFAULT_DUTY = 0.02, 0.5
+# A timeout allows for the auditor's other work, for at most this many round lengths. In a congested
+# fleet, replacements would only lengthen the queues, so the limit is higher and restarts with each
+# of the auditor's answers.
+MAX_ALLOWANCE_ROUNDS, MAX_CONGESTED_ALLOWANCE_ROUNDS = 1, 6
+MIN_IDLE_SHARE = 0.1
+CHECKS_PER_TIMEOUT = 8
+# A fleet is congested if its fast keys lack the capacity, or if this share of all keys is busy.
+CONGESTED_SHARE = 0.75
+# Every node does work for each auditor when the pool changes, so updates are spaced by its size.
+AUDITORS_PER_UPDATE_MS = 10
+
+
+class AuditorTracker:
+    """`live_indexes` is a view of the auditors that are polling."""
+
+    def __init__(self, state: LedgerState, live_indexes: Set[int]) -> None:
+        self._state = state
+        self._live_indexes = live_indexes
+        self._latencies_ms = defaultdict[int, deque[int]](partial(deque, maxlen=LATENCY_COUNT))
+        # A heap of (time of the next check, contribution id, auditor index).
+        self._timers = sorted(
+            (item.assigned_ms + state.policy.audit_timeout_ms, contribution_id, index)
+            for contribution_id, audit in state.audits.pending.items()
+            for index, item in audit.assignments.items()
+        )
+        self._next_update_ms = 0
+        self._weighted_round = state.last_opened_round
+        self._has_progressed = True
+        self._lacks_capacity = False
+
+    def observe_command(self, command: Command) -> None:
+        state = self._state
+        self._has_progressed |= not isinstance(command, UpdateAuditors | Tick)
+        match command:
+            case Accept(signed_headers):
+                for header in (signed.body for signed in signed_headers):
+                    round_ = state.rounds.get(header.slot.round_number)
+                    is_own = header.executor_index == header.slot.host_index
+                    if is_own and round_ and not round_.has_roster:
+                        latency_ms = state.time_ms - round_.opened_ms
+                        self._latencies_ms[header.executor_index].append(latency_ms)
+            case RecordPasses(passes):
+                for index in {signed.body.auditor_index for signed in passes}:
+                    if (auditor := state.participants[index].audits).answer_ms == state.time_ms:
+                        self._latencies_ms[index].append(auditor.latency_ms)
+            case DrawAudits():
+                due_ms = state.time_ms + state.policy.audit_timeout_ms
+                for draw in command.draws:
+                    for index in () if draw.kind in UNCOUNTED_KINDS else draw.auditor_indexes:
+                        heapq.heappush(self._timers, (due_ms, draw.contribution_id, index))
+
+    def is_measured(self, auditor_index: int) -> bool:
+        return auditor_index in self._latencies_ms
+
+    def estimate_device(self, index: int, default_duty: float = DEFAULT_DUTY) -> Device:
+        state, latencies_ms = self._state, self._latencies_ms.get(index)
+        duty = min(latencies_ms) / state.policy.round_ms if latencies_ms else default_duty
+        is_host = any(index in round_.host_indexes for round_ in state.rounds.values())
+        return Device(max(MIN_DUTY, duty), is_host)
+
+    def plan_update(self, time_ms: int, is_reconnecting: bool) -> UpdateAuditors | None:
+        state, pool = self._state, self._state.audits.pool
+        weights = self._plan_weights(time_ms)
+        if time_ms < self._next_update_ms and not weights:
+            return None
+        self._next_update_ms = time_ms + len(pool.online) // AUDITORS_PER_UPDATE_MS
+        online = sorted((self._live_indexes - pool.online.keys()) & state.active_auditors)
+        # While the run waits, a key that keeps reconnecting must not make the ledger grow.
+        logs_departures = self._has_progressed and not is_reconnecting
+        offline = sorted(pool.online.keys() - self._live_indexes) if logs_departures else []
+        self._has_progressed &= not offline
+        timeouts = tuple(self._iterate_timeouts(time_ms)) if not is_reconnecting else ()
+        update = UpdateAuditors(tuple(online), tuple(offline), timeouts, weights)
+        is_due = (
+            update != UpdateAuditors()
+            or any(pool.lapsed.values())
+            or compute_fleet_size(state, time_ms) != pool.fleet_size
+        )
+        return update if is_due else None
+
+    def count_required(self, auditor_index: int, last_round: int) -> int:
+        audits = self._state.audits
+        queue = map(audits.pending.__getitem__, audits.queues.get(auditor_index, ()))
+        return sum(
+            audit.is_required
+            and audit.assignments[auditor_index].is_counted
+            and audit.round_number <= last_round
+            for audit in queue
+        )
+
+    def _is_congested(self) -> bool:
+        ready, last_round = self._state.audits.pool.ready, self._state.last_opened_round
+        busy = (self.count_required(index, last_round) > 0 for index in ready)
+        return self._lacks_capacity or sum(busy) > CONGESTED_SHARE * len(ready)
+
+    def _compute_silence_end_ms(self, auditor_index: int, assigned_ms: int) -> float:
+        """Return when an auditor that still works would have given some answer."""
+        state, device = self._state, self.estimate_device(auditor_index, default_duty=0)
+        round_count = device.duty / max(MIN_IDLE_SHARE, 1 - device.is_host * device.duty)
+        allowance_ms = min(round_count, MAX_CONGESTED_ALLOWANCE_ROUNDS) * state.policy.round_ms
+        answer_ms = state.participants[auditor_index].audits.answer_ms or 0
+        return max(assigned_ms, answer_ms) + allowance_ms + state.policy.audit_timeout_ms
+
+    def _iterate_timeouts(self, time_ms: int) -> Iterator[AuditTimeout]:
+        state, timeout_ms = self._state, self._state.policy.audit_timeout_ms
+        is_congested = cache(self._is_congested)
+        while self._timers and self._timers[0][0] <= time_ms:
+            _, contribution_id, index = heapq.heappop(self._timers)
+            audit = state.audits.pending.get(contribution_id)
+            assignment = audit.assignments.get(index) if audit else None
+            if not (audit and assignment and assignment.is_counted) or assignment.is_expired:
+                continue
+            # A best-effort audit can become required, and the ledger can skip a timeout.
+            due_ms = (assignment.assigned_ms if audit.is_required else time_ms) + timeout_ms
+            if due_ms <= time_ms:
+                is_lapse = index not in self._live_indexes
+                is_lapse |= self._compute_silence_end_ms(index, assignment.assigned_ms) <= time_ms
+                is_late = due_ms + MAX_ALLOWANCE_ROUNDS * state.policy.round_ms <= time_ms
+                if is_lapse or (is_late and not is_congested()):
+                    yield AuditTimeout(contribution_id, index, is_lapse)
+                due_ms = time_ms + max(1, timeout_ms // CHECKS_PER_TIMEOUT)
+            heapq.heappush(self._timers, (due_ms, contribution_id, index))
+
+    def _plan_weights(self, time_ms: int) -> tuple[AuditorWeight, ...]:
+        """Weigh once per round, when its due slots are in, or else during the next round."""
+        state, pool, number = self._state, self._state.audits.pool, self._state.last_opened_round
+        newest = state.rounds.get(number)
+        if newest and time_ms < newest.opened_ms + DUE_SHARE * state.policy.round_ms:
+            number -= 1
+        if number <= self._weighted_round or not state.rounds:
+            return ()
+        self._weighted_round = number
+        devices = {
+            index: self.estimate_device(index) for index in filter(self.is_measured, pool.ready)
+        }
+        if not devices:
+            return ()
+        # A new host shows its speed within a round, but a dedicated auditor only by an audit.
+        typical = Device(median(device.duty for device in devices.values()), is_host=False)
+        new_indexes = pool.ready.keys() - pool.weights.keys() - state.active_hosts
+        devices = {
+            index: device._replace(queue_length=self.count_required(index, number - 1))
+            for index, device in (dict.fromkeys(sorted(new_indexes), typical) | devices).items()
+        }
+        policy = state.audits.policy
+        host_count = max(1, *(len(round_.host_indexes) for round_ in state.rounds.values()))
+        audit_count = max(1, host_count * policy.sample_ppm / MILLION)
+        audit_count *= 1 + policy.repeat_ppm / MILLION
+        audit_count = min(2 * audit_count, max(audit_count, sum(pool.dealt_counts.values())))
+        max_count = audit_count * max(
+            MAX_SHARE_PERCENT / 100 / pool.fleet_size, 1.1 / len(pool.ready)
+        )
+        # The keys that this leader has not measured keep their weights, and their part of the work.
+        audit_count *= len(devices) / len(pool.ready)
+        fast_counts = (item.compute_capacity(1) for item in devices.values() if item.is_fast)
+        self._lacks_capacity = sum(fast_counts) < audit_count
+        capacities = compute_capacities(devices, audit_count, max_count)
+        weights = {index: round(WEIGHT_PER_AUDIT * count) for index, count in capacities.items()}
+        logged_weights = pool.weights | pool.next_weights
+        return tuple(
+            AuditorWeight(*item) for item in sorted(weights.items() - logged_weights.items())
+        )

@@ -1,0 +1,89 @@
+"""What the audit planners of both ledger versions share."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Iterator, Sequence
+
+from roundledger.ledger.state import LedgerState, Round
+from roundledger.ledger.transition import Outcome
+from roundledger.planning.audits.throughput import AuditThroughput
+from roundledger.protocol.api.participation import Presence
+from roundledger.protocol.api.reads import Blocker
+from roundledger.protocol.beacon import BeaconChain
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.entries import Command, RecordPasses
+from roundledger.protocol.errors import ConfigurationError
+
+AUDITORS_PER_BATCH_MS = 15
+MAX_BATCH_INTERVAL_MS = 50
+
+
+def compute_batch_interval_ms(state: LedgerState) -> int:
+    """Return the spacing of entries that no verdict waits for, since each one wakes every node."""
+    return min(MAX_BATCH_INTERVAL_MS, len(state.active_auditors) // AUDITORS_PER_BATCH_MS)
+
+
+class AuditPlanner(ABC):
+    """Plans the entries about audits during one term. Times are ledger time."""
+
+    def __init__(self, state: LedgerState, beacons: Sequence[BeaconChain]) -> None:
+        # Why the latest plan lacks an entry that is due.
+        self.blocker: Blocker | None = None
+        self._state = state
+        self._beacons = {beacon.commitment: beacon for beacon in beacons}
+        # By the index of each live auditor: the capacity that each of its clones declares.
+        self._capacities: dict[int, list[int]] = {}
+        self._throughput = AuditThroughput(state.policy.round_ms)
+
+    def add_presence(self, presence: Presence) -> None:
+        if capacity := presence.audit_capacity:
+            self._capacities.setdefault(presence.participant_index, []).append(capacity)
+
+    def remove_presence(self, presence: Presence) -> None:
+        if capacity := presence.audit_capacity:
+            self._capacities[presence.participant_index].remove(capacity)
+            if not self._capacities[presence.participant_index]:
+                del self._capacities[presence.participant_index]
+
+    def observe_entry(self, outcome: Outcome) -> bool:
+        """Return whether the entry makes another plan due."""
+        if not isinstance(outcome.command, RecordPasses):
+            return False
+        self._throughput.record_passes(outcome.command, self._state.time_ms)
+        return True
+
+    def plan_commands(self, time_ms: int, is_reconnecting: bool = False) -> list[Command]:
+        """While `is_reconnecting`, the auditors that the ledger lists as live stay so."""
+        self.blocker, commands = None, list[Command]()
+        try:
+            for command in self._iterate_commands(time_ms, is_reconnecting):
+                commands.append(command)
+        except ConfigurationError as error:
+            self.blocker = Blocker("beacon", str(error))
+        return commands
+
+    @abstractmethod
+    def find_finality_blocker(self, round_: Round) -> Blocker | None:
+        """Return why the leader withholds a `Finalize` entry that the ledger would apply."""
+
+    @abstractmethod
+    def iterate_deadlines_ms(self) -> Iterator[int]:
+        """Yield times until which the ledger's clock should be logged."""
+
+    @abstractmethod
+    def _iterate_commands(self, time_ms: int, is_reconnecting: bool) -> Iterator[Command]: ...
+
+    def _get_beacon_value(self, position: int) -> Digest:
+        commitment = self._state.audits.beacon_commitment
+        if commitment not in self._beacons:
+            raise ConfigurationError(f"the leader lacks the beacon chain {commitment.hex()}")
+        return self._beacons[commitment].compute_value(position)
+
+    def _limit_capacities(self, time_ms: int) -> dict[int, int]:
+        declared = {index: max(values) for index, values in self._capacities.items()}
+        return self._throughput.limit_capacities(declared, time_ms)
+
+
+def describe_depleted_pool(ready_count: int, fleet_size: int) -> Blocker:
+    return Blocker(
+        "auditors", f"audits wait: only {ready_count} of the recent {fleet_size} auditors answer"
+    )

@@ -1,0 +1,187 @@
+"""Work for auditors that have none: duplicates, spare repeats and the probes of lapsed keys.
+
+The leader chooses these auditors, so their passes never count. Their challenges do.
+"""
+
+import heapq
+from collections import Counter
+from collections.abc import Iterator, Set
+from itertools import islice
+
+from roundledger.ledger.audits.dealer import Dealer, build_draw
+from roundledger.ledger.audits.draws import can_assign
+from roundledger.ledger.audits.pool import MAX_SHARE_PERCENT
+from roundledger.ledger.audits.state import AuditPhase
+from roundledger.ledger.state import Contribution, LedgerState
+from roundledger.planning.audits.auditors import AuditorTracker
+from roundledger.planning.audits.weights import Device
+from roundledger.protocol.draws import Draw, DrawKind
+
+# In round lengths.
+DUPLICATE_DELAY = 0.25
+MIN_GAIN = 0.15
+PLANNING_INTERVAL = 0.025
+MAX_DUPLICATE_COUNT = 2
+# An auditor is late when it has taken this multiple of the estimate.
+LATE_FACTOR = 1.3
+# Each of these audits costs the replicas a poll and a pass, like a required one.
+MAX_AUDITS_PER_SECOND = 250
+# The contributions tried for one auditor, and the auditors tried for one contribution.
+MAX_TRIAL_COUNT = 8
+
+
+class IdleWork:
+    def __init__(
+        self, state: LedgerState, dealer: Dealer, tracker: AuditorTracker, live_indexes: Set[int]
+    ) -> None:
+        self._state = state
+        self._dealer = dealer
+        self._tracker = tracker
+        self._live_indexes = live_indexes
+        # A heap of (due time, contribution id, duplicates so far).
+        self._unanswered: list[tuple[int, int, int]] = []
+        # A heap of (secret number, round number, host index) of contributions with one pass.
+        self._unrepeated: list[tuple[int, int, int]] = []
+        self._last_plan_ms = state.time_ms
+        # These are renewed for each round, and once per round length while none opens.
+        self._period = (0, 0)
+        # By auditor index, fastest first.
+        self._devices: dict[int, Device] = {}
+        self._spare_counts: Counter[int] = Counter()
+
+    def add_unanswered(self, contribution: Contribution, auditor_index: int, time_ms: int) -> None:
+        """A duplicate that could not overtake the drawn auditor waits until that one is late."""
+        if not self._is_enabled(contribution):
+            return
+        state, device = self._state, self._tracker.estimate_device(auditor_index)
+        newest = state.rounds[state.last_opened_round]
+        delay = device.duty * (1 + self._tracker.count_required(auditor_index, newest.round_number))
+        if device.is_host and auditor_index not in newest.contributions:
+            delay += max(0, device.duty - (time_ms - newest.opened_ms) / state.policy.round_ms)
+        min_duty = next(iter(self._devices.values()), device).duty
+        delay = (
+            DUPLICATE_DELAY
+            if delay > MIN_GAIN + DUPLICATE_DELAY + min_duty
+            else delay * LATE_FACTOR
+        )
+        due_ms = time_ms + int(max(delay, DUPLICATE_DELAY) * state.policy.round_ms)
+        heapq.heappush(self._unanswered, (due_ms, contribution.contribution_id, 0))
+
+    def add_unrepeated(self, contribution: Contribution) -> None:
+        if self._is_enabled(contribution):
+            slot, number = (
+                contribution.header.slot,
+                self._dealer.compute_number("spare", contribution),
+            )
+            heapq.heappush(self._unrepeated, (number, slot.round_number, slot.host_index))
+
+    def plan_draws(self, time_ms: int, busy_indexes: Set[int]) -> list[Draw]:
+        """`busy_indexes` have a draw earlier in the same entry."""
+        state, elapsed_ms = self._state, time_ms - self._last_plan_ms
+        if elapsed_ms < PLANNING_INTERVAL * state.policy.round_ms or not state.rounds:
+            return []
+        self._last_plan_ms = time_ms
+        self._start_period(time_ms)
+        available = [
+            index
+            for index, device in self._devices.items()
+            if index not in busy_indexes and self._is_available(index, device.is_host)
+        ]
+        max_count = 1 + MAX_AUDITS_PER_SECOND * elapsed_ms // 1000
+        draws = list(islice(self._iterate_duplicates(time_ms, available), max_count))
+        # During a re-derivation, idle hosts are needed as substitutes.
+        if state.head_round + 1 >= state.last_opened_round:
+            draws += islice(self._iterate_spares(available), max_count - len(draws))
+        return draws + list(self._iterate_probes())
+
+    def _is_enabled(self, contribution: Contribution) -> bool:
+        return self._state.rounds[contribution.header.slot.round_number].audits.policy.best_effort
+
+    def _start_period(self, time_ms: int) -> None:
+        state, newest = self._state, self._state.rounds[self._state.last_opened_round]
+        period = newest.round_number, (time_ms - newest.opened_ms) // state.policy.round_ms
+        if period == self._period:
+            return
+        self._period, self._spare_counts = period, Counter()
+        measured = filter(self._tracker.is_measured, state.audits.pool.ready)
+        ranking = sorted((self._tracker.estimate_device(index), index) for index in measured)
+        self._devices = {index: device for device, index in ranking}
+        self._unrepeated = sorted(item for item in self._unrepeated if item[1] > state.final_round)
+        self._unanswered = sorted(
+            item for item in self._unanswered if item[1] in state.audits.pending
+        )
+
+    def _is_available(self, auditor_index: int, is_host: bool) -> bool:
+        """Return whether the auditor has nothing more urgent to do than a spare audit."""
+        audits, newest = self._state.audits, self._state.rounds[self._state.last_opened_round]
+        for contribution_id in audits.queues.get(auditor_index, ()):
+            audit = audits.pending[contribution_id]
+            if audit.is_required and audit.assignments[auditor_index].kind is not DrawKind.SPARE:
+                return False
+        has_slot = is_host and not newest.has_roster and auditor_index not in newest.contributions
+        return (
+            auditor_index in self._live_indexes
+            and auditor_index in audits.pool.ready
+            and not has_slot
+        )
+
+    def _take_auditor(
+        self, contribution: Contribution, kind: DrawKind, indexes: list[int]
+    ) -> Draw | None:
+        for rank, index in enumerate(indexes[:MAX_TRIAL_COUNT]):
+            if can_assign(self._state, contribution, kind, index):
+                return build_draw(contribution, kind, indexes.pop(rank))
+        return None
+
+    def _iterate_duplicates(self, time_ms: int, available: list[int]) -> Iterator[Draw]:
+        state = self._state
+        while available and self._unanswered and self._unanswered[0][0] <= time_ms:
+            if not self._devices[available[0]].is_fast:
+                return
+            _, contribution_id, duplicate_count = heapq.heappop(self._unanswered)
+            audit = state.audits.pending.get(contribution_id)
+            contribution = state.find_contribution(audit.signed_header.body) if audit else None
+            if contribution is None or contribution.audits.phase is not AuditPhase.PENDING:
+                continue
+            if contribution.audits.uncounted_indexes:
+                continue
+            if draw := self._take_auditor(contribution, DrawKind.DUPLICATE, available):
+                if duplicate_count + 1 < MAX_DUPLICATE_COUNT:
+                    duty = self._tracker.estimate_device(draw.auditor_indexes[0]).duty
+                    due_ms = time_ms + 1 + int((duty + DUPLICATE_DELAY) * state.policy.round_ms)
+                    heapq.heappush(self._unanswered, (due_ms, contribution_id, duplicate_count + 1))
+                yield draw
+
+    def _iterate_spares(self, available: list[int]) -> Iterator[Draw]:
+        """A key gets no more than the deck would allow it, so that colluders cannot absorb them."""
+        state, counts = self._state, self._spare_counts
+        host_count = max(len(round_.host_indexes) for round_ in state.rounds.values())
+        max_count = MAX_SHARE_PERCENT * host_count // (100 * max(1, state.audits.pool.fleet_size))
+        idle = [
+            i for i in available if i not in state.audits.queues and counts[i] < max(1, max_count)
+        ]
+        idle.sort(key=counts.__getitem__)
+        while idle and self._unrepeated:
+            _, round_number, host_index = heapq.heappop(self._unrepeated)
+            round_ = state.rounds.get(round_number)
+            contribution = round_.contributions.get(host_index) if round_ else None
+            if contribution and (draw := self._take_auditor(contribution, DrawKind.SPARE, idle)):
+                counts.update(draw.auditor_indexes)
+                yield draw
+
+    def _iterate_probes(self) -> Iterator[Draw]:
+        """Keep one audit in the queue of each lapsed key, whose answer restores its weight."""
+        state, pool = self._state, self._state.audits.pool
+        indexes = [i for i in pool.lapsed if i in pool.online and i not in state.audits.queues]
+        rounds = (round_ for round_ in reversed(state.rounds.values()) if round_.contributions)
+        if not indexes or (round_ := next(rounds, None)) is None:
+            return
+        contributions = list(round_.contributions.values())
+        for index in indexes:
+            for trial in range(MAX_TRIAL_COUNT):
+                contribution = contributions[(index + trial) % len(contributions)]
+                if not pool.lapsed[index] and can_assign(
+                    state, contribution, DrawKind.SPARE, index
+                ):
+                    yield build_draw(contribution, DrawKind.SPARE, index)
+                    break

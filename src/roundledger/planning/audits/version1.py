@@ -1,0 +1,147 @@
+"""Plans the beacon reveals and audits of a version 1 ledger."""
+
+from collections.abc import Iterator, Mapping, Sequence, Set
+from itertools import islice
+
+from roundledger.ledger.audits.coverage import (
+    is_coverage_due,
+    list_undrawn_rounds,
+)
+from roundledger.ledger.audits.pool import find_peak, record_peak
+from roundledger.ledger.audits.standing import find_standing_blocker
+from roundledger.ledger.audits.version1.assignment import (
+    count_free_capacities,
+    get_excluded_auditors,
+    list_due_audits,
+    needs_referee,
+)
+from roundledger.ledger.conditions import find_finality_blocker
+from roundledger.ledger.state import LedgerState, Round
+from roundledger.planning.audits.base import AuditPlanner, describe_depleted_pool
+from roundledger.planning.audits.targets import REFEREE_AUDIT_CAPACITY, iterate_coverage_targets
+from roundledger.protocol.api.reads import Blocker
+from roundledger.protocol.beacon import BeaconChain
+from roundledger.protocol.entries import (
+    AssignAudits,
+    AuditCapacity,
+    AuditTarget,
+    Command,
+    RevealBeacon,
+)
+
+# Audits wait while fewer than 1 / this of the recent auditors are live. A version 1 ledger cannot
+# repeat every pass instead, so this alone keeps 5% of the keys from getting over 20% of the audits.
+MIN_LIVE_DIVISOR = 4
+
+
+def needs_beacon(state: LedgerState, time_ms: int) -> bool:
+    """Return whether a draw is due. Repeats wait for the next seal unless they delay finality."""
+    if any(
+        round_.is_sealed and not round_.audits.is_sample_drawn for round_ in state.rounds.values()
+    ):
+        return True
+    if any(is_coverage_due(state, round_, time_ms) for round_ in list_undrawn_rounds(state)):
+        return True
+    oldest = state.oldest_round
+    if oldest is None or not state.audits.undrawn_repeats:
+        return False
+    blocker = find_finality_blocker(state, oldest, time_ms) or find_standing_blocker(state, oldest)
+    return blocker is not None and blocker.code in ("repeats", "passes")
+
+
+def _iterate_best_effort_targets(state: LedgerState) -> Iterator[AuditTarget]:
+    """Serve the newest round first, since finalization cancels the oldest round's audits."""
+    for round_ in reversed(state.rounds.values()):
+        if round_.audits.policy.best_effort:
+            for host_index in round_.audits.unselected_hosts:
+                yield AuditTarget(round_.round_number, host_index)
+
+
+def _list_capacity_changes(
+    state: LedgerState, capacities: Mapping[int, int]
+) -> tuple[AuditCapacity, ...]:
+    indexes = {index for index, _ in state.audits.capacities.items() ^ capacities.items()}
+    return tuple(AuditCapacity(index, capacities.get(index, 0)) for index in sorted(indexes))
+
+
+def _adds_referee_audit(state: LedgerState, live_auditors: Set[int], time_ms: int) -> bool:
+    """Return whether logging `live_auditors` would move an audit to the referee."""
+    logged_auditors = state.audits.capacities.keys()
+    return live_auditors != logged_auditors and any(
+        needs_referee(state, audit, live_auditors, time_ms)
+        and not needs_referee(state, audit, logged_auditors, time_ms)
+        for audit in state.audits.pending.values()
+    )
+
+
+def plan_audits(
+    state: LedgerState, time_ms: int, capacities: Mapping[int, int]
+) -> AssignAudits | None:
+    """Return the entry that keeps the live auditors busy, or None if it would change nothing.
+
+    A coverage audit starts only when it can run soon, because a later target covers more rounds.
+    """
+    capacities = {
+        index: capacity
+        for index, capacity in capacities.items()
+        if capacity and index in state.active_auditors
+    }
+    if state.active_auditors and not capacities:
+        return None
+    moved_audits = list_due_audits(state, capacities.keys(), time_ms)
+    required_audits = [audit for audit in state.audits.pending.values() if audit.is_required]
+    if capacities:
+        coverage_count = count_free_capacities(required_audits, capacities).total()
+    else:
+        coverage_count = REFEREE_AUDIT_CAPACITY - len(required_audits)
+    coverage_count -= sum(audit.is_required for audit in moved_audits)
+    targets = islice(iterate_coverage_targets(state, time_ms), max(0, coverage_count))
+    slots = (contribution.header.slot for contribution in targets)
+    coverage = tuple(AuditTarget(slot.round_number, slot.host_index) for slot in slots)
+
+    # During re-derivation, auditors' cores are better spent on substituting.
+    is_rederiving = state.head_round + 1 < state.last_opened_round
+    idle_count = count_free_capacities(state.audits.pending.values(), capacities).total()
+    idle_count = 0 if is_rederiving else max(0, idle_count - len(moved_audits) - len(coverage))
+    best_effort = tuple(islice(_iterate_best_effort_targets(state), idle_count))
+    if not (
+        # An overdue audit stays on offer to all who had it, so returning it to one needs no entry.
+        any(
+            capacities.keys() - get_excluded_auditors(state, audit) - set(audit.assignees)
+            for audit in moved_audits
+        )
+        or coverage
+        or best_effort
+        or _adds_referee_audit(state, capacities.keys(), time_ms)
+    ):
+        return None
+    return AssignAudits(_list_capacity_changes(state, capacities), coverage, best_effort)
+
+
+class SealDrawPlanner(AuditPlanner):
+    def __init__(self, state: LedgerState, beacons: Sequence[BeaconChain]) -> None:
+        super().__init__(state, beacons)
+        # See `AuditorPool.online_peaks`.
+        self._peaks = [(len(state.audits.capacities), state.time_ms)]
+
+    def find_finality_blocker(self, round_: Round) -> Blocker | None:
+        return find_standing_blocker(self._state, round_)
+
+    def iterate_deadlines_ms(self) -> Iterator[int]:
+        return (audit.deadline_ms for audit in self._state.audits.pending.values())
+
+    def _iterate_commands(self, time_ms: int, is_reconnecting: bool) -> Iterator[Command]:
+        state, round_ms = self._state, self._state.policy.round_ms
+        if needs_beacon(state, time_ms):
+            yield RevealBeacon(self._get_beacon_value(state.audits.beacon_position + 1))
+        capacities = self._limit_capacities(time_ms)
+        if is_reconnecting:
+            for index, capacity in state.audits.capacities.items():
+                capacities[index] = max(capacity, capacities.get(index, 0))
+        live_count = len(capacities.keys() & state.active_auditors)
+        record_peak(self._peaks, live_count, time_ms, round_ms)
+        peak = min(find_peak(self._peaks, 0, time_ms, round_ms), len(state.active_auditors))
+        if 0 < MIN_LIVE_DIVISOR * live_count < peak:
+            self.blocker = describe_depleted_pool(live_count, peak)
+        elif audits := plan_audits(state, time_ms, capacities):
+            yield audits

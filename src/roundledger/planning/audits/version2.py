@@ -1,0 +1,195 @@
+"""Plans the audits of a version 2 ledger, which the leader draws from each round's secret."""
+
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from itertools import islice
+
+from roundledger.ledger.audits.coverage import is_coverage_due, list_undrawn_rounds
+from roundledger.ledger.audits.dealer import Dealer, build_draw
+from roundledger.ledger.audits.draws import can_balance, needs_seal_sample
+from roundledger.ledger.audits.eligibility import is_candidate
+from roundledger.ledger.audits.lifecycle import is_fully_audited
+from roundledger.ledger.audits.pool import is_pool_depleted
+from roundledger.ledger.conditions import find_finality_blocker
+from roundledger.ledger.state import Contribution, LedgerState, Round
+from roundledger.ledger.transition import Outcome
+from roundledger.planning.audits.auditors import AuditorTracker
+from roundledger.planning.audits.base import (
+    AuditPlanner,
+    compute_batch_interval_ms,
+    describe_depleted_pool,
+)
+from roundledger.planning.audits.idle_work import IdleWork
+from roundledger.planning.audits.targets import REFEREE_AUDIT_CAPACITY, iterate_coverage_targets
+from roundledger.protocol.audits import AuditReason
+from roundledger.protocol.beacon import BeaconChain
+from roundledger.protocol.draws import Draw, DrawAudits, DrawKind, RepeatDraw, Selection
+from roundledger.protocol.entries import Accept, Command, RevealBeacon
+
+_Selected = tuple[Contribution, AuditReason]
+
+
+class AcceptanceDrawPlanner(AuditPlanner):
+    def __init__(self, state: LedgerState, beacons: Sequence[BeaconChain]) -> None:
+        super().__init__(state, beacons)
+        self._dealer = Dealer(state, self._get_beacon_value)
+        self._tracker = AuditorTracker(state, self._capacities.keys())
+        self._idle_work = IdleWork(state, self._dealer, self._tracker, self._capacities.keys())
+        self._last_draw_ms = state.time_ms
+        # By seal index: the round's unselected hosts, in a secret order.
+        self._best_effort_hosts: dict[int, list[int]] = {}
+
+    def observe_entry(self, outcome: Outcome) -> bool:
+        if outcome.command and outcome.rejection is None:
+            self._tracker.observe_command(outcome.command)
+        if isinstance(outcome.command, DrawAudits):
+            self._last_draw_ms = self._state.time_ms
+        return super().observe_entry(outcome) or isinstance(outcome.command, Accept)
+
+    def find_finality_blocker(self, round_: Round) -> None:
+        """The ledger enforces every condition itself."""
+
+    def iterate_deadlines_ms(self) -> Iterator[int]:
+        if self._state.audits.pending:
+            yield self._last_draw_ms + self._state.policy.audit_timeout_ms
+
+    def _iterate_commands(self, time_ms: int, is_reconnecting: bool) -> Iterator[Command]:
+        """The draws come first, because the other entries would invalidate them."""
+        state, pool, oldest = self._state, self._state.audits.pool, self._state.oldest_round
+        if draws := self._plan_draws(time_ms):
+            yield draws
+        if update := self._tracker.plan_update(time_ms, is_reconnecting):
+            yield update
+        blocker = find_finality_blocker(state, oldest, time_ms) if oldest else None
+        if blocker and blocker.code == "reveal":
+            yield RevealBeacon(self._get_beacon_value(state.audits.beacon_position + 1))
+        elif blocker and blocker.code == "audits" and pool.ready and is_pool_depleted(pool):
+            self.blocker = describe_depleted_pool(len(pool.ready), pool.fleet_size)
+
+    def _plan_draws(self, time_ms: int) -> DrawAudits | None:
+        state, dealer, rounds = self._state, self._dealer, self._state.rounds.values()
+        selected, free_counts = list(self._iterate_sampled()), Counter[int]()
+        if not all(is_fully_audited(state, round_) for round_ in rounds):
+            free_counts = self._count_free_capacities(time_ms, counts_optional=False)
+            selected += self._list_additions(time_ms, free_counts, len(selected))
+        undrawn_rounds = list_undrawn_rounds(state)
+        has_due_block = any(is_coverage_due(state, round_, time_ms) for round_ in undrawn_rounds)
+        has_undrawn = any(round_.audits.undrawn_hosts for round_ in rounds)
+        is_urgent = has_undrawn or selected or has_due_block or state.audits.unassigned_ids
+        if not is_urgent and time_ms < self._last_draw_ms + compute_batch_interval_ms(state):
+            return None
+        repeats = tuple(self._iterate_repeats())
+        draws = list(self._iterate_counted_draws(time_ms, selected, free_counts))
+        busy_indexes = {index for draw in draws for index in draw.auditor_indexes}
+        command = DrawAudits(
+            pool_version=state.audits.pool.version,
+            next_undrawn_id=state.next_contribution_id if has_undrawn else 0,
+            selections=tuple(_build_selection(*item) for item in selected),
+            repeats=repeats,
+            block_seed=dealer.compute_block_seed() if has_due_block else None,
+            draws=(*draws, *self._idle_work.plan_draws(time_ms, busy_indexes)),
+        )
+        return None if command == DrawAudits(command.pool_version) else command
+
+    def _iterate_sampled(self) -> Iterator[_Selected]:
+        for round_ in self._state.rounds.values():
+            for host_index in round_.audits.undrawn_hosts:
+                if self._dealer.is_sampled(round_, round_.contributions[host_index]):
+                    yield round_.contributions[host_index], AuditReason.SAMPLE
+            if needs_seal_sample(round_):
+                yield self._dealer.draw_seal_sample(round_), AuditReason.SAMPLE
+
+    def _iterate_repeats(self) -> Iterator[RepeatDraw]:
+        for contribution_id, audit in self._state.audits.undrawn_repeats.items():
+            contribution = self._state.get_audited_contribution(audit)
+            if not (is_repeated := self._dealer.is_repeated(contribution)):
+                self._idle_work.add_unrepeated(contribution)
+            yield RepeatDraw(contribution_id, is_repeated)
+
+    def _iterate_counted_draws(
+        self, time_ms: int, selected: list[_Selected], free_counts: Counter[int]
+    ) -> Iterator[Draw]:
+        state, pending = self._state, self._state.audits.pending
+        if is_pool_depleted(state.audits.pool):
+            return
+        unassigned = map(pending.__getitem__, state.audits.unassigned_ids)
+        targets = [(state.get_audited_contribution(audit), audit.reason) for audit in unassigned]
+        targets += (item for item in selected if item[0].audits.reason is None)
+        for contribution, reason in targets:
+            draw = None
+            if free_counts and can_balance(state, contribution, reason):
+                draw = self._balance_audit(contribution, free_counts)
+            if draw := draw or self._dealer.draw_auditors(contribution):
+                if reason in (AuditReason.SAMPLE, AuditReason.SCREEN) and not draw.attempt:
+                    self._idle_work.add_unanswered(contribution, draw.auditor_indexes[0], time_ms)
+                yield draw
+
+    def _balance_audit(self, contribution: Contribution, free_counts: Counter[int]) -> Draw | None:
+        indexes = list(free_counts)
+        index = indexes[self._dealer.compute_number("balance", contribution) % len(indexes)]
+        if not is_candidate(self._state, contribution, index):
+            return None
+        free_counts[index] -= 1
+        if not free_counts[index]:
+            del free_counts[index]
+        return build_draw(contribution, DrawKind.BALANCED, index)
+
+    def _count_free_capacities(self, time_ms: int, counts_optional: bool) -> Counter[int]:
+        """Return how far the queue of each auditor with a share is below its capacity, if it is."""
+        audits, free_counts = self._state.audits, Counter[int]()
+        shares = {} if is_pool_depleted(audits.pool) else self._dealer.get_shares()
+        for index, capacity in self._limit_capacities(time_ms).items():
+            if index in shares:
+                queue = audits.queues.get(index, ())
+                length = sum(counts_optional or audits.pending[key].is_required for key in queue)
+                free_counts[index] = capacity - length
+        return +free_counts
+
+    def _list_additions(
+        self, time_ms: int, free_counts: Counter[int], sample_count: int
+    ) -> list[_Selected]:
+        """A coverage audit starts only when it can run soon, because a later target covers more."""
+        state = self._state
+        max_count = free_counts.total() - sample_count
+        if not state.active_auditors:
+            max_count = REFEREE_AUDIT_CAPACITY - len(state.audits.pending)
+        targets = islice(iterate_coverage_targets(state, time_ms), max(0, max_count))
+        additions = [(contribution, AuditReason.COVERAGE) for contribution in targets]
+        # During re-derivation, auditors' cores are better spent on substituting.
+        if state.head_round + 1 >= state.last_opened_round:
+            idle_count = self._count_free_capacities(time_ms, counts_optional=True).total()
+            idle_count = max(0, idle_count - sample_count - len(additions))
+            covered_ids = {contribution.contribution_id for contribution, _ in additions}
+            for contribution in islice(self._iterate_best_effort_targets(), idle_count):
+                if contribution.contribution_id not in covered_ids:
+                    additions.append((contribution, AuditReason.BEST_EFFORT))
+        return additions
+
+    def _iterate_best_effort_targets(self) -> Iterator[Contribution]:
+        """Serve the newest round first, since finalization cancels the oldest round's audits."""
+        rounds = {
+            round_.seal_index: round_
+            for round_ in reversed(self._state.rounds.values())
+            if round_.seal_index
+            and round_.audits.is_sample_drawn
+            and round_.audits.policy.best_effort
+        }
+        self._best_effort_hosts = {key: self._best_effort_hosts.get(key, []) for key in rounds}
+        for seal_index, round_ in rounds.items():
+            ranking, contributions = self._best_effort_hosts[seal_index], round_.contributions
+            if not ranking:
+                numbers = {
+                    host_index: self._dealer.compute_number(
+                        "best-effort", contributions[host_index]
+                    )
+                    for host_index in round_.audits.unselected_hosts
+                }
+                ranking += sorted(numbers, key=numbers.__getitem__)
+            while ranking:
+                if (host_index := ranking.pop()) in round_.audits.unselected_hosts:
+                    yield contributions[host_index]
+
+
+def _build_selection(contribution: Contribution, reason: AuditReason) -> Selection:
+    slot = contribution.header.slot
+    return Selection(slot.round_number, slot.host_index, contribution.contribution_id, reason)

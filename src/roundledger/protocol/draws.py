@@ -1,0 +1,96 @@
+"""The entries that start and reassign audits in a version 2 ledger."""
+
+from enum import StrEnum
+
+from roundledger.protocol.audits import AuditReason
+from roundledger.protocol.contributions import SignedHeader
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import Record, Unsigned
+
+
+class AuditTimeout(Record, frozen=True):
+    contribution_id: Unsigned
+    auditor_index: Unsigned
+    # The auditor has stopped delivering, so draws skip it until it answers.
+    is_lapse: bool
+
+
+class AuditorWeight(Record, frozen=True, gc=False):
+    auditor_index: Unsigned
+    # The auditor's idle capacity, in thousandths of an audit per round.
+    weight: Unsigned
+
+
+class UpdateAuditors(Record, frozen=True, tag="auditors"):
+    """Changes whom draws cover. `weights` apply from the next round that opens."""
+
+    online: tuple[Unsigned, ...] = ()
+    offline: tuple[Unsigned, ...] = ()
+    timeouts: tuple[AuditTimeout, ...] = ()
+    weights: tuple[AuditorWeight, ...] = ()
+
+
+class DrawKind(StrEnum):
+    """How an auditor came to have an audit."""
+
+    # The round's secret decides these three.
+    CARD = "card"
+    FRESH = "fresh"
+    REPLACEMENT = "replacement"
+    # The leader gave a coverage audit, whose target is predictable, to an auditor with capacity.
+    BALANCED = "balanced"
+    # The leader gave an idle auditor an unanswered audit, or any other contribution.
+    DUPLICATE = "duplicate"
+    SPARE = "spare"
+
+
+SECRET_KINDS = frozenset({DrawKind.CARD, DrawKind.FRESH, DrawKind.REPLACEMENT})
+# An attacker attracts these by being idle, so their passes only make their signers liable.
+UNCOUNTED_KINDS = frozenset({DrawKind.DUPLICATE, DrawKind.SPARE})
+
+
+class Target(Record, frozen=True, gc=False):
+    round_number: Unsigned
+    host_index: Unsigned
+    contribution_id: Unsigned
+
+
+class Selection(Target, frozen=True):
+    reason: AuditReason
+
+
+class Draw(Target, frozen=True):
+    # The number of the contribution's earlier counted draws and passes. A stale draw is skipped.
+    attempt: Unsigned
+    kind: DrawKind
+    auditor_indexes: tuple[Unsigned, ...]
+
+
+class RepeatDraw(Record, frozen=True, gc=False):
+    contribution_id: Unsigned
+    is_repeated: bool
+
+
+class DrawAudits(Record, frozen=True, tag="draw"):
+    """Results of secret draws, applied in the order of the fields."""
+
+    # The entry is rejected unless this is the state's `AuditorPool.version`.
+    pool_version: Unsigned
+    # The sample is decided for every contribution with a lower id.
+    next_undrawn_id: Unsigned = 0
+    selections: tuple[Selection, ...] = ()
+    repeats: tuple[RepeatDraw, ...] = ()
+    # Under block coverage: the value that draws from each block that has ended.
+    block_seed: Digest | None = None
+    draws: tuple[Draw, ...] = ()
+
+
+class Recheck(Record, frozen=True):
+    header: SignedHeader
+    stripe_weights: tuple[Digest, ...]
+
+
+class RequestRechecks(Record, frozen=True, tag="recheck"):
+    """Asks the referee to re-execute final contributions whose passes no longer stand."""
+
+    rechecks: tuple[Recheck, ...]
