@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections import Counter
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 from roundledger.concurrency import get_monotonic_ms, wait_for_event
@@ -24,6 +25,7 @@ from roundledger.server.referee.conviction_guard import ConvictionGuard
 from roundledger.server.referee.evaluator import Evaluator, NoResultError
 from roundledger.server.referee.exchanges import ExchangeRouter
 from roundledger.server.referee.settings import RefereeSettings
+from roundledger.training.execution import ExecutionFailedError
 from roundledger.training.registry import is_built_in
 
 # The default of `RefereeSettings.prompt_game_ms`.
@@ -150,11 +152,12 @@ class Judge:
         is_contested = case.header.body.executor_index in self._follower.state.convictions
         if not (is_contested or self._count_convictions(Verdict(case.header, (), claimed_result))):
             # The executor's own execution confirms a result that convicts nobody.
-            execution = await self._evaluator.execute_slot(case.slot, case.stripe_weights)
-            result = execution.compute_result(self._run.run_id, case.slot)
-            verdict = Verdict(case.header, (), result)
-            if result == claimed_result and not self._count_convictions(verdict):
-                return [result, claimed_result]
+            with suppress(ExecutionFailedError):  # The trials below tell whose fault it is.
+                execution = await self._evaluator.execute_slot(case.slot, case.stripe_weights)
+                result = execution.compute_result(self._run.run_id, case.slot)
+                verdict = Verdict(case.header, (), result)
+                if result == claimed_result and not self._count_convictions(verdict):
+                    return [result, claimed_result]
         return await self._evaluator.confirm_result(case)
 
     def _list_correct_parties(self, header: Header, result: SlotResult) -> list[int]:
