@@ -165,13 +165,14 @@ class Cluster:
         **settings,
     ):
         self.loop = asyncio.get_running_loop()
-        self.recipe = build_recipe(
+        recipe = build_recipe(
             "synthetic", {"parameter_count": parameter_count}, TEST_TEXT, 0, len(stripe_groups)
         )
         policy = replace(policy, audit=replace(SAMPLE_ONLY, screen_count=screen_count))
         self.keyed_run = build_test_run(
-            policy, recipe=self.recipe, replica_count=1, stripe_groups=stripe_groups
+            policy, recipe=recipe, replica_count=1, stripe_groups=stripe_groups
         )
+        self.recipe = self.keyed_run.run.manifest.recipe
         self.stripe_groups, self.archive = stripe_groups, archive
         self.settings = replace(SETTINGS, **settings)
         self.network = SimulatedNetwork(self.loop)

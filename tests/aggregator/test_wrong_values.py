@@ -9,8 +9,10 @@ from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.derive import deriver
 from roundledger.server.aggregator.endpoints import FetchReply, RelayRequest
+from roundledger.storage.disk import DamagedRecordError
 from roundledger.training.aggregation import StripeSum
 from tests.aggregator.cluster import Cluster, ScriptedReplica, create_archive, run_simulated
+from tests.simulation import disk
 
 TWO_STRIPES = {"parameter_count": 8200, "stripe_groups": ((0, 1, 2),) * 2}
 
@@ -125,6 +127,28 @@ async def test_two_remaining_members_that_disagree_recompute(monkeypatch):
     cluster.replica.seal_round()
     await asyncio.sleep(2)
     await cluster.close_round()
+
+
+@run_simulated
+async def test_unreadable_sectors_are_repaired(monkeypatch):
+    cluster = await Cluster(host_count=12).start()
+    await cluster.run_rounds(2, is_finalized=True)
+    await cluster.run_rounds(1)
+    await asyncio.sleep(1)
+    cluster.crash_node(0)
+    bad_inodes, read_file = list(cluster.disks[0]._inodes.values()), disk._MemoryFile.read
+
+    def read_with_bad_sector(file, offset, size):
+        if file._inode in bad_inodes and offset <= 20 < offset + size:
+            raise DamagedRecordError("Input/output error")
+        return read_file(file, offset, size)
+
+    monkeypatch.setattr(disk._MemoryFile, "read", read_with_bad_sector)
+    cluster.start_node(0)
+    await asyncio.sleep(2 * cluster.settings.scrub_interval_ms / 1000)
+    cluster.crash_node(1)
+    cluster.crash_node(2)
+    await cluster.check_all_rounds(0)
 
 
 @pytest.mark.parametrize("has_archive", [False, True])
