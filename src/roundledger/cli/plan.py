@@ -13,6 +13,7 @@ from roundledger.protocol.errors import ConfigurationError
 
 if TYPE_CHECKING:
     from roundledger.owner.forecast.audits import AuditForecast
+    from roundledger.owner.forecast.disks import DiskForecast
     from roundledger.owner.forecast.resources import ResourceForecast
 
 MIN_DEFAULT_AUDITORS = 3
@@ -58,6 +59,7 @@ def plan_run(
     from roundledger.ledger.audits.explanations import describe_assurance
     from roundledger.owner.directory import RunDirectory
     from roundledger.owner.forecast.audits import forecast_audits
+    from roundledger.owner.forecast.disks import forecast_disks
     from roundledger.owner.forecast.fleet import MIXED_DUTIES, Workload
     from roundledger.owner.forecast.resources import forecast_resources
     from roundledger.owner.settings import RunSettings
@@ -82,6 +84,7 @@ def plan_run(
         hosts, audits_per_round, auditors, dropout, duties or MIXED_DUTIES, auditing_share
     )
     resources = forecast_resources(settings, workload)
+    disks = forecast_disks(settings, hosts)
     audits = forecast_audits(settings.build_policy(), workload)
     ledger_bytes = round(audits.ledger_bytes_per_round * resources.rounds_per_day)
     print_report(
@@ -89,6 +92,7 @@ def plan_run(
             **vars(workload),
             **asdict(audits),
             **asdict(resources),
+            **asdict(disks),
             "ledger_bytes_per_day": ledger_bytes,
         },
         describe_assurance(settings.audits.build_policy()),
@@ -98,6 +102,8 @@ def plan_run(
         f"Per day at full pace ({resources.rounds_per_day:,g} rounds), with "
         f"{resources.parameter_count:,} parameters:",
         *_format_rows(_describe_resources(resources, ledger_bytes)),
+        "Disk space of the aggregators, besides that growth:",
+        *_format_rows(_describe_disks(disks)),
         as_json=as_json,
     )
 
@@ -140,3 +146,20 @@ def _describe_resources(forecast: ResourceForecast, ledger_bytes: int) -> dict[s
         f"{format_bytes(forecast.archived_storage_bytes_per_day)} on all aggregators",
         "ledger": f"{format_bytes(ledger_bytes)} on each replica",
     }
+
+
+def _describe_disks(forecast: DiskForecast) -> dict[str, str]:
+    from rich.filesize import decimal as format_bytes
+
+    rows = {
+        "fullest machine": f"{format_bytes(forecast.history_bound_disk_bytes)} for the history "
+        "bound; less can delay rounds, and none opens below "
+        f"{format_bytes(forecast.min_disk_bytes)}",
+        "never deleted": f"{format_bytes(forecast.permanent_bytes_per_day)} of deltas and weights "
+        "per day, on all aggregators",
+    }
+    if retained_bytes := forecast.retained_update_bytes:
+        rows["with retention"] = (
+            f"each copy of the fully re-executed updates stops at {format_bytes(retained_bytes)}"
+        )
+    return rows

@@ -37,9 +37,10 @@ class StripeSizes:
         """Return what one round adds to the disk: its updates, its delta and its result file."""
         return host_count * (self.record_bytes + EXTENT_BYTES) + 2 * self.delta_bytes
 
-    def count_result_bytes(self, host_count: int) -> int:
-        """Return the size of a result file that also has the delta of one abandoned commit."""
-        return host_count * EXTENT_BYTES + 2 * (self.delta_bytes + RECORD_OVERHEAD_BYTES)
+    def count_finishing_bytes(self, host_count: int, non_final_count: int) -> int:
+        """Return the deltas and result files that summing again and finalizing rounds writes."""
+        result_bytes = host_count * EXTENT_BYTES + 2 * (self.delta_bytes + RECORD_OVERHEAD_BYTES)
+        return 2 * (non_final_count + 1) * result_bytes
 
     def is_sum_worth_storing(self, update_count: int) -> bool:
         return update_count * self.payload_bytes >= MIN_UPDATES_PER_SUM_RATIO * self.weights_bytes

@@ -63,11 +63,12 @@ class DiskSpace:
     def compute_reservation(self) -> DiskReservation:
         state = self._ledger.state
         host_count = len(state.active_hosts)
-        result_bytes = sum(stripe.count_result_bytes(host_count) for stripe in self._stripes)
+        result_bytes = sum(
+            stripe.count_finishing_bytes(host_count, len(state.rounds)) for stripe in self._stripes
+        )
         snapshot_bytes = sum(count_bytes() for count_bytes in self.snapshot_reservations)
-        # All non-final rounds may have to be summed again and finalized before one is archived.
         return DiskReservation(
-            snapshot_bytes + 2 * (len(state.rounds) + 1) * result_bytes,
+            snapshot_bytes + result_bytes,
             sum(stripe.count_round_bytes(host_count) for stripe in self._stripes),
         )
 

@@ -1,0 +1,74 @@
+"""The disk space that aggregators need besides the daily growth of final rounds."""
+
+import math
+from collections import Counter
+from collections.abc import Callable
+
+from msgspec import Struct
+
+from roundledger.owner.forecast.resources import SECONDS_PER_DAY
+from roundledger.owner.placement import plan_placement
+from roundledger.owner.settings import RunSettings
+from roundledger.protocol.rpc import NodeRole
+from roundledger.server.aggregator.sizes import SNAPSHOT_COUNT, StripeSizes
+from roundledger.server.aggregator.store.space import SpaceUse
+
+
+class DiskForecast(Struct, frozen=True):
+    # On the fullest machine: the least with which rounds open, and enough for the history bound.
+    min_disk_bytes: int
+    history_bound_disk_bytes: int
+    # On all aggregators: the deltas and stored weights, which neither archive nor retention takes.
+    permanent_bytes_per_day: int
+    # One copy of the updates that `retention_rounds` keeps, or None without that setting.
+    retained_update_bytes: int | None
+
+
+def forecast_disks(settings: RunSettings, host_count: int) -> DiskForecast:
+    recipe, rounds = settings.training.build_recipe(), settings.rounds
+    aggregator = settings.nodes.aggregator
+    placement = plan_placement(settings.cluster, recipe.stripe_count)
+    machines = {
+        node.index: node.host for node in placement.nodes if node.role is NodeRole.AGGREGATOR
+    }
+    stripes = [StripeSizes(recipe, index) for index in range(recipe.stripe_count)]
+
+    def sum_by_machine(count_bytes: Callable[[StripeSizes], float]) -> Counter[str]:
+        totals: Counter[str] = Counter()
+        for stripe, group in zip(stripes, placement.stripe_groups, strict=True):
+            for index in group:
+                totals[machines[index]] += round(count_bytes(stripe))
+        return totals
+
+    def count_disk_bytes(non_final_count: int, unarchived_count: int) -> int:
+        """Return the space with which a new round opens while those rounds are stored."""
+
+        def count_stripe_bytes(stripe: StripeSizes) -> int:
+            round_bytes = stripe.count_round_bytes(host_count)
+            # The final snapshot can be as far behind the final round as that is behind the head.
+            has_sums = stripe.is_sum_worth_storing(host_count)
+            replay_bytes = non_final_count * (2 * stripe.weights_bytes if has_sums else round_bytes)
+            return (
+                (non_final_count + unarchived_count + SpaceUse.OPTIONAL) * round_bytes
+                + replay_bytes
+                + SNAPSHOT_COUNT * stripe.state_bytes
+                + stripe.count_finishing_bytes(host_count, non_final_count)
+            )
+
+        totals = sum_by_machine(count_stripe_bytes)
+        for machine in machines.values():
+            totals[machine] += aggregator.min_free_bytes
+        return max(totals.values())
+
+    # Uploading a round takes up to one round length.
+    unarchived_count = 1 + math.ceil(aggregator.archive_durability_ms / 1000 / rounds.round_seconds)
+    permanent_bytes = sum_by_machine(
+        lambda stripe: stripe.delta_bytes + stripe.weights_bytes / stripe.weights_interval_rounds
+    )
+    round_bytes = host_count * sum(stripe.payload_bytes for stripe in stripes)
+    return DiskForecast(
+        count_disk_bytes(0, 0),
+        count_disk_bytes(rounds.history_bound - 1, unarchived_count),
+        round(permanent_bytes.total() * SECONDS_PER_DAY / rounds.round_seconds),
+        aggregator.retention_rounds and aggregator.retention_rounds * round_bytes,
+    )
