@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from roundledger.client.events import DisputeLeft
+from roundledger.client.reference import ReferenceMismatchError
 from roundledger.harness.behaviors import CorruptOperation
 from roundledger.harness.faulty_program import corrupt_operation
 from roundledger.protocol.history import Offence
@@ -181,10 +182,11 @@ def test_declared_error_is_a_result(monkeypatch, policy_type, spared_name, expec
     assert len(cluster.observer.final_rounds[1].contributions) == 3 - len(expected)
 
 
-def test_header_of_a_slot_on_which_the_program_crashes_is_struck(monkeypatch):
+@pytest.mark.parametrize("is_auditor", [False, True])
+def test_header_of_a_slot_on_which_the_program_crashes_is_struck(monkeypatch, is_auditor):
     edit_slot(monkeypatch, raise_error(IndexError("token 300"), "participant-0"))
     cluster = create_audited_cluster()
-    state, problems = run_cluster(cluster, is_auditor=False)
+    state, problems = run_cluster(cluster, is_auditor=is_auditor)
     assert not state.convictions
     assert "raised IndexError('token 300') in round 2 for host 0" in problems["varying_result"]
     assert_final_lineage(cluster, [HOSTS, (1, 2), HOSTS])
@@ -211,6 +213,27 @@ def test_nan_loss_is_reported_and_does_not_end_the_referee(monkeypatch):
     cluster = create_audited_cluster(recipe=build_decoder_recipe())
     _, problems = run_cluster(cluster, is_auditor=False)
     assert "compute_loss returned nan" in problems["loss_unavailable"]
+
+
+def test_version_1_run_detects_another_release_of_a_plugin_by_a_final_contribution(monkeypatch):
+    for module in ("client.participant", "server.referee.conviction_guard"):
+        monkeypatch.setattr(f"roundledger.{module}.is_built_in", lambda name: False)
+    cluster = create_audited_cluster(Policy, window_ms=0)
+
+    def install_other_release(resources):
+        resources.program = corrupt_operation(resources.program, 1, 0)
+
+    async def upgrade_machines(cluster):
+        await cluster.wait_for_state(lambda state: state.final_round)
+        install_other_release(cluster.nodes["referee-0"]._evaluator.resources)
+        await wait_until(lambda: "program_mismatch" in list_problems(cluster), interval_ms=500)
+        install_other_release(cluster.start_participant(3).participant._context.resources)
+        await asyncio.sleep(ROUND_MS / 1000)
+
+    with pytest.raises(ReferenceMismatchError, match="install the release of program"):
+        run_cluster(cluster, upgrade_machines, is_auditor=False)
+    assert not cluster.observer.state.convictions
+    assert 3 not in cluster.observer.state.participants
 
 
 @pytest.mark.parametrize(("is_referee_wrong", "conviction_count"), [(True, 4), (False, 6)])

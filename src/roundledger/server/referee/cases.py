@@ -1,6 +1,7 @@
 """The headers on which the ledger awaits a verdict, in the referee's order of priority."""
 
-from itertools import chain
+from collections.abc import Iterator
+from itertools import chain, islice
 from typing import NamedTuple
 
 from roundledger.ledger.audits.duties import list_referee_audits
@@ -11,6 +12,7 @@ from roundledger.protocol.digests import Digest
 
 # A run without auditors can have thousands pending, and each case has a task.
 MAX_AUDIT_CASES = 32
+MIN_SKIPPING_AUDITORS = 2
 
 
 class Case(NamedTuple):
@@ -45,5 +47,38 @@ def list_cases(state: LedgerState) -> list[Case]:
         (case for is_discredited, case in disputed if not is_discredited),
         (case for _, case in (*disputed, *struck)),
         (Case(audit.header, audit.stripe_weights) for audit in audits),
+        islice(_iterate_skipped_audits(state), MAX_AUDIT_CASES),
     )
     return list(dict.fromkeys(cases))
+
+
+def _iterate_skipped_audits(state: LedgerState) -> Iterator[Case]:
+    """Yield the audits that hold finality although their auditors pass later contributions.
+
+    The program may raise on such a slot, and then no reassignment helps. Auditors that have
+    paused pass nothing, so their work does not reach the referee.
+    """
+    pass_ids: dict[int, int] | None = None
+    for audit in state.audits.pending.values():
+        if len(audit.assignees or audit.assignments) < MIN_SKIPPING_AUDITORS:
+            continue
+        late_indexes = [index for index, item in audit.assignments.items() if item.is_expired]
+        late_indexes += audit.assignees[: None if state.time_ms >= audit.deadline_ms else -1]
+        if not audit.is_required or len(set(late_indexes)) < MIN_SKIPPING_AUDITORS:
+            continue
+        pass_ids = _find_latest_passes(state) if pass_ids is None else pass_ids
+        active_count = sum(
+            pass_ids.get(index, 0) > audit.contribution_id for index in set(late_indexes)
+        )
+        if active_count >= MIN_SKIPPING_AUDITORS:
+            yield Case(audit.signed_header, state.get_stripe_weights(audit.signed_header.body))
+
+
+def _find_latest_passes(state: LedgerState) -> dict[int, int]:
+    """Return the highest contribution id that each auditor has passed in the non-final rounds."""
+    pass_ids: dict[int, int] = {}
+    for round_ in state.rounds.values():
+        for contribution in round_.contributions.values():
+            for index in contribution.audits.auditor_indexes:
+                pass_ids[index] = max(pass_ids.get(index, 0), contribution.contribution_id)
+    return pass_ids

@@ -13,7 +13,7 @@ from roundledger.concurrency import run_concurrently
 from roundledger.protocol.audits import SlotResult
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.errors import RoundledgerError
+from roundledger.protocol.errors import CorruptMemoryError, RoundledgerError
 from roundledger.server.node import NodeContext
 from roundledger.server.referee.cases import Case
 from roundledger.server.referee.confirmer import Confirmer
@@ -100,7 +100,9 @@ class Evaluator:
             await self.run_self_test()
         except RoundledgerError as error:
             # It passed at the start, so a restart may replace what was damaged since.
-            raise RuntimeError(f"the referee no longer passes its self-test: {error}") from error
+            raise CorruptMemoryError(
+                f"the referee no longer passes its self-test: {error}"
+            ) from error
         if failures := [outcome for outcome in outcomes if isinstance(outcome, str)]:
             raise NoResultError(failures[0])
         raise NoResultError(
