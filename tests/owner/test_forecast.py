@@ -105,7 +105,7 @@ def test_plan_sizes_a_large_run_from_its_run_file(tmp_path):
     assert report["storage_bytes_per_day"] == 3 * 960 * 553 * report["update_bytes"]
     expected_bytes = pytest.approx(report["storage_bytes_per_day"] / 16, rel=0.001)
     assert report["aggregator_storage_bytes_per_day"] == expected_bytes
-    round_bytes = 3 * 600 * report["update_bytes"] / 16
+    round_bytes = 3 * 600 * report["update_bytes"]  # All aggregators share one machine.
     assert 2 * round_bytes < report["min_disk_bytes"] < 5 * round_bytes
     assert 19 * round_bytes < report["history_bound_disk_bytes"] < 36 * round_bytes
 
