@@ -68,6 +68,8 @@ class SharedComponents:
     delta_permits: asyncio.Semaphore = field(
         default_factory=lambda: asyncio.Semaphore(MAX_CONCURRENT_READS)
     )
+    # A scrubber holds it while it has a whole snapshot or sum in memory.
+    scrub_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     rebuild_permits: RebuildPermits = field(default_factory=RebuildPermits)
     measurement_permits: asyncio.Semaphore = field(
         default_factory=lambda: asyncio.Semaphore(MAX_CONCURRENT_MEASUREMENTS)
@@ -120,7 +122,9 @@ class GroupMember:
 
     async def run(self) -> None:
         store, states, context = self.store, self.states, self._shared.context
-        scrubber = Scrubber(store, states, self._weights_store, context.random)
+        scrubber = Scrubber(
+            store, states, self._weights_store, context.random, self._shared.scrub_lock
+        )
         lost_rounds = LostRoundRepairer(
             store, self._keeper, self.deriver, self._restorer, context.problems
         )

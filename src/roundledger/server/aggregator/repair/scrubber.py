@@ -30,12 +30,18 @@ def iterate_complete_rounds(store: StripeStore, random: Random) -> Iterator[int]
 
 class Scrubber:
     def __init__(
-        self, store: StripeStore, states: StateStore, weights: WeightsStore, random: Random
+        self,
+        store: StripeStore,
+        states: StateStore,
+        weights: WeightsStore,
+        random: Random,
+        memory_lock: asyncio.Lock,
     ) -> None:
         self._store = store
         self._stripe = store.stripe
         self._states = states
         self._weights = weights
+        self._memory_lock = memory_lock
         self._random = random
         # Bit n is set once this process has compared the index of round n with the ledger.
         self._compared_rounds = 0
@@ -78,11 +84,13 @@ class Scrubber:
 
     async def _scrub_snapshots(self) -> None:
         for key in self._states.list_snapshots():
-            await self._states.load_snapshot(key)
+            async with self._memory_lock:
+                await self._states.load_snapshot(key)
             await self._wait_for_rate_limit(self._stripe.state_bytes)
         for round_number in list(self._states.sums.seal_indexes):
-            if await self._states.sums.load_sum(round_number):
-                await self._wait_for_rate_limit(self._stripe.weights_bytes)
+            async with self._memory_lock:
+                await self._states.sums.load_sum(round_number)
+            await self._wait_for_rate_limit(self._stripe.weights_bytes)
 
     async def _scrub_final_round(self, round_number: int) -> None:
         history = self._store.history
