@@ -96,7 +96,7 @@ class Policy(Record, frozen=True):
 
 class PolicyV2(Policy, frozen=True):
     draws_at_acceptance: bool = False
-    rederivation: Rederivation = Rederivation.FULL
+    rederivation: Rederivation = Rederivation.SELECTIVE
 
 
 class ParentLink(Record, frozen=True):
