@@ -23,7 +23,8 @@ settings.load_profile("fixed")
 def import_all_modules():
     """Hypothesis draws the constants of imported modules, which earlier tests must not change."""
     for module in pkgutil.walk_packages(roundledger.__path__, "roundledger."):
-        if not module.name.endswith("__main__"):
+        # The Llama program needs PyTorch, which only the integration tests have.
+        if not module.name.endswith("__main__") and ".training.llama." not in module.name:
             importlib.import_module(module.name)
 
 
