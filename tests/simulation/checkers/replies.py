@@ -55,7 +55,7 @@ class ReplyChecker:
     def check_reply(self, node_name, endpoint, request, reply, min_log_index):
         """`reply` may be a `RequestError`. Any answer must include `min_log_index`."""
         if isinstance(reply, stripes.ByteRange):
-            self._check_bytes(request, reply)
+            self._check_bytes(endpoint, request, reply)
         elif endpoint is stripes.UPLOAD_STRIPE:
             if not self.is_authentic(request.header):
                 is_refused = isinstance(reply, InvalidRequestError | UnavailableError)
@@ -101,8 +101,17 @@ class ReplyChecker:
             case _:
                 self._reads.check_reply(request, reply, log_index)
 
-    def _check_bytes(self, request, reply):
-        if isinstance(request, stripes.ObjectRead) and len(reply.data) == reply.total_bytes:
+    def _check_bytes(self, endpoint, request, reply):
+        if endpoint is stripes.GET_STRUCK_UPDATE:
+            contributions = self._timeline.iterate_round_contributions(request.round_number)
+            payloads = [
+                self._oracle.list_payloads(item.header)[request.stripe_index]
+                for item in contributions
+                if item.is_struck and item.header.update_digest == request.digest
+            ]
+            expected = [item[request.offset :][: request.max_bytes] for item in payloads]
+            require_condition(reply.data in expected, "P3", "%s got no struck update", request)
+        elif isinstance(request, stripes.ObjectRead) and len(reply.data) == reply.total_bytes:
             require_equal(hash_object(reply.data), request.digest, "P5", "an object's digest")
         elif isinstance(request, stripes.UpdatesRead):
             payloads = map(self._oracle.list_payloads, self._find_committed_headers(request))

@@ -8,6 +8,7 @@ from roundledger.harness.checker.beacon_draws import BeaconDraws
 from roundledger.harness.checker.draws import Draws
 from roundledger.harness.checker.inputs import Decision, GroundTruth
 from roundledger.harness.checker.rounds import NEVER, AcceptedHeader, RoundAttempt
+from roundledger.harness.checker.secret_draws import SecretDraws
 from roundledger.harness.checker.timeline import Timeline
 from roundledger.harness.checker.violations import Check, Violation, ViolationLog
 from roundledger.protocol import entries
@@ -22,7 +23,9 @@ class AuditRules:
         self._truth = truth
         self._log = log
         self._policy = timeline.run.manifest.policy
-        self.draws: Draws = BeaconDraws(timeline)
+        self.draws: Draws = (
+            SecretDraws(timeline, log) if timeline.draws_at_acceptance else BeaconDraws(timeline)
+        )
         # The last round that had opened when each header under dispute was challenged.
         self.held_rounds: dict[Header, int] = {}
         # By convicted header: its challengers, until a second auditor or the referee has answered.

@@ -53,7 +53,7 @@ class CallChecker:
         self._times.observe_call(call, request, position)
         try:
             if isinstance(reply, ByteRange) and call.bulk:
-                self._downloads.check_range(request, reply, call.bulk)
+                self._downloads.check_range(call.endpoint_name, request, reply, call.bulk)
             if position:
                 self._check_position(position)
                 if call.error:

@@ -38,8 +38,12 @@ class DownloadChecker:
         # (digest of the bytes, size of the object) of each range that was served.
         self._served_ranges: dict[RangeRead, tuple[Digest, int]] = {}
 
-    def check_range(self, request: RangeRead, reply: ByteRange, bulk: BulkBytes) -> None:
-        if isinstance(request, ObjectRead) and bulk.byte_count == reply.total_bytes:
+    def check_range(
+        self, endpoint_name: str, request: RangeRead, reply: ByteRange, bulk: BulkBytes
+    ) -> None:
+        # A struck update is named by the Merkle root over its stripes.
+        is_whole_object = endpoint_name in _RESULT_FIELDS and bulk.byte_count == reply.total_bytes
+        if isinstance(request, ObjectRead) and is_whole_object:
             require_fields(Check.IMMUTABLE_OBJECT, bulk, digest=request.digest)
         if isinstance(request, UpdatesRead):
             self._check_updates(request, reply.total_bytes)
@@ -53,6 +57,7 @@ class DownloadChecker:
         attempt = self._timeline.find_attempt(request.round_number, log_index)
         if (
             attempt is not None
+            and endpoint_name in _RESULT_FIELDS
             and attempt.get_phase(log_index) in (Phase.COMMITTED, Phase.FINAL)
             and _has_committed_object(attempt, endpoint_name, request)
         ):

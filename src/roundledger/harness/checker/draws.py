@@ -44,7 +44,7 @@ class Draws(ABC):
                 continue
             if not accepted.auditors:
                 yield f"the selected slot of host {host} has no pass"
-            elif accepted.awaits_repeat_draw:
+            elif accepted.awaits_repeat_draw and len(accepted.auditors) < 2:
                 yield f"the repeat of host {host} is not drawn"
             elif accepted.needs_repeat and len(accepted.auditors) < 2:
                 yield f"no second auditor repeated the pass of host {host}"

@@ -1,6 +1,6 @@
 """Compares each ledger reply with the timeline at the one log index that the reply names."""
 
-from functools import cache, lru_cache
+from functools import cache, lru_cache, partial
 from typing import Any
 
 from roundledger.harness.checker import participants
@@ -204,13 +204,14 @@ class ReadChecker:
         log_index = finalization.as_of.log_index
         attempts = timeline.list_final_attempts()[:round_number]
         slots = [accepted for attempt in attempts for accepted in attempt.slots.values()]
-        unaudited = [item.header.executor_index for item in slots if not item.is_reexecuted]
+        is_verified = partial(timeline.is_still_verified, log_index=log_index)
+        unaudited = [item.header.executor_index for item in slots if not is_verified(item)]
         convicted = set(timeline.list_convicted(log_index))
         advisories = timeline.list_advisories(log_index)
         require_fields(
             Check.CERTIFICATE,
             finalization,
-            reexecuted_count=sum(item.is_reexecuted for item in attempts[-1].slots.values()),
+            reexecuted_count=sum(map(is_verified, attempts[-1].slots.values())),
             lineage_contribution_count=len(slots),
             lineage_reexecuted_count=len(slots) - len(unaudited),
             unaudited_convicted_count=sum(index in convicted for index in unaudited),

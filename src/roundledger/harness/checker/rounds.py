@@ -8,6 +8,7 @@ from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.checkpoints import Checkpoint, build_checkpoint
 from roundledger.protocol.contributions import Header, build_contribution_tree
 from roundledger.protocol.digests import Digest
+from roundledger.protocol.draws import DrawKind
 from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.manifest import AuditPolicy, Run
 
@@ -24,7 +25,7 @@ class AcceptedHeader:
     removal_index: int = NEVER
     is_struck: bool = False
     # In version 2: (auditor index, kind) of each logged draw.
-    draws: tuple[tuple[int, str], ...] = ()
+    draws: tuple[tuple[int, DrawKind], ...] = ()
     # (log index, auditor index) of each logged pass. The referee has auditor index None.
     passes: list[tuple[int, int | None]] = field(default_factory=list)
     # The auditors whose passes count. This and the next field do not change after finality.
@@ -49,7 +50,7 @@ class AcceptedHeader:
     def is_reexecuted(self) -> bool:
         return self.is_cleared or bool(self.auditors)
 
-    def list_draw_kinds(self, auditor_index: int) -> set[str]:
+    def list_draw_kinds(self, auditor_index: int) -> set[DrawKind]:
         return {kind for index, kind in self.draws if index == auditor_index}
 
     def schedule_repeat_draw(self, policy: AuditPolicy) -> None:

@@ -45,7 +45,7 @@ class State(NamedTuple):
 class Timeline:
     def __init__(self, run: Run) -> None:
         self.run = run
-        self.draws_at_acceptance = getattr(run.manifest.policy, "draws_at_acceptance", False)
+        self.draws_at_acceptance = run.manifest.policy.draws_at_acceptance
         initial = RoundAttempt(run, 0, None, 0, 0, run.manifest.policy.audit, final_index=0)
         terms = build_initial_terms(run.manifest)
         # Both lists are indexed by log index.
@@ -58,6 +58,8 @@ class Timeline:
         self.members: dict[int, Member] = {}
         # By participant index: the log indexes of its convictions and pardons, which alternate.
         self.conviction_indexes: dict[int, list[int]] = {}
+        # The participants that were convicted for a pass.
+        self.false_passers: set[int] = set()
         # The headers that a referee has re-executed.
         self.judged_headers: set[Header] = set()
         self.rollbacks: list[Rollback] = []
@@ -134,6 +136,16 @@ class Timeline:
         """Return whether the key is convicted or revoked just before the entry at `log_index`."""
         is_revoked = participant_index in self.states[log_index - 1].terms.revocations
         return is_revoked or self.is_convicted(participant_index, log_index - 1)
+
+    def is_still_verified(self, accepted: AcceptedHeader, log_index: int) -> bool:
+        """Return whether a final contribution has a pass that later convictions left standing."""
+        auditors = accepted.auditors
+        if not auditors or not all(self.is_convicted(index, log_index) for index in auditors):
+            return accepted.is_reexecuted
+        is_executor_convicted = self.is_convicted(accepted.header.executor_index, log_index)
+        return not (is_executor_convicted or auditors <= self.false_passers) or any(
+            auditor is None and pass_index <= log_index for pass_index, auditor in accepted.passes
+        )
 
     def count_credit(self, host_index: int, log_index: int) -> int:
         return bisect_right(self.credit_indexes.get(host_index, ()), log_index)

@@ -106,7 +106,11 @@ class VerdictRules:
             if is_proved_false(verdict):
                 disproved.update(auditor for _, auditor in accepted.passes if auditor is not None)
                 if not is_final or accepted.removal_index == NEVER:
-                    required |= accepted.auditors
+                    passers = (
+                        accepted.auditors - required - set(self._timeline.list_convicted(log_index))
+                    )
+                    self._timeline.false_passers |= passers
+                    required |= passers
             else:
                 self._audits.record_referee_pass(accepted, log_index)
         if is_final and is_proved_false(verdict):

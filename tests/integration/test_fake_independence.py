@@ -1,0 +1,139 @@
+"""P4 on real processes: the bytes of a removed fake leave no trace in the final lineage.
+
+Each run follows one schedule. Host 3 fakes round 2 and is convicted after round 5. Host 4 fakes its
+recomputation of round 3, and is convicted while round 5 is still being recomputed.
+"""
+
+import asyncio
+import copy
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from roundledger.client.context import ParticipantSettings
+from roundledger.harness.behaviors import (
+    AuditHost,
+    IgnoreAudits,
+    RandomizeUpdate,
+    ScaleUpdate,
+    SkipRounds,
+)
+from roundledger.harness.local_run import start_local_run
+from roundledger.harness.scripted import ParticipantSpec
+from roundledger.owner.creation import create_run
+from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings
+from roundledger.protocol.checkpoints import build_checkpoint
+from roundledger.protocol.manifest import Rederivation
+from roundledger.training.dataset import WholeDataset
+from roundledger.training.sequential import SequentialRun
+from tests.cluster.support import DECODER_TRAINING
+from tests.integration import crashing_leader
+from tests.support.runs import TEST_TEXT
+
+HONEST_HOSTS = (0, 1, 2)
+FIRST_OFFENDER, SECOND_OFFENDER = 3, 4
+ROUND_COUNT = 5
+TIMEOUT_SECONDS = 600
+SETTINGS = RunSettings(
+    training=DECODER_TRAINING,
+    rounds=RoundSettings(
+        round_seconds=TIMEOUT_SECONDS,
+        window_seconds=0,
+        last_round=ROUND_COUNT,
+        start_host_count=5,
+        seal_when_complete=True,
+        rederivation=Rederivation.SELECTIVE,
+    ),
+    cluster=ClusterSettings(replica_count=3, beacon_length=4096),
+)
+
+
+async def follow_schedule(local_run, forgery):
+    owner, fleet, wait_for_state = (
+        local_run.owner,
+        local_run.fleet,
+        local_run.observer.wait_for_state,
+    )
+    invitations = [
+        *owner.create_invitations(5, is_host=True, is_auditor=False),
+        *owner.create_invitations(2, is_host=False, is_auditor=True),
+    ]
+
+    async def restart_participant(index, *behaviors):
+        settings = ParticipantSettings(accepts_substitution=False)
+        await fleet.stop_participants([index])
+        await fleet.start_participants([ParticipantSpec(invitations[index], behaviors, settings)])
+
+    async def challenge_slot(auditor_index, round_number, host_index):
+        audit = AuditHost(host_index, first_round=round_number, last_round=round_number)
+        await restart_participant(auditor_index, IgnoreAudits(), audit)
+
+    # No round becomes final while the auditors ignore their assignments.
+    for index in (5, 6):
+        await restart_participant(index, IgnoreAudits())
+    await wait_for_state(lambda state: len(state.active_auditors) == 2)
+    for index in (*HONEST_HOSTS, SECOND_OFFENDER):
+        await restart_participant(index)
+    await restart_participant(FIRST_OFFENDER, replace(forgery, first_round=2, last_round=2))
+    await wait_for_state(lambda state: state.head_round == ROUND_COUNT)
+
+    await restart_participant(SECOND_OFFENDER, replace(forgery, first_round=3, last_round=3))
+    await restart_participant(0, SkipRounds(first_round=ROUND_COUNT))
+    await challenge_slot(5, 2, FIRST_OFFENDER)
+    await wait_for_state(lambda state: state.taints and state.head_round == ROUND_COUNT - 1)
+    await challenge_slot(6, 3, SECOND_OFFENDER)
+    await wait_for_state(lambda state: len(state.taints) == 2)
+    for index in (0, 5, 6):
+        await restart_participant(index)
+    await wait_for_state(lambda state: state.is_run_complete)
+
+
+async def run_with_forgery(owner, forgery, crashes_leader):
+    """Return the final checkpoints, and the abandoned commits of round 2."""
+    async with (
+        asyncio.timeout(TIMEOUT_SECONDS),
+        start_local_run(
+            owner, process_count=1, on_event=lambda event: None, allows_crashes=crashes_leader
+        ) as local_run,
+    ):
+        if crashes_leader:
+            names = owner.run.manifest.list_replica_names()
+            local_run.cluster.node_modules.update(dict.fromkeys(names, crashing_leader.__name__))
+            local_run.cluster.restart_nodes(*names)
+        await follow_schedule(local_run, forgery)
+    state, final_rounds = local_run.observer.state, local_run.observer.final_rounds
+    assert sorted(state.convictions) == [FIRST_OFFENDER, SECOND_OFFENDER]
+    checkpoints = [build_checkpoint(final.commit.results) for final in final_rounds]
+    return checkpoints, state.rollbacks[0].abandoned[1].results
+
+
+def compute_expected_checkpoints(recipe):
+    """Rounds 2 and 3 keep updates that were computed on the offenders' correct ones."""
+    final = SequentialRun(recipe, WholeDataset(TEST_TEXT))
+    first_base, second_base, third_base = (copy.copy(final) for _ in range(3))
+    second_base.advance_round((*HONEST_HOSTS, FIRST_OFFENDER, SECOND_OFFENDER))
+    for base in (first_base, second_base):
+        third_base.apply_executions(map(base.execute_slot, (*HONEST_HOSTS, SECOND_OFFENDER)))
+    checkpoints = []
+    for base in (first_base, second_base, third_base, final, final):
+        final.apply_executions(list(map(base.execute_slot, HONEST_HOSTS)))
+        checkpoints.append(final.checkpoint)
+    return checkpoints
+
+
+@pytest.mark.timeout(2 * TIMEOUT_SECONDS)
+@pytest.mark.parametrize("crashes_leader", [False, True])
+def test_runs_with_different_fakes_end_in_one_lineage(tmp_path, monkeypatch, crashes_leader):
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]))
+    faked_results = set()
+    for index, forgery in enumerate([RandomizeUpdate(), ScaleUpdate(-1)]):
+        owner = create_run(tmp_path / str(index), SETTINGS, text=TEST_TEXT)
+        crashes_path = owner.directory.path / crashing_leader.CRASHES_DIRECTORY
+        crashes_path.mkdir()
+        checkpoints, results = asyncio.run(run_with_forgery(owner, forgery, crashes_leader))
+        assert checkpoints == compute_expected_checkpoints(owner.run.manifest.recipe)
+        # An opening, an acceptance, a seal and a commit for each of nine computed rounds.
+        assert len(list(crashes_path.iterdir())) >= 36 * crashes_leader
+        faked_results.add(results)
+    assert len(faked_results) == 2
