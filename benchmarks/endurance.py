@@ -58,6 +58,7 @@ PROGRESS_INTERVAL_ROUNDS = 100
 STEP_TIMEOUT_SECONDS = 900
 MEASURED_NODES = ("replica-1", "aggregator-1", "referee-1")
 FAULTY_NODES = ("replica-2", "aggregator-2")
+INCOMPLETE_ROUNDS_METRIC = "roundledger_aggregator_incomplete_final_rounds"
 DISK_BLOCK_BYTES = 512
 
 
@@ -103,7 +104,7 @@ class EnduranceRun:
         """Wait until the wiped aggregator holds every final round again."""
         url = f"{self._cluster.node_urls[FAULTY_NODES[1]]}/metrics"
         async with asyncio.timeout(STEP_TIMEOUT_SECONDS):
-            while count := await asyncio.to_thread(fetch_incomplete_round_count, url):
+            while count := await asyncio.to_thread(fetch_metric, url, INCOMPLETE_ROUNDS_METRIC):
                 print_progress(f"the wiped aggregator lacks {count:.0f} rounds")
                 await asyncio.sleep(REPAIR_POLL_SECONDS)
 
@@ -183,10 +184,9 @@ class EnduranceRun:
         }
 
 
-def fetch_incomplete_round_count(metrics_url: str) -> float:
+def fetch_metric(metrics_url: str, name: str) -> float:
     with build_opener(ProxyHandler({})).open(metrics_url) as response:
         families = text_string_to_metric_families(response.read().decode())
-    name = "roundledger_aggregator_incomplete_final_rounds"
     return next(family.samples[0].value for family in families if family.name == name)
 
 

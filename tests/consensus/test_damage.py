@@ -85,8 +85,18 @@ def corrupt_outline(log):
     force_setattr(log._core.log.outline, "term_starts", (LogPosition(0, 0), LogPosition(0, 1)))
 
 
+def corrupt_term(log):
+    force_setattr(log._core.log.hard_state, "term", 2**20)
+
+
+def corrupt_nonce(log):
+    force_setattr(log._core.own, "nonce", 1)
+
+
 @pytest.mark.parametrize("replica_count", [1, 3])
-@pytest.mark.parametrize("corrupt_log", [corrupt_unsaved_entry, corrupt_outline])
+@pytest.mark.parametrize(
+    "corrupt_log", [corrupt_unsaved_entry, corrupt_outline, corrupt_term, corrupt_nonce]
+)
 def test_wrong_value_in_memory_stops_the_replica_before_it_is_stored(replica_count, corrupt_log):
     cluster = Cluster(replica_count)
 

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from roundledger.protocol.api import reads
+from roundledger.protocol.api import nodes, reads
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.replica.settings import ReplicaSettings
@@ -37,10 +37,20 @@ def test_replica_serves_from_a_peers_snapshot_and_copies_history_behind_it(monke
         cluster.kill_process(name)
         disk.wipe() if is_wiped else disk.flip_bit(SNAPSHOT_NAME)
         cluster.start_node(name)
+        early_request = nodes.FollowRequest("referee-0", None, 0, wait_ms=400)
+        early_read = cluster.processes[name].create_task(
+            cluster.nodes[name].service.dispatch(nodes.FOLLOW_LEDGER, early_request)
+        )
         first_index = await wait_until(
             lambda: cluster.nodes[name].state.log_index, interval_ms=0.01
         )
         assert first_index > 20 and not cluster.nodes[name].log.commit_index
+        cluster.processes[name].thread_delay_ms = (20, 20)
+        await wait_until(cluster.nodes[name].is_ready)
+        assert bool(cluster.nodes[name].log.uncopied_entry_count) == is_wiped
+        cluster.processes[name].thread_delay_ms = (500, 500)
+        with pytest.raises(UnavailableError):
+            await early_read
         await cluster.restart_replica(name)  # The copy continues after a crash.
         await cluster.call_node(name, reads.GET_CERTIFICATE, reads.CertificateRead(2))
         await asyncio.sleep(0.5)

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from roundledger.consensus.guarded import Guarded
 from roundledger.consensus.leadership import Leadership
 from roundledger.consensus.log import Log, StoredState, Write
 from roundledger.consensus.membership import NO_QUORUM, UNUSED_NONCE
@@ -52,7 +53,7 @@ class Following:
 
 
 class Consensus:
-    own: Incarnation
+    own = Guarded[Incarnation]()
     # The index of this incarnation's `REJOIN` entry, once it is active.
     rejoin_index: int
 

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from operator import itemgetter
 
+from roundledger.consensus.guarded import Guarded
 from roundledger.consensus.membership import UNUSED_NONCE, Membership
 from roundledger.consensus.messages import (
     Entry,
@@ -76,6 +77,8 @@ class Write:
 
 class Log:
     """The log and the hard state in memory, and how much of them is durable and committed."""
+
+    hard_state = Guarded[HardState]()
 
     def __init__(self, replica_count: int, stored: StoredState, settings: LogSettings) -> None:
         self._replica_count = replica_count

@@ -81,18 +81,28 @@ class Monitor:
     def watch_node(self, name, node):
         """Return the service to attach in place of `node.service`."""
         if name.startswith(NodeRole.REPLICA):
-            follow_log = node.log.follow
+            self._watch_log(name, node.log)
+            assemble_parts = node._assemble_parts
 
-            async def follow_checked():
-                async for batch in follow_log():
-                    for log_index, encoded_entry in batch:
-                        self.guard_check(self._check_applied, name, log_index, bytes(encoded_entry))
-                    yield batch
+            def assemble_watched_parts(snapshot):
+                assemble_parts(snapshot)
+                self._watch_log(name, node.log)
 
-            node.log.follow = follow_checked
+            node._assemble_parts = assemble_watched_parts
         # A referee's replies carry no ledger data.
         start_index = 0 if name.startswith(NodeRole.REFEREE) else len(self.log)
         return _CheckedService(self, name, node.service, start_index)
+
+    def _watch_log(self, name, log):
+        follow_log = log.follow
+
+        async def follow_checked():
+            async for batch in follow_log():
+                for log_index, encoded_entry in batch:
+                    self.guard_check(self._check_applied, name, log_index, bytes(encoded_entry))
+                yield batch
+
+        log.follow = follow_checked
 
     def _is_replicated(self, name, encoded_entry):
         other_names = set(self._manifest.list_replica_names()) - {name}

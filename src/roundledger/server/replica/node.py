@@ -59,6 +59,12 @@ class Replica:
         self._keys = keys
         self._beacons = beacons
         self.service = Service(lambda: self.state.position)
+        self._assemble_parts(snapshot)
+
+    def _assemble_parts(self, snapshot: Snapshot) -> None:
+        """Requests that wait in earlier parts end as unavailable, because their log never runs."""
+        context, settings, keys, beacons = self._context, self._settings, self._keys, self._beacons
+        run, self.state = context.run, snapshot.state
         self.log = ReplicatedLog(
             context.node_index,
             len(context.run.manifest.replica_keys),
@@ -67,14 +73,9 @@ class Replica:
             self.service,
             context.random,
             settings.log,
+            applied_index=self.state.log_index,
             known_commit_index=snapshot.known_link.log_index,
         )
-        self._assemble_parts(snapshot)
-
-    def _assemble_parts(self, snapshot: Snapshot) -> None:
-        context, settings, keys, beacons = self._context, self._settings, self._keys, self._beacons
-        run, self.state = context.run, snapshot.state
-        self.log.applied_index = self.state.log_index
         peer_indexes = [i for i in range(len(run.manifest.replica_keys)) if i != context.node_index]
         self._handover = Handover(self.log, peer_indexes, context.transport, self.service)
         signatures = SignatureCache(run, self.state)

@@ -64,7 +64,7 @@ class ReplicatedLog:
         self._random = random
         self._settings = settings
         self.applied_index = applied_index
-        self._snapshot_index = known_commit_index
+        self._snapshot_index = max(applied_index, known_commit_index)
         # An idle core answers for the properties until `run` has read the disk.
         self._core = Consensus(replica_index, replica_count, StoredState(), settings, random)
         self._reader: LogReader | None = None
@@ -234,7 +234,6 @@ class ReplicatedLog:
     async def run(self) -> None:
         """Replicate until cancelled, or raise `LogDivergedError` or `CorruptMemoryError`."""
         is_only_copy = self._replica_count == 1
-        self._snapshot_index = max(self._snapshot_index, self.applied_index)
         store = await asyncio.to_thread(LogStore, self._disk, is_only_copy=is_only_copy)
         try:
             if is_only_copy:

@@ -10,10 +10,8 @@ from collections.abc import Sequence
 from contextlib import suppress
 from itertools import count, islice, takewhile
 
-from roundledger.ledger.certification import add_unaudited_counts
 from roundledger.ledger.transition import apply_entry
 from roundledger.protocol.api.reads import RoundSummary
-from roundledger.protocol.digests import hash_values
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.history import FinalRound
 from roundledger.protocol.replies import UnavailableError
@@ -32,6 +30,7 @@ from roundledger.server.replica.state.history_records import (
     RoundDetails,
     decode_summary,
     decompress_record,
+    derive_records,
     encode_records,
     read_record,
     write_records,
@@ -72,12 +71,7 @@ class HistoryStore:
             tasks.create_task(self._rebuild_lost_rounds())
 
     def add_round(self, final_round: FinalRound, snapshot: Snapshot) -> None:
-        """Store `final_round`, and advance the counts and the history digest of `snapshot`."""
-        add_unaudited_counts(snapshot.unaudited_counts, final_round)
-        records = encode_records(RoundDetails(final_round, snapshot.unaudited_counts))
-        # Compressed bytes may differ between builds of zlib.
-        contents = map(decompress_record, records)
-        snapshot.history_digest = hash_values("history", snapshot.history_digest, *contents)
+        records = derive_records(final_round, snapshot)
         self._queue_rounds({final_round.commit.round_number: records})
 
     async def wait_until_saved(self, last_round: int) -> None:

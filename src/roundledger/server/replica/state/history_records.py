@@ -6,9 +6,12 @@ from typing import NamedTuple
 
 import msgspec
 
+from roundledger.ledger.certification import add_unaudited_counts
 from roundledger.protocol.api.reads import Phase, RoundSummary
+from roundledger.protocol.digests import hash_values
 from roundledger.protocol.encoding import Record, decode, encode
 from roundledger.protocol.history import FinalRound
+from roundledger.server.replica.state.snapshots import Snapshot
 from roundledger.server.replica.state.summaries import build_summary
 from roundledger.storage.disk import Disk, StorageError
 from roundledger.storage.record_log import RecordLog
@@ -47,6 +50,16 @@ def encode_records(details: RoundDetails) -> Records:
     # The canonical encoder has no integer keys.
     encoded = (msgspec.msgpack.encode(details), encode(totals))
     return Records(*(zlib.compress(data, COMPRESSION_LEVEL) for data in encoded))
+
+
+def derive_records(final_round: FinalRound, snapshot: Snapshot) -> Records:
+    """Also advance the counts and the history digest of `snapshot` by `final_round`."""
+    add_unaudited_counts(snapshot.unaudited_counts, final_round)
+    records = encode_records(RoundDetails(final_round, snapshot.unaudited_counts))
+    # Compressed bytes may differ between builds of zlib.
+    contents = map(decompress_record, records)
+    snapshot.history_digest = hash_values("history", snapshot.history_digest, *contents)
+    return records
 
 
 def decompress_record(record: bytes) -> bytes:
