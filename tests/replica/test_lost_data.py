@@ -1,12 +1,14 @@
 """Replicas that start without their data: one of them, or all."""
 
 import asyncio
+from unittest.mock import AsyncMock
 
 import pytest
 
 from roundledger.protocol.api import nodes, reads
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.replies import UnavailableError
+from roundledger.server.replica.log.reader import LogReader
 from roundledger.server.replica.settings import ReplicaSettings
 from roundledger.server.replica.state.history_records import DETAILS_DIRECTORY, TOTALS_DIRECTORY
 from roundledger.server.replica.state.snapshots import SNAPSHOT_NAME
@@ -36,6 +38,10 @@ def test_replica_serves_from_a_peers_snapshot_and_copies_history_behind_it(monke
         disk = cluster.disks[name]
         cluster.kill_process(name)
         disk.wipe() if is_wiped else disk.flip_bit(SNAPSHOT_NAME)
+        handle_copy_request = LogReader.handle_copy_request
+        monkeypatch.setattr(
+            LogReader, "handle_copy_request", AsyncMock(side_effect=UnavailableError("busy"))
+        )
         cluster.start_node(name)
         early_request = nodes.FollowRequest("referee-0", None, 0, wait_ms=400)
         early_read = cluster.processes[name].create_task(
@@ -45,12 +51,11 @@ def test_replica_serves_from_a_peers_snapshot_and_copies_history_behind_it(monke
             lambda: cluster.nodes[name].state.log_index, interval_ms=0.01
         )
         assert first_index > 20 and not cluster.nodes[name].log.commit_index
-        cluster.processes[name].thread_delay_ms = (20, 20)
         await wait_until(cluster.nodes[name].is_ready)
-        assert bool(cluster.nodes[name].log.uncopied_entry_count) == is_wiped
-        cluster.processes[name].thread_delay_ms = (500, 500)
         with pytest.raises(UnavailableError):
             await early_read
+        assert bool(cluster.nodes[name].log.uncopied_entry_count) == is_wiped
+        monkeypatch.setattr(LogReader, "handle_copy_request", handle_copy_request)
         await cluster.restart_replica(name)  # The copy continues after a crash.
         await cluster.call_node(name, reads.GET_CERTIFICATE, reads.CertificateRead(2))
         await asyncio.sleep(0.5)
