@@ -29,6 +29,7 @@ def test_demo_convicts_exactly_the_cheaters_and_its_export_replays(tmp_path):
     assert len(report["cheating_hosts"]) == 2
     assert (report["final_rounds"], report["fakes_finalized"]) == (ROUND_COUNT, 0)
     assert report["fakes_signed"] >= 2
+    assert report["reexecuted_count"] == report["contribution_count"] > 0
     assert report["epoch"] >= 1
     assert report["final_loss"] < report["initial_loss"]
     for phrase in (
@@ -66,7 +67,7 @@ def test_ctrl_c_leaves_no_process(tmp_path):
     with start_command(log_path, *arguments) as demo:
         assert any(b"committed" in line for line in demo.stdout), log_path.read_text()
         children = psutil.Process(demo.pid).children(recursive=True)
-        assert len(children) == 9
+        assert len(children) == 8
         demo.send_signal(signal.SIGINT)
         demo.stdout.read()
         assert not any(child.is_running() for child in children)

@@ -21,7 +21,7 @@ from roundledger.protocol.evidence import Verdict
 from roundledger.protocol.history import FinalRound
 from roundledger.protocol.manifest import Run
 
-_LOSS_BAR_WIDTH = 22
+_LOSS_BAR_WIDTH = 14
 _MAX_STRIP_ROUNDS = 24
 _MAX_LISTED_CHEATERS = 5
 _PHASE_SYMBOLS = {
@@ -57,9 +57,7 @@ class TerminalDemoView:
         if not self._console.is_terminal:
             self._print_event("", "", description)
 
-    def show_plan(
-        self, run: Run, auditor_count: int, faults: dict[int, CorruptOperation], loss: float | None
-    ) -> None:
+    def show_plan(self, run: Run, faults: dict[int, CorruptOperation], loss: float | None) -> None:
         manifest, recipe = run.manifest, run.manifest.recipe
         self._initial_loss = loss
         cheaters = [f"host {i} from round {fault.first_round}" for i, fault in faults.items()]
@@ -71,7 +69,7 @@ class TerminalDemoView:
             f"on {recipe.dataset.byte_count:,} bytes of text",
             Nodes=f"{len(manifest.replica_keys)} replicas, {manifest.aggregator_count} aggregators "
             "and a referee, each in its own process",
-            Volunteers=f"{manifest.policy.start_host_count} hosts and {auditor_count} auditors",
+            Volunteers=f"{manifest.policy.start_host_count} hosts, which also audit each other",
             Cheaters=f"{', '.join(cheaters)} (unknown to the nodes)" if cheaters else "none",
             Loss=f"{_format_loss(loss)} nats per held-out byte",
         )
@@ -92,7 +90,7 @@ class TerminalDemoView:
                 self._print_event(
                     "challenge",
                     "bold yellow",
-                    f"auditor {challenge.body.challenger_index} disputes the update of host "
+                    f"host {challenge.body.challenger_index} disputes the update of host "
                     f"{header.executor_index} in round {header.slot.round_number}",
                 )
             case entries.RecordVerdict(verdict):
@@ -127,11 +125,16 @@ class TerminalDemoView:
         )
 
     def _show_final_round(self, final_round: FinalRound) -> None:
-        parts: list[str | tuple[str, str]] = [f"round {final_round.commit.round_number:<3}"]
+        contributions = final_round.contributions
+        reexecuted_count = sum(item.is_reexecuted for item in contributions)
+        parts: list[str | tuple[str, str]] = [
+            f"round {final_round.commit.round_number:<3} "
+            f"{reexecuted_count}/{len(contributions)} re-executed"
+        ]
         if final_round.loss_micronats is not None and self._initial_loss:
             loss = final_round.loss_micronats / 1e6
             bar_width = round(_LOSS_BAR_WIDTH * min(1, loss / self._initial_loss))
-            parts += [f" loss {loss:.3f} ", ("━" * bar_width, "green")]
+            parts += [f", loss {loss:.3f} ", ("━" * bar_width, "green")]
         self._print_event("final", "bold green", *parts)
 
     def _show_verdict(self, state: LedgerState, verdict: Verdict) -> None:
@@ -153,8 +156,7 @@ class TerminalDemoView:
                 self._print_event(
                     "rollback",
                     "bold red",
-                    f"epoch {rollback.epoch}: honest hosts recompute "
-                    f"rounds {rollback.first_round} to {state.last_opened_round}",
+                    f"epoch {rollback.epoch}: {_describe_rollback(state, rollback.first_round)}",
                 )
 
     def _print_event(self, label: str, style: str, *parts: str | tuple[str, str]) -> None:
@@ -168,6 +170,15 @@ class TerminalDemoView:
         for name, value in fields.items():
             self._console.print(Text.assemble((f"  {name:<12}", "dim"), value))
         self._console.print()
+
+
+def _describe_rollback(state: LedgerState, first_round: int) -> str:
+    rounds = [item for number, item in state.rounds.items() if number >= first_round]
+    recomputed_count = sum(item.phase is Phase.ABANDONED for item in rounds)
+    return (
+        f"from round {first_round}, {len(rounds) - recomputed_count} summed again "
+        f"and {recomputed_count} recomputed"
+    )
 
 
 def _format_loss(loss: float | None) -> str:

@@ -7,12 +7,11 @@ from typing import Protocol
 
 from msgspec import Struct
 
-from roundledger.client.context import ParticipantSettings
 from roundledger.client.transfers import Downloader
 from roundledger.client.weights_cache import WeightsCache
 from roundledger.harness.behaviors import AnyBehavior, CorruptOperation, Straggle
 from roundledger.harness.behaviors.base import FakeCreated
-from roundledger.harness.fleet import Fleet, choose_process_count
+from roundledger.harness.fleet import choose_process_count
 from roundledger.harness.fleet_messages import FleetEvent, FleetSettings
 from roundledger.harness.local_run import LocalRun, start_local_run
 from roundledger.harness.scripted import ParticipantSpec
@@ -31,7 +30,7 @@ from roundledger.owner.settings import (
 from roundledger.owner.signing import Owner
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import ConfigurationError, VerificationError
-from roundledger.protocol.manifest import AuditPolicy, Run
+from roundledger.protocol.manifest import Run
 from roundledger.training.dataset import WholeDataset
 from roundledger.training.program import Program
 from roundledger.training.registry import build_initial_weights, load_program
@@ -43,9 +42,6 @@ from roundledger.verify.replay import replay_export
 MAX_HOST_COUNT = 10_000
 MAX_ROUND_COUNT = 10_000
 BEACON_LENGTH = 2**17
-MIN_AUDITOR_COUNT = 3
-AUDIT_CAPACITY = 16
-HOSTS_PER_SCREEN = 60
 # Rounds seal once every host is in, so the deadline only has to be long enough for a slow machine.
 MIN_ROUND_SECONDS = 60
 ROUND_SECONDS_PER_HOST = 0.2
@@ -90,7 +86,7 @@ class DemoView(Protocol):
     def show_stage(self, description: str) -> None: ...
 
     def show_plan(
-        self, run: Run, auditor_count: int, faults: dict[int, CorruptOperation], loss: float | None
+        self, run: Run, faults: dict[int, CorruptOperation], loss: float | None
     ) -> None: ...
 
     def show_dashboard(self, url: str) -> None: ...
@@ -115,7 +111,7 @@ def run_demo(settings: DemoSettings, text: bytes, directory: Path, view: DemoVie
     program, dataset = load_program(recipe), WholeDataset(text)
     initial_loss = program.compute_loss(build_initial_weights(program), dataset)
     faults = _plan_faults(settings, program)
-    view.show_plan(owner.run, _count_auditors(settings), faults, initial_loss)
+    view.show_plan(owner.run, faults, initial_loss)
 
     export_directory = directory / "export"
     result = asyncio.run(_train_model(settings, owner, faults, export_directory, view))
@@ -161,17 +157,9 @@ def _build_run_settings(settings: DemoSettings) -> RunSettings:
             start_host_count=host_count,
             seal_when_complete=True,
         ),
-        # A small run gets no larger share of audits than one with 600 hosts.
-        audits=AuditSettings(
-            screen_count=min(AuditPolicy().screen_count, host_count // HOSTS_PER_SCREEN),
-            best_effort=False,
-        ),
+        audits=AuditSettings(audit_rate=1),
         cluster=ClusterSettings(beacon_length=BEACON_LENGTH),
     )
-
-
-def _count_auditors(settings: DemoSettings) -> int:
-    return max(MIN_AUDITOR_COUNT, choose_process_count(settings.host_count) // 2)
 
 
 def _plan_faults(settings: DemoSettings, program: Program) -> dict[int, CorruptOperation]:
@@ -192,7 +180,8 @@ def _build_host_specs(
     settings: DemoSettings, owner: Owner, faults: dict[int, CorruptOperation]
 ) -> list[ParticipantSpec]:
     specs = []
-    for index, invitation in enumerate(owner.create_invitations(settings.host_count)):
+    invitations = owner.create_invitations(settings.host_count, is_auditor=True)
+    for index, invitation in enumerate(invitations):
         behaviors: list[AnyBehavior] = [faults[index]] if index in faults else []
         duration_ms = SLOT_DURATION_MS * (index + 1) // settings.host_count
         specs.append(ParticipantSpec(invitation, (*behaviors, Straggle(duration_ms))))
@@ -209,33 +198,14 @@ async def _train_model(
     events: list[FleetEvent] = []
     fleet_settings = FleetSettings(event_names=frozenset({FakeCreated.__name__}))
     process_count = choose_process_count(settings.host_count)
-    view.show_stage("Starting replicas, aggregators, the referee, auditors and hosts")
-    async with (
-        start_local_run(
-            owner,
-            process_count=process_count,
-            on_event=events.append,
-            fleet_settings=fleet_settings,
-        ) as local_run,
-        Fleet(
-            owner.run,
-            local_run.cluster.node_urls,
-            owner.directory.logs_path / "auditors",
-            process_count=max(1, process_count // 2),
-            on_event=events.append,
-            settings=fleet_settings,
-        ) as auditor_fleet,
-    ):
+    view.show_stage("Starting replicas, aggregators, the referee and the volunteers")
+    async with start_local_run(
+        owner, process_count=process_count, on_event=events.append, fleet_settings=fleet_settings
+    ) as local_run:
         view.show_dashboard(local_run.cluster.node_urls["replica-0"])
         observer = local_run.observer
         observer.listeners.append(lambda outcome: view.show_entry(observer.state, outcome))
         host_specs = _build_host_specs(settings, owner, faults)
-        await auditor_fleet.start_participants(
-            ParticipantSpec(invitation, settings=ParticipantSettings(audit_capacity=AUDIT_CAPACITY))
-            for invitation in owner.create_invitations(
-                _count_auditors(settings), is_host=False, is_auditor=True
-            )
-        )
         await local_run.fleet.start_participants(host_specs)
         state = await observer.wait_for_state(lambda state: state.is_run_complete)
         await local_run.fleet.stop_participants(range(settings.host_count))
