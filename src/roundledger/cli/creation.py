@@ -45,6 +45,23 @@ def initialize_run(
     text: Annotated[
         list[Path] | None, typer.Option(help="The training text. Repeat it to concatenate files.")
     ] = None,
+    model: Annotated[
+        str | None, typer.Option(help="Train a Llama: a Hub name, a directory or a config.json.")
+    ] = None,
+    data: Annotated[
+        list[Path] | None,
+        typer.Option(help="With --model: a file, directory or glob of text, JSONL or Parquet."),
+    ] = None,
+    validation_data: Annotated[
+        list[Path] | None, typer.Option(help="With --model: the held-out data.")
+    ] = None,
+    tokenizer: Annotated[str | None, typer.Option(help="With --model: another tokenizer.")] = None,
+    random_weights: Annotated[
+        bool, typer.Option("--random-weights", help="With --model: train from scratch.")
+    ] = False,
+    license_file: Annotated[
+        Path | None, typer.Option("--license", help="With --model: the checkpoints' licence file.")
+    ] = None,
     machines: MachinesOption = None,
     replicas: Annotated[int | None, typer.Option(help="The number of replicas.")] = None,
     round_seconds: Annotated[float | None, typer.Option(help="The length of a round.")] = None,
@@ -78,7 +95,22 @@ def initialize_run(
         raise ConfigurationError("--parent-url needs --from")
     text_files = [str(path.absolute()) for path in text or ()]
     parent = {"owner_key": owner_key, "urls": parent_urls or []}
+    defaults = _build_defaults(checkpoint, owner_key)
+    if checkpoint and defaults.training.program == "llama":
+        model = model or str(checkpoint)
+    model_options = {
+        "source": _resolve_source(model),
+        "data": [str(path.absolute()) for path in data or ()],
+        "validation_data": [str(path.absolute()) for path in validation_data or ()],
+        "tokenizer": _resolve_source(tokenizer),
+        "random_weights": random_weights,
+        "license_file": license_file and str(license_file.absolute()),
+    }
+    if any(model_options.values()) and not (model and data):
+        raise ConfigurationError("training a Llama needs both --model and --data")
     options: dict[str, object] = {
+        "model": model_options if model else None,
+        "training.program": "llama" if model else None,
         "name": name,
         "parent": checkpoint and {"checkpoint": str(checkpoint.absolute()), **parent},
         "training.text_file": text_files[0] if len(text_files) == 1 else text_files or None,
@@ -93,7 +125,7 @@ def initialize_run(
     run_directory.check_unused()
     run_file_path = run_directory.run_file_path
     if overrides or draft or not run_file_path.exists():
-        settings = _apply_overrides(_build_defaults(checkpoint, owner_key), overrides)
+        settings = _apply_overrides(defaults, overrides)
         # An interrupted attempt with the same options has written an equal file.
         if run_file_path.exists() and (
             draft or run_file_path.read_bytes() != format_run_file(settings).encode()
@@ -111,6 +143,11 @@ def initialize_run(
         print_report({"run_file": str(run_file_path)}, message, as_json=as_json)
     else:
         _report_run(create_run(directory, settings), as_json)
+
+
+def _resolve_source(name: str | None) -> str | None:
+    """Return an absolute path, or `name` unchanged if it can only be a name on the Hub."""
+    return str(Path(name).absolute()) if name and Path(name).exists() else name
 
 
 def _build_defaults(checkpoint: Path | None, owner_key: str | None) -> RunSettings:

@@ -65,7 +65,7 @@ def plan_run(
     from roundledger.owner.settings import RunSettings
     from roundledger.storage.settings_files import read_settings
 
-    settings = RunSettings()
+    settings, path = RunSettings(), Path()
     if source is not None:
         path = RunDirectory(source).run_file_path if source.is_dir() else source
         settings = read_settings(path, RunSettings)
@@ -83,7 +83,7 @@ def plan_run(
     workload = Workload(
         hosts, audits_per_round, auditors, dropout, duties or MIXED_DUTIES, auditing_share
     )
-    resources = forecast_resources(settings, workload)
+    resources = forecast_resources(settings, workload, path.parent)
     disks = forecast_disks(settings, hosts)
     audits = forecast_audits(settings.build_policy(), workload)
     ledger_bytes = round(audits.ledger_bytes_per_round * resources.rounds_per_day)

@@ -1,6 +1,8 @@
 """Creates a run: its keys, its signed manifest and one self-contained directory per node."""
 
 import codecs
+import os
+import shutil
 from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
@@ -13,6 +15,7 @@ from numpy.typing import NDArray
 from roundledger.network.certificates import RunAuthority
 from roundledger.owner.credentials import issue_peer_identities, issue_server_identities
 from roundledger.owner.directory import ClusterUrls, RunDirectory
+from roundledger.owner.models import prepare_model
 from roundledger.owner.parent import ParentCheckpoint, load_parent_checkpoint
 from roundledger.owner.placement import Placement, plan_placement
 from roundledger.owner.program_trial import verify_plugin
@@ -21,13 +24,13 @@ from roundledger.owner.signing import Owner, create_owner_directory, generate_se
 from roundledger.protocol.beacon import SEGMENT_LENGTH, BeaconChain, build_beacon_chain
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import Manifest, ManifestV2, Run, sign_manifest
-from roundledger.protocol.recipe import Recipe
+from roundledger.protocol.recipe import Recipe, RecipeV2
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import KeySeed, SigningKey, parse_public_key
 from roundledger.server.config import NodeConfig, TlsSettings, write_manifest
 from roundledger.storage.local_files import read_file, write_file
 from roundledger.storage.settings_files import convert_settings, format_settings
-from roundledger.storage.staging import stage_files
+from roundledger.storage.staging import STAGING_NAME, stage_files
 from roundledger.training.aggregation import compute_initial_checkpoint, serialize_weights
 from roundledger.training.dataset import load_default_text
 from roundledger.training.program import create_initial_stripe
@@ -71,7 +74,8 @@ def read_text_files(directory: Path, names: str | Sequence[str]) -> bytes:
 def format_run_file(settings: RunSettings) -> str:
     """Return the run file of `settings`, with every setting of its program."""
     known = find_program_class(settings.training.program).SETTINGS
-    values = {name: known[name].default for name in known} | settings.training.program_settings
+    defaults = {name: item.default for name, item in known.items() if not item.is_derived}
+    values = defaults | settings.training.program_settings
     return format_settings(
         replace(settings, training=replace(settings.training, program_settings=values)),
         sparse_tables=("nodes.",),
@@ -93,18 +97,21 @@ def create_run(path: Path, settings: RunSettings, *, text: bytes | None = None) 
         parent = load_parent_checkpoint(
             path / settings.parent.checkpoint, parent_key, settings.parent.urls
         )
-    text_file = settings.training.text_file
-    is_default_text = text is None and text_file is None
-    if text is None:
-        text = load_default_text() if text_file is None else read_text_files(path, text_file)
-    recipe = settings.training.build_recipe(text)
-    if parent and is_default_text and recipe.dataset != parent.recipe.dataset:
-        raise ConfigurationError(
-            "the parent checkpoint was not trained on the default text; give --text or "
-            "training.text_file (an export of the parent run has its text as dataset.bin)"
-        )
+    model, shards_path = (
+        prepare_model(path, settings),
+        path / STAGING_NAME / directory.shards_path.name,
+    )
+    if model:
+        plan_placement(settings.cluster, model.draft.stripe_count)  # Fails before the long part.
+        shutil.rmtree(shards_path, ignore_errors=True)
+        recipe, text = model.write_dataset(shards_path), b""
+    else:
+        recipe, text = _load_text(path, settings, text, parent)
+    if parent:
+        recipe = replace(recipe, base_model=parent.recipe.base_model)
     placement = plan_placement(settings.cluster, recipe.stripe_count)
-    get_stripe = _select_initial_weights(recipe, parent)
+    pretrained = model.select_weights(recipe) if model and not parent else None
+    get_stripe = pretrained or _select_initial_weights(recipe, parent)
     owner_seed = generate_seed()
     owner_key = SigningKey(owner_seed)
     replica_seeds = [generate_seed() for _ in range(settings.cluster.replica_count)]
@@ -134,14 +141,32 @@ def create_run(path: Path, settings: RunSettings, *, text: bytes | None = None) 
         urls = ClusterUrls(1, settings.cluster.own_certificates, placement.build_urls())
         urls.write(staged.urls_path)
         create_owner_directory(staged.owner_path, owner_seed)
+        if recipe.shards:
+            shards_path.rename(staged.shards_path)
         _write_nodes(staged, run, settings, placement, text, replica_seeds, beacon)
         hosts = {node.name: node.host for node in placement.nodes}
         issue_peer_identities(staged, hosts, {})
         issue_server_identities(staged, RunAuthority(run.run_id, owner_seed), hosts)
-        if parent:
+        if manifest.has_stored_weights:
             _write_initial_weights(staged, manifest, get_stripe)
         write_manifest(staging_path, run)
     return Owner(path)
+
+
+def _load_text(
+    path: Path, settings: RunSettings, text: bytes | None, parent: ParentCheckpoint | None
+) -> tuple[RecipeV2, bytes]:
+    text_file = settings.training.text_file
+    is_default_text = text is None and text_file is None
+    if text is None:
+        text = load_default_text() if text_file is None else read_text_files(path, text_file)
+    recipe = settings.training.build_recipe(text)
+    if parent and is_default_text and recipe.dataset != parent.recipe.dataset:
+        raise ConfigurationError(
+            "the parent checkpoint was not trained on the default text; give --text or "
+            "training.text_file (an export of the parent run has its text as dataset.bin)"
+        )
+    return recipe, text
 
 
 def _select_initial_weights(recipe: Recipe, parent: ParentCheckpoint | None) -> _StripeSource:
@@ -177,6 +202,10 @@ def _write_nodes(
         if node.role == NodeRole.REPLICA:
             node_directory.add_replica_key(replica_seeds[node.index])
             node_directory.add_beacon(beacon)
+        elif node.role == NodeRole.AGGREGATOR and run.manifest.recipe.shards:
+            shutil.copytree(
+                directory.shards_path, node_directory.shards_path, copy_function=os.link
+            )
         elif node.role == NodeRole.AGGREGATOR:
             write_file(node_directory.dataset_path, text)
 

@@ -43,11 +43,18 @@ class RunDirectory:
         self.peers_path = path / "peers.pem"
         self.owner_path = path / "owner"
         self.nodes_path = path / "nodes"
+        self.shards_path = path / "shards"
         self.logs_path = path / "logs"
 
     def list_created_names(self) -> list[str]:
         """Return what `init` creates. The manifest is last, and marks the directory as complete."""
-        paths = self.peers_path, self.authority_path, self.urls_path, self.nodes_path
+        paths = (
+            self.peers_path,
+            self.authority_path,
+            self.urls_path,
+            self.nodes_path,
+            self.shards_path,
+        )
         return [*(path.name for path in (*paths, self.owner_path)), MANIFEST_FILE]
 
     def check_unused(self) -> None:

@@ -13,8 +13,8 @@ from roundledger.client.connection import connect_run
 from roundledger.network.tls import normalize_url
 from roundledger.owner.settings import CodecSettings, TrainingSettings
 from roundledger.protocol.errors import ConfigurationError
-from roundledger.protocol.manifest import Manifest, ParentLink
-from roundledger.protocol.recipe import Recipe
+from roundledger.protocol.manifest import MILLION, Manifest, ParentLink
+from roundledger.protocol.recipe import DEFAULT_WEIGHT_DECAY_PPM, Recipe
 from roundledger.protocol.signatures import PublicKey
 from roundledger.training.registry import find_program_class
 from roundledger.verify.ancestry import AncestorSources, Ancestry, fetch_ancestry
@@ -39,13 +39,20 @@ class ParentCheckpoint:
 
     def build_training_settings(self) -> TrainingSettings:
         """Return the parent's settings with the next seed, so that no data order repeats."""
-        recipe = self.recipe
+        recipe, program_settings = self.recipe, dict(self.recipe.program.settings)
+        weight_decay_ppm = recipe.weight_decay_ppm
+        if self.manifest.format_version == 1:
+            # The defaults of version 1 ruin a model in a long run.
+            weight_decay_ppm = DEFAULT_WEIGHT_DECAY_PPM
+            if (recipe.program.name, program_settings.get("shard_count")) == ("decoder", 32):
+                del program_settings["shard_count"]
         return TrainingSettings(
             program=recipe.program.name,
             seed=recipe.seed + 1,
             stripe_count=recipe.stripe_count,
             norm_cap=recipe.norm_cap,
-            program_settings=recipe.program.settings,
+            program_settings=program_settings,
+            weight_decay=weight_decay_ppm / MILLION,
             update_codec=CodecSettings(**asdict(recipe.update_codec)),
             delta_codec=CodecSettings(**asdict(recipe.delta_codec)),
             **asdict(recipe.optimizer),

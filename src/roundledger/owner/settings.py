@@ -16,14 +16,19 @@ from roundledger.protocol.manifest import (
     Rederivation,
 )
 from roundledger.protocol.recipe import (
+    DEFAULT_DECAY_START,
+    DEFAULT_WEIGHT_DECAY_PPM,
     LARGE_MODEL_CODEC,
     LARGE_MODEL_OPTIMIZER,
     LARGE_MODEL_PARAMETERS,
     CodecName,
     CodecSpec,
+    DatasetSpec,
+    DatasetUrl,
     OptimizerSpec,
     RecipeV2,
 )
+from roundledger.protocol.schedule import Schedule
 from roundledger.server.config import NodeSettings
 from roundledger.training.registry import build_recipe
 
@@ -53,8 +58,53 @@ class CodecSettings(Struct, frozen=True, forbid_unknown_fields=True):
         return CodecSpec(self.name, self.entries_per_chunk, self.value_bits)
 
 
+class ScheduleSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    """The outer learning rate, as a share of 2 ** -rate_shift. Rounds without updates do not count.
+
+    `roundledger amend schedule` changes this table while the run is in progress.
+    """
+
+    peak_rate: Rate = 1.0
+    # The rate rises linearly to its peak over this many rounds.
+    warmup_rounds: Unsigned = 0
+    # After this round, the rate falls with the inverse square root of the round number.
+    decay_start: Positive = DEFAULT_DECAY_START
+    # If set, it falls linearly instead, and reaches final_rate in this round.
+    decay_end: Positive | None = None
+    # The decay stops at this rate.
+    final_rate: Rate = 0.0
+
+    def __post_init__(self) -> None:
+        self.build_schedule()
+
+    def build_schedule(self) -> Schedule:
+        peak_ppm, final_ppm = round(self.peak_rate * MILLION), round(self.final_rate * MILLION)
+        return Schedule(
+            1, peak_ppm, self.warmup_rounds, self.decay_start, self.decay_end, final_ppm
+        )
+
+
+class ModelSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    # A name on the Hugging Face Hub, a directory, or a config.json for random initial weights.
+    source: Annotated[str, Meta(min_length=1)]
+    # Files, directories and globs of text, JSONL (also .gz and .zst) and Parquet.
+    data: Annotated[tuple[str, ...], Meta(min_length=1)]
+    # The held-out data. Default: the end of `data`.
+    validation_data: tuple[str, ...] = ()
+    # The JSON key or Parquet column that holds a document.
+    text_field: str = "text"
+    # A name on the Hub, a directory or a tokenizer.json. Default: the model's.
+    tokenizer: str | None = None
+    # Take only the configuration from `source`.
+    random_weights: bool = False
+    # `fetch` writes this file beside the weights, as LICENSE.
+    license_file: str | None = None
+    # Where you will publish the directory `shards`, on a static or S3 server.
+    dataset_url: DatasetUrl | None = None
+
+
 class TrainingSettings(Struct, frozen=True, forbid_unknown_fields=True):
-    # "decoder", "synthetic" or the name of an installed plug-in.
+    # "decoder", "llama" (with a [model] table), "synthetic" or the name of an installed plug-in.
     program: Label = "decoder"
     # The UTF-8 training text, relative to this file. Default: the Python language reference.
     # A list of files is concatenated.
@@ -62,6 +112,7 @@ class TrainingSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # Determines the initial weights and the order of the data.
     seed: Unsigned = 0
     # The number of parameter ranges that are stored and summed separately.
+    # A [model] gets at least one for every 2 ** 25 parameters.
     stripe_count: Positive = 1
     # The largest root mean square of a chunk of an update, in Q16. Default: the program's.
     norm_cap: Positive | None = None
@@ -71,6 +122,10 @@ class TrainingSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # Carry what the delta codec drops into the next delta, for 2 more bytes per parameter.
     # With top_k deltas, rate_shift = 5 trains better without it; use it only with a lower rate.
     error_feedback: bool = _OPTIMIZER.error_feedback
+    # Each round shrinks every weight by this share times the learning rate. With 0, weights grow
+    # until the model saturates, which takes the decoder about 3,000 rounds.
+    weight_decay: Rate = DEFAULT_WEIGHT_DECAY_PPM / MILLION
+    schedule: ScheduleSettings = ScheduleSettings()
     # The program's own settings.
     program_settings: dict[Label, Unsigned] = field(default_factory=dict)
     # How hosts encode their updates. Default: int8, or above 20 million parameters top_k with
@@ -82,7 +137,7 @@ class TrainingSettings(Struct, frozen=True, forbid_unknown_fields=True):
     def __post_init__(self) -> None:
         self._build_optimizer_spec(CodecSpec())
 
-    def build_recipe(self, text: bytes | None = None) -> RecipeV2:
+    def build_recipe(self, text: bytes | DatasetSpec | None = None) -> RecipeV2:
         recipe = build_recipe(
             self.program,
             self.program_settings,
@@ -99,6 +154,8 @@ class TrainingSettings(Struct, frozen=True, forbid_unknown_fields=True):
             update_codec=self.update_codec.build_spec() if self.update_codec else default_codec,
             delta_codec=delta_codec,
             optimizer=self._build_optimizer_spec(delta_codec),
+            weight_decay_ppm=round(self.weight_decay * MILLION),
+            schedules=(self.schedule.build_schedule(),),
         )
 
     def _build_optimizer_spec(self, delta_codec: CodecSpec) -> OptimizerSpec:
@@ -210,6 +267,8 @@ class RunSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # Shown to volunteers and in certificates.
     name: Label = "roundledger run"
     training: TrainingSettings = field(default_factory=TrainingSettings)
+    # For program = "llama". Paths are relative to this file. `init --model` writes this table.
+    model: ModelSettings | None = None
     # Start from the weights of another run's final checkpoint. `init --from` writes this table.
     parent: ParentSettings | None = None
     rounds: RoundSettings = RoundSettings()

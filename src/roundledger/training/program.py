@@ -49,6 +49,8 @@ class Setting:
     minimum: int
     maximum: int
     description: str
+    # `init` takes it from the model or the data, so the run file does not list it.
+    is_derived: bool = False
 
 
 class Program(ABC):

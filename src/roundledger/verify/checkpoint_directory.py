@@ -1,8 +1,11 @@
 """The directory that `fetch` writes. Every other file in it follows from the weights file."""
 
+from collections.abc import Sequence
 from pathlib import Path
 
+from roundledger.protocol.digests import hash_object
 from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.recipe import Recipe
 from roundledger.storage.local_files import MAX_RECORD_FILE_BYTES, read_file, write_file
 from roundledger.storage.staging import stage_files
 from roundledger.verify.checkpoint_files import WEIGHTS_NAME, LoadedCheckpoint, save_checkpoint
@@ -19,8 +22,18 @@ MODEL_CARD_NAME = "README.md"
 FILE_NAMES = (MODEL_CARD_NAME, CERTIFICATE_NAME, WEIGHTS_NAME)
 
 
-def write_checkpoint_directory(directory: Path, loaded: LoadedCheckpoint) -> None:
-    with stage_files(directory, FILE_NAMES) as staging_path:
+def list_file_names(recipe: Recipe) -> list[str]:
+    return [*(file.name for file in recipe.files), *FILE_NAMES]
+
+
+def write_checkpoint_directory(
+    directory: Path, loaded: LoadedCheckpoint, model_files: Sequence[bytes] = ()
+) -> None:
+    """`model_files` has the content of each of the recipe's `files`."""
+    recipe = loaded.run.manifest.recipe
+    with stage_files(directory, list_file_names(recipe)) as staging_path:
+        for file, content in zip(recipe.files, model_files, strict=True):
+            write_file(staging_path / file.name, content)
         save_checkpoint(staging_path / WEIGHTS_NAME, loaded)
         write_file(staging_path / MODEL_CARD_NAME, format_model_card(loaded).encode())
         if loaded.certificate:
@@ -30,6 +43,13 @@ def write_checkpoint_directory(directory: Path, loaded: LoadedCheckpoint) -> Non
 
 def verify_companion_files(directory: Path, loaded: LoadedCheckpoint) -> None:
     """Raise if a file that `fetch` writes is present and says something else than `loaded`."""
+    for file in loaded.run.manifest.recipe.files:
+        # Frameworks substitute defaults for a missing file, so these are all required.
+        if not (path := require_regular_file(directory / file.name)).exists():
+            raise VerificationError(f"{path} is missing")
+        is_same_size = path.stat().st_size == file.byte_count
+        if not is_same_size or hash_object(read_file(path, file.byte_count)) != file.digest:
+            raise VerificationError(f"{path} is not the file that the run's manifest names")
     proof_path = require_regular_file(directory / CERTIFICATE_NAME)
     expected = CertificateEvidence(loaded.get_certificate().certificate)
     if proof_path.exists() and read_proof_file(proof_path) != expected:
@@ -45,5 +65,6 @@ def verify_companion_files(directory: Path, loaded: LoadedCheckpoint) -> None:
         )
 
 
-def list_other_files(directory: Path) -> list[str]:
-    return sorted(path.name for path in directory.glob("[!.]*") if path.name not in FILE_NAMES)
+def list_other_files(directory: Path, recipe: Recipe) -> list[str]:
+    names = list_file_names(recipe)
+    return sorted(path.name for path in directory.glob("[!.]*") if path.name not in names)

@@ -4,6 +4,7 @@ A Q16 weight has fewer than 24 significant bits, so float32 holds it exactly, an
 digests can be recomputed from the tensors that a framework loads.
 """
 
+import math
 from base64 import b16decode, b16encode
 from dataclasses import dataclass
 from pathlib import Path
@@ -19,13 +20,14 @@ from roundledger.protocol.checkpoints import Checkpoint
 from roundledger.protocol.encoding import Positive, Record, decode_canonical, encode
 from roundledger.protocol.errors import ConfigurationError, DecodingError, VerificationError
 from roundledger.protocol.manifest import Run, SignedManifest, verify_manifest
+from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.signatures import PublicKey, parse_public_key
 from roundledger.protocol.versions import FormatVersionError, check_encoded_version
 from roundledger.storage.disk import StorageError
 from roundledger.storage.local_files import replace_file
 from roundledger.training.codecs.base import Int32Array
 from roundledger.training.optimizer import WEIGHT_FRACTION_BITS
-from roundledger.training.program import Program, split_tensors
+from roundledger.training.program import split_tensors
 from roundledger.training.registry import load_program
 from roundledger.training.weights import Weights
 from roundledger.verify.certificates import (
@@ -92,8 +94,10 @@ def save_checkpoint(path: Path, loaded: LoadedCheckpoint) -> None:
         if not np.array_equal(values * _WEIGHT_SCALE, stripe):
             raise ConfigurationError(f"stripe {index} has weights that float32 cannot hold exactly")
     metadata = _build_metadata(loaded)
-    tensors = split_tensors(load_program(recipe).tensor_shapes, parameters)
+    tensors = split_tensors(_get_tensor_shapes(recipe), parameters)
     header = {METADATA_KEY: b16encode(encode(metadata)).decode()}
+    if recipe.files:
+        header["format"] = "pt"  # Transformers 4 refuses metadata without it.
     with replace_file(path) as partial_path:
         mode = partial_path.stat().st_mode
         try:
@@ -155,26 +159,34 @@ def _read_checkpoint(file: Any, owner_key: PublicKey | None) -> LoadedCheckpoint
     else:
         run = verify_manifest(source.manifest, owner_key or source.manifest.body.owner_key)
         certificate, round_number, checkpoint = None, source.round_number, source.checkpoint
-    weights = _read_weights(file, load_program(run.manifest.recipe))
+    weights = _read_weights(file, run.manifest.recipe)
     if weights.stripe_digests != checkpoint.stripe_weights:
         raise VerificationError(f"the tensors are not the weights of round {round_number}")
     return LoadedCheckpoint(run, round_number, checkpoint, certificate, weights)
 
 
-def _read_weights(file: Any, program: Program) -> Weights:
-    names = file.keys()
+def _get_tensor_shapes(recipe: Recipe) -> dict[str, tuple[int, ...]]:
+    """Only a version 1 manifest needs its program for this."""
+    shapes = {tensor.name: tensor.shape for tensor in recipe.tensors}
+    if shapes and sum(map(math.prod, shapes.values())) != recipe.parameter_count:
+        raise VerificationError("the manifest's tensors do not add up to its parameters")
+    return shapes or load_program(recipe).tensor_shapes
+
+
+def _read_weights(file: Any, recipe: Recipe) -> Weights:
+    names, shapes = file.keys(), _get_tensor_shapes(recipe)
     slices = {name: file.get_slice(name) for name in names}
     layout = {name: (item.get_dtype(), tuple(item.get_shape())) for name, item in slices.items()}
-    if layout != {name: ("F32", shape) for name, shape in program.tensor_shapes.items()}:
+    if layout != {name: ("F32", shape) for name, shape in shapes.items()}:
         raise VerificationError("the names, shapes or types of the tensors are not the program's")
-    parameters = np.empty(program.parameter_count, np.int32)
-    for name, target in split_tensors(program.tensor_shapes, parameters).items():
+    parameters = np.empty(recipe.parameter_count, np.int32)
+    for name, target in split_tensors(shapes, parameters).items():
         tensor = file.get_tensor(name)
         with np.errstate(invalid="ignore", over="ignore"):
             target[...] = tensor * _WEIGHT_SCALE
         if not np.array_equal(_convert_to_float(target).view(np.int32), tensor.view(np.int32)):
             raise VerificationError(f"tensor {name!r} has a value that is not a Q16 number")
-    return Weights.from_stripes(np.split(parameters, program.recipe.stripe_bounds[1:-1]))
+    return Weights.from_stripes(np.split(parameters, recipe.stripe_bounds[1:-1]))
 
 
 def _convert_to_float(weights: Int32Array) -> NDArray[np.float32]:

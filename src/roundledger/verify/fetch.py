@@ -20,9 +20,10 @@ from roundledger.protocol.recipe import WEIGHT_BYTES
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport
 from roundledger.storage.staging import check_unused
+from roundledger.training.dataset import PartialDataset
 from roundledger.verify.ancestry import AncestorSources, Ancestry, fetch_ancestry
 from roundledger.verify.certificates import VerifiedCertificate
-from roundledger.verify.checkpoint_directory import FILE_NAMES, write_checkpoint_directory
+from roundledger.verify.checkpoint_directory import list_file_names, write_checkpoint_directory
 from roundledger.verify.checkpoint_files import LoadedCheckpoint
 from roundledger.verify.downloads import fetch_verified_certificate, refresh_certificate
 from roundledger.verify.model_card import describe_first_fake
@@ -92,7 +93,7 @@ async def fetch_checkpoint(
 ) -> FetchedCheckpoint:
     """Write the selected checkpoint to `output_directory`. Progress counts bytes."""
     output_directory = Path(output_directory)
-    check_unused(output_directory, FILE_NAMES)
+    check_unused(output_directory, list_file_names(run.manifest.recipe))
     ancestry = await fetch_ancestry(run.manifest, selection.ancestors)
     _check_ancestry(ancestry, selection)
     round_number, checkpoint, certificate = await _select_checkpoint(session, run, selection)
@@ -107,8 +108,14 @@ async def fetch_checkpoint(
     weights = await WeightsCache(recipe, max_bytes=0).load_weights(
         Downloader(metered_session, run.manifest), round_number, checkpoint.stripe_weights
     )
+    dataset, byte_ranges = (
+        PartialDataset(recipe.dataset),
+        [file.byte_range for file in recipe.files],
+    )
+    await Downloader(metered_session, run.manifest).fill_dataset(dataset, byte_ranges)
+    files = list(map(dataset.read_range, byte_ranges))
     fetched = FetchedCheckpoint(run, round_number, checkpoint, certificate, weights, ancestry)
-    await asyncio.to_thread(write_checkpoint_directory, output_directory, fetched)
+    await asyncio.to_thread(write_checkpoint_directory, output_directory, fetched, files)
     return fetched
 
 

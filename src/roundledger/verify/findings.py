@@ -98,7 +98,7 @@ def _verify_checkpoint(path: Path, owner_key: PublicKey) -> Findings:
     if path.is_dir():
         verify_companion_files(path, loaded)
         findings = findings.add_check("companion_files")
-        if list_other_files(path):
+        if list_other_files(path, loaded.run.manifest.recipe):
             findings = replace(findings, checks_not_run=(*findings.checks_not_run, "other_files"))
     return replace(findings, kind="checkpoint")
 

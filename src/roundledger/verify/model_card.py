@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 from roundledger.protocol.certificates import Finalization
 from roundledger.protocol.history import Advisory
+from roundledger.protocol.recipe import LICENSE_NAME
 from roundledger.verify.ancestry import Ancestry
 from roundledger.verify.certificates import VerifiedCertificate
 from roundledger.verify.checkpoint_files import WEIGHTS_NAME, LoadedCheckpoint
@@ -105,6 +106,10 @@ def format_model_card(loaded: LoadedCheckpoint) -> str:
         "Parameters": f"{recipe.parameter_count:,}, as float32 multiples of 2^-16",
         "Dataset": f"{recipe.dataset.byte_count:,} bytes, root {recipe.dataset.root.hex()}",
     }
+    if recipe.base_model:
+        facts["Base model"] = f"{_format_code(recipe.base_model)}, whose training no audit covers"
+    if any(file.name == LICENSE_NAME for file in recipe.files):
+        facts["Licence"] = f"[{LICENSE_NAME}]({LICENSE_NAME})"
     if parent := manifest.parent:
         facts["Continues"] = (
             f"round {parent.round_number} of run {parent.run_id.hex()}, whose "

@@ -1,10 +1,12 @@
 """The payload bytes that a run moves and keeps per day, at its scheduled round rate."""
 
 from collections import Counter
+from pathlib import Path
 
 from msgspec import Struct
 
 from roundledger.owner.forecast.fleet import Workload
+from roundledger.owner.models import prepare_model
 from roundledger.owner.placement import plan_placement
 from roundledger.owner.settings import RunSettings
 from roundledger.protocol.recipe import WEIGHT_BYTES
@@ -37,8 +39,11 @@ class ResourceForecast(Struct, frozen=True):
     archived_storage_bytes_per_day: int
 
 
-def forecast_resources(settings: RunSettings, workload: Workload) -> ResourceForecast:
-    recipe = settings.training.build_recipe()
+def forecast_resources(
+    settings: RunSettings, workload: Workload, run_directory: Path = Path()
+) -> ResourceForecast:
+    model = prepare_model(run_directory, settings)
+    recipe = model.draft if model else settings.training.build_recipe()
     stripe_sizes = [len(recipe.get_stripe_range(index)) for index in range(recipe.stripe_count)]
     update_sizes, delta_sizes = (
         list(map(create_codec(codec).get_encoded_bytes, stripe_sizes))

@@ -52,11 +52,11 @@ class Slab(NamedTuple):
     call: Call | None = None
 
 
-def require_pytorch() -> None:
-    if find_spec("torch") is None:
+def require_modules(*names: str) -> None:
+    if missing_names := [name for name in names if find_spec(name) is None]:
         raise ConfigurationError(
-            "computing with program 'llama' needs PyTorch; in roundledger's source directory, "
-            'run: pip install ".[llama]"'
+            f"program 'llama' needs {', '.join(missing_names)} here; "
+            'in the source directory of roundledger, run: pip install ".[llama]"'
         )
 
 
@@ -127,7 +127,7 @@ class OperationBuilder:
             return run_call(device, call, inputs, output_index)
 
         def compute_tile(context: OperationContext, region: Region, *inputs: Value) -> Value:
-            require_pytorch()
+            require_modules("torch")
             from roundledger.training.llama.runtime import run_reference
 
             slab = select_slab(region)

@@ -1,7 +1,7 @@
 """The settings of the `llama` program, and the tensors that follow from them."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import NamedTuple
 
@@ -18,13 +18,15 @@ MAX_INNER_SIZE = 2**17 - BLOCK_SIZE
 MAX_STEP_TOKENS = 16384
 BILLION = 10**9
 
-SETTINGS = {
+_TRAINING_SETTINGS = {
     "local_steps": Setting(2, 1, 1024, "Adam steps per contribution"),
     "batch_size": Setting(1, 1, 128, "Windows of tokens per step"),
     "context_length": Setting(128, 64, 4096, "Tokens per window, a multiple of 64"),
     "learning_rate_ppb": Setting(100_000, 1000, 10**7, "The local learning rate, in 10^-9"),
     "slot_count": Setting(64, 1, 2**20, "Hosts that share one shuffle; about the number of hosts"),
     "held_out_windows": Setting(32, 1, 4096, "The most windows on which the loss is evaluated"),
+}
+_DERIVED_SETTINGS = {
     "width": Setting(128, 64, 8192, "hidden_size; each attention head has 64 of it"),
     "layer_count": Setting(1, 1, 128, "num_hidden_layers"),
     "kv_head_count": Setting(1, 1, 128, "num_key_value_heads"),
@@ -39,6 +41,9 @@ SETTINGS = {
     "rope_original_length": Setting(8192, 1, 2**24, "Its original_max_position_embeddings"),
     "training_tokens": Setting(28672, 1, MAX_INTEGER, "Tokens at the start of the dataset"),
     "validation_tokens": Setting(4096, 1, MAX_INTEGER, "Tokens that follow those"),
+}
+SETTINGS = _TRAINING_SETTINGS | {
+    name: replace(setting, is_derived=True) for name, setting in _DERIVED_SETTINGS.items()
 }
 
 

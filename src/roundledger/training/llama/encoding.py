@@ -15,7 +15,7 @@ from roundledger.training.graph import (
     get_base_name,
     get_update_name,
 )
-from roundledger.training.llama.builder import Call, Symbol, require_pytorch
+from roundledger.training.llama.builder import Call, Symbol, require_modules
 from roundledger.training.values import Region, Value, ValueType
 
 # The codecs run on the CPU, while a GPU waits.
@@ -63,7 +63,7 @@ def _build_operation(
         return [(stripe[chunks],), (base.region[0][chunks],)]
 
     def compute_tile(context: OperationContext, region: Region, *inputs: Value) -> Value:
-        require_pytorch()
+        require_modules("torch")
         from roundledger.training.llama.runtime import run_reference
 
         update = run_reference(Call("compute_update", (trained, base, scale)), inputs, 0)

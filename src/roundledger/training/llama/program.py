@@ -13,7 +13,7 @@ from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.recipe import Recipe
 from roundledger.training.dataset import Dataset
 from roundledger.training.graph import Operation, OperationContext, Step, get_base_name
-from roundledger.training.llama.builder import Symbol, build_matrix_type, require_pytorch
+from roundledger.training.llama.builder import Symbol, build_matrix_type, require_modules
 from roundledger.training.llama.dimensions import SETTINGS, Dimensions
 from roundledger.training.llama.encoding import build_encode_step
 from roundledger.training.llama.model import UPDATE_UNITS, create_state, run_step
@@ -64,13 +64,13 @@ class LlamaProgram(Program):
     def select_device(cls, name: str) -> str:
         if name == "cpu":
             return name
-        require_pytorch()
+        require_modules("torch")
         from roundledger.training.llama.runtime import load_backend
 
         return str(load_backend(name).device)
 
     def run_self_test(self) -> None:
-        require_pytorch()
+        require_modules("torch")
         from roundledger.training.llama.self_test import compare_backend
 
         # All layers have the same shapes, and only the first step differs from the others.
@@ -124,7 +124,7 @@ class LlamaProgram(Program):
         return select_held_out_windows(self.dimensions)
 
     def compute_loss(self, weights: Weights, dataset: Dataset) -> float:
-        require_pytorch()
+        require_modules("torch")
         from roundledger.training.llama.evaluation import evaluate_weights
 
         windows = parse_windows(self.dimensions, dataset.read_ranges(self.get_held_out_ranges()))
@@ -162,7 +162,7 @@ class LlamaProgram(Program):
         context: OperationContext,
         values: Mapping[str, Any],
     ) -> dict[str, Any]:
-        require_pytorch()
+        require_modules("torch")
         from roundledger.training.llama.fused import compute_step
 
         windows = parse_windows(self.dimensions, context.data)

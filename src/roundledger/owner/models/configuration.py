@@ -1,0 +1,94 @@
+"""Translates Transformers' `config.json` into the settings of the `llama` program."""
+
+from typing import Any, Literal
+
+import msgspec
+
+from roundledger.protocol.encoding import Positive, Unsigned
+from roundledger.protocol.errors import ConfigurationError
+from roundledger.training.llama.dimensions import BILLION, HEAD_WIDTH
+
+CONFIGURATION_NAME = "config.json"
+
+
+class _Rope(msgspec.Struct):
+    rope_type: Literal["default", "llama3"] | None = None
+    # The name of `rope_type` before Transformers 4.43.
+    type: Literal["default", "llama3"] | None = None
+    rope_theta: float | None = None
+    factor: float = 1
+    low_freq_factor: float = 1
+    high_freq_factor: float = 4
+    original_max_position_embeddings: int = 8192
+
+
+class LlamaConfiguration(msgspec.Struct):
+    """The fields that affect the computation, with the defaults of Transformers."""
+
+    model_type: Literal["llama"]
+    hidden_size: Positive = 4096
+    intermediate_size: Positive = 11008
+    num_hidden_layers: Positive = 32
+    num_attention_heads: Positive = 32
+    num_key_value_heads: Positive | None = None
+    head_dim: Positive | None = None
+    vocab_size: Positive = 32000
+    tie_word_embeddings: bool = False
+    rms_norm_eps: float = 1e-6
+    hidden_act: Literal["silu"] = "silu"
+    attention_bias: bool = False
+    mlp_bias: bool = False
+    quantization_config: dict[str, Any] | None = None
+    rope_theta: float = 10_000
+    rope_scaling: _Rope | None = None
+    rope_parameters: _Rope | None = None
+    bos_token_id: Unsigned | None = 1
+    eos_token_id: Unsigned | list[Unsigned] | None = 2
+
+    def __post_init__(self) -> None:
+        for name in ("attention_bias", "mlp_bias", "quantization_config"):
+            if getattr(self, name):
+                raise ValueError(f"{name} is not supported")
+        for width in (self.hidden_size / self.num_attention_heads, self.head_dim or HEAD_WIDTH):
+            if width != HEAD_WIDTH:
+                raise ValueError(f"attention heads have width {width:g}, not {HEAD_WIDTH}")
+        self.build_settings()
+
+    def build_settings(self) -> dict[str, int]:
+        rope = self.rope_scaling or self.rope_parameters or _Rope()
+        values = {
+            "width": self.hidden_size,
+            "layer_count": self.num_hidden_layers,
+            "kv_head_count": self.num_key_value_heads or self.num_attention_heads,
+            "mlp_width": self.intermediate_size,
+            "vocabulary_size": self.vocab_size,
+            "is_head_tied": self.tie_word_embeddings,
+            "norm_epsilon_ppb": round(self.rms_norm_eps * BILLION, 3),
+            "rope_base": rope.rope_theta or self.rope_theta,
+            "rope_factor": rope.factor if (rope.rope_type or rope.type) == "llama3" else 1,
+            "rope_low_factor": rope.low_freq_factor,
+            "rope_high_factor": rope.high_freq_factor,
+            "rope_original_length": rope.original_max_position_embeddings,
+        }
+        if fractional := {name: value for name, value in values.items() if value % 1}:
+            raise ValueError(f"the settings {fractional} are not integers")
+        return {name: int(value) for name, value in values.items()}
+
+    def get_document_delimiters(self) -> tuple[list[int], list[int]]:
+        """Return the tokens before and after each document."""
+        start, end = self.bos_token_id, self.eos_token_id
+        end_tokens = [end] if isinstance(end, int) else (end or [])[:1]
+        return [] if start is None or start in end_tokens else [start], end_tokens
+
+
+def parse_configuration(source: str, data: bytes) -> tuple[LlamaConfiguration, bytes]:
+    """Return the configuration, and the `config.json` of the run's float32 checkpoints."""
+    try:
+        document = msgspec.json.decode(data.decode("utf-8-sig"), type=dict[str, Any])
+        configuration = msgspec.convert(document, LlamaConfiguration)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise ConfigurationError(f"{source} is not a supported Llama model: {error}") from error
+    # Checkpoints hold no code, so they must not point to any.
+    document.pop("auto_map", None)
+    document |= {"dtype": "float32", "torch_dtype": "float32"}
+    return configuration, msgspec.json.format(msgspec.json.encode(document)) + b"\n"

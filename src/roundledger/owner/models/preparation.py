@@ -1,0 +1,185 @@
+"""Builds the recipe and the dataset of a run that has a `[model]` table.
+
+The dataset holds the training tokens, the validation tokens, and the files that `fetch` writes.
+"""
+
+from collections.abc import Callable, Iterator
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from roundledger.owner.models.configuration import CONFIGURATION_NAME, parse_configuration
+from roundledger.owner.models.documents import list_data_files
+from roundledger.owner.models.sources import WEIGHTS_PATTERN, locate_files, read_stripe
+from roundledger.owner.models.tokenization import TOKENIZER_NAME, FileTokenizer
+from roundledger.owner.settings import ModelSettings, TrainingSettings
+from roundledger.protocol.digests import hash_object
+from roundledger.protocol.encoding import MAX_INTEGER
+from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.evidence import MAX_WITNESS_BYTES
+from roundledger.protocol.recipe import (
+    LICENSE_NAME,
+    MAX_MODEL_FILE_BYTES,
+    DatasetSpec,
+    ModelFile,
+    RecipeV2,
+    ShardSpec,
+)
+from roundledger.storage.dataset_shards import write_shards
+from roundledger.storage.local_files import read_file
+from roundledger.training.llama.dimensions import SETTINGS, Dimensions
+from roundledger.training.registry import load_program
+from roundledger.training.tiles import estimate_proof_bytes
+
+TOKENIZER_NAMES = (
+    TOKENIZER_NAME,
+    "tokenizer_config.json",
+    "special_tokens_map.json",
+    "chat_template.jinja",
+)
+GENERATION_NAME = "generation_config.json"
+# Without a validation set, this share of the tokens is held out, up to the limit.
+HELD_OUT_DIVISOR, MAX_HELD_OUT_TOKENS = 20, 2**22
+MAX_STRIPE_PARAMETERS = 2**25
+# See journal/llama-program.md.
+FINE_TUNING_RATE_SHIFT = 9
+# The part of a witness that is left for the state's opening and the claimed leaf.
+WITNESS_RESERVE_BYTES = 256 * 1024
+
+StripeSource = Callable[[int], NDArray[np.int32]]
+
+
+class ModelPreparation:
+    """Its constructor checks all that it can without tokenizing, which can take hours."""
+
+    def __init__(
+        self, run_directory: Path, model: ModelSettings, training: TrainingSettings
+    ) -> None:
+        patterns = [CONFIGURATION_NAME, GENERATION_NAME, *TOKENIZER_NAMES]
+        patterns += [] if model.random_weights else [WEIGHTS_PATTERN]
+        path = locate_files(run_directory, model.source, patterns)
+        self._directory = path if path.is_dir() else path.parent
+        self._base_model = "" if model.random_weights or not path.is_dir() else model.source
+        if self._base_model and not any(path.glob(WEIGHTS_PATTERN)):
+            raise ConfigurationError(
+                f"{model.source} has no {WEIGHTS_PATTERN}; to start from random weights, "
+                f"name its {CONFIGURATION_NAME} or pass --random-weights"
+            )
+        if self._base_model and training.rate_shift is None:
+            training = replace(training, rate_shift=FINE_TUNING_RATE_SHIFT)
+        if (run_directory / Path(model.source).expanduser()).exists():
+            self._base_model = self._base_model and path.resolve().name  # The manifest is public.
+        path = path / CONFIGURATION_NAME if path.is_dir() else path
+        configuration, text = parse_configuration(str(path), read_file(path, MAX_MODEL_FILE_BYTES))
+        self._files = {CONFIGURATION_NAME: text, **self._read_files(run_directory, model)}
+        self._tokenizer = FileTokenizer(
+            self._files[TOKENIZER_NAME], configuration, model.text_field
+        )
+        self._training = _add_model_settings(training, configuration.build_settings())
+        self._shards = ShardSpec(url=model.dataset_url)
+        self._validation_paths = list_data_files(run_directory, model.validation_data)
+        held_out = {item.resolve() for item in self._validation_paths}
+        paths = list_data_files(run_directory, model.data)
+        self._training_paths = [item for item in paths if item.resolve() not in held_out]
+
+        # The recipe but for its dataset.
+        self.draft = draft = self._build_recipe(
+            DatasetSpec(bytes(32), MAX_INTEGER, 1), 2**20, 2**20
+        )
+        self._dimensions = Dimensions(**draft.program.settings)
+        _check_proof_sizes(draft)
+        if get_stripe := self.select_weights(draft):
+            get_stripe(0)
+
+    def select_weights(self, recipe: RecipeV2) -> StripeSource | None:
+        return partial(read_stripe, self._directory, recipe) if self._base_model else None
+
+    def write_dataset(self, directory: Path) -> RecipeV2:
+        tokenizer, token_bytes, training_tokens = self._tokenizer, self._dimensions.token_bytes, 0
+
+        def iterate_parts() -> Iterator[bytes]:
+            nonlocal training_tokens
+            yield from tokenizer.encode_files(self._training_paths, token_bytes)
+            training_tokens = tokenizer.token_count
+            yield from tokenizer.encode_files(self._validation_paths, token_bytes)
+            yield from self._files.values()
+
+        spec = write_shards(directory, iterate_parts(), self._shards)
+        if not self._validation_paths:
+            held_out = min(training_tokens // HELD_OUT_DIVISOR, MAX_HELD_OUT_TOKENS)
+            training_tokens -= min(
+                max(held_out, self._dimensions.context_length + 1), training_tokens
+            )
+        files, offset = [], tokenizer.token_count * token_bytes
+        for name, data in self._files.items():
+            files.append(ModelFile(name, offset, len(data), hash_object(data)))
+            offset += len(data)
+        recipe = self._build_recipe(spec, training_tokens, tokenizer.token_count - training_tokens)
+        return replace(recipe, shards=self._shards, files=tuple(files), base_model=self._base_model)
+
+    def _build_recipe(
+        self, spec: DatasetSpec, training_tokens: int, validation_tokens: int
+    ) -> RecipeV2:
+        counts = {"training_tokens": training_tokens, "validation_tokens": validation_tokens}
+        settings = self._training.program_settings | counts
+        return replace(self._training, program_settings=settings).build_recipe(spec)
+
+    def _read_files(self, run_directory: Path, model: ModelSettings) -> dict[str, bytes]:
+        source = self._directory
+        if model.tokenizer:
+            source = locate_files(run_directory, model.tokenizer, TOKENIZER_NAMES)
+        directory = source if source.is_dir() else source.parent
+        optional = [
+            self._directory / GENERATION_NAME,
+            *(directory / name for name in TOKENIZER_NAMES),
+        ]
+        paths = {path.name: path for path in optional if path.exists()}
+        paths[TOKENIZER_NAME] = source / TOKENIZER_NAME if source.is_dir() else source
+        if not paths[TOKENIZER_NAME].exists():
+            raise ConfigurationError(f"{source} has no {TOKENIZER_NAME}; name one with --tokenizer")
+        if model.license_file:
+            paths[LICENSE_NAME] = run_directory / model.license_file
+        return {name: read_file(path, MAX_MODEL_FILE_BYTES) for name, path in paths.items()}
+
+
+def _add_model_settings(training: TrainingSettings, settings: dict[str, int]) -> TrainingSettings:
+    for name, value in settings.items():
+        if (given := training.program_settings.get(name, value)) != value:
+            raise ConfigurationError(
+                f"program_settings has {name}={given}, but the model has {value}"
+            )
+    settings = (
+        {name: item.default for name, item in SETTINGS.items()}
+        | training.program_settings
+        | settings
+    )
+    min_stripe_count = -(
+        -Dimensions(**{name: settings[name] for name in SETTINGS}).parameter_count
+        // MAX_STRIPE_PARAMETERS
+    )
+    return replace(
+        training,
+        program_settings=settings,
+        stripe_count=max(training.stripe_count, min_stripe_count),
+    )
+
+
+def _check_proof_sizes(recipe: RecipeV2) -> None:
+    spec = replace(recipe.program, settings=recipe.program.settings | {"local_steps": 1})
+    graph = load_program(replace(recipe, program=spec)).graph
+    # All layers are alike, so one operation of each kind and type is enough.
+    operations = {
+        (item.name.rpartition("/")[2], *map(graph.value_types.get, (item.name, *item.inputs))): item
+        for step in graph.steps
+        for item in step.operations
+        if item.tiling
+    }
+    for operation in operations.values():
+        if estimate_proof_bytes(graph, operation) > MAX_WITNESS_BYTES - WITNESS_RESERVE_BYTES:
+            raise ConfigurationError(
+                f"a fraud proof of operation {operation.name!r} would exceed {MAX_WITNESS_BYTES} "
+                "bytes; use a smaller model or batch_size, or a denser update_codec"
+            )

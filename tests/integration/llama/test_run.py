@@ -1,0 +1,59 @@
+"""A small Llama goes from Transformers through a cluster with a cheater, and back."""
+
+import shutil
+import subprocess
+import sys
+from argparse import Namespace
+
+import pytest
+
+from benchmarks.llama_run import measure_run
+from roundledger.owner.directory import RunDirectory
+from roundledger.verify.checkpoint_files import load_checkpoint
+from tests.support.commands import run_failing, run_json
+
+
+@pytest.fixture(scope="module")
+def finished_run(tmp_path_factory, model_path):
+    path = tmp_path_factory.mktemp("llama")
+    result = measure_run(path, Namespace(model=str(model_path), hosts=2, rounds=4, replicas=1))
+    return path, result, RunDirectory(path / "run").read_run().manifest.owner_key.hex()
+
+
+def test_run_learns_convicts_at_one_tile_and_replays(finished_run):
+    _, result, _ = finished_run
+    assert result["final_loss"] < result["initial_loss"] - 0.1
+    assert result["transformers_loss"] == pytest.approx(result["final_loss"], abs=1e-4)
+    assert result["fakes_created"] > result["fakes_finalized"] == 0
+    assert list(result["convictions"]) == [0]
+    assert "multiply_matrices" in result["convictions"][0]
+    assert result["replayed_rounds"] == 4
+
+
+def test_verifying_a_checkpoint_imports_neither_pytorch_nor_the_program(finished_run):
+    path, _, owner_key = finished_run
+    code = (
+        "import sys; sys.modules['torch'] = sys.modules['roundledger.training.llama'] = None\n"
+        "from roundledger.cli.main import main; main()"
+    )
+    arguments = "verify", path / "checkpoint", "--owner-key", owner_key
+    subprocess.run([sys.executable, "-c", code, *arguments], check=True)
+
+
+@pytest.mark.parametrize("name", ["config.json", "tokenizer.json", "tokenizer_config.json"])
+def test_verify_checks_each_file_that_transformers_loads(finished_run, tmp_path, name):
+    path, _, owner_key = finished_run
+    copy = shutil.copytree(path / "checkpoint", tmp_path / "copy")
+    (copy / name).write_bytes((copy / name).read_bytes().replace(b"e", b"a", 1))
+    assert f"{name} is not the file" in run_failing("verify", copy, "--owner-key", owner_key)
+    (copy / name).unlink()
+    assert f"{name} is missing" in run_failing("verify", copy, "--owner-key", owner_key)
+
+
+def test_a_successor_starts_from_the_fetched_weights(finished_run, tmp_path):
+    path, _, owner_key = finished_run
+    options = "--from", path / "checkpoint", "--owner-key", owner_key, "--data", path / "text.txt"
+    run_json("init", tmp_path, *options)
+    initial = RunDirectory(tmp_path).read_run().manifest.initial_checkpoint
+    fetched = load_checkpoint(path / "checkpoint", owner_key).checkpoint
+    assert initial.stripe_weights == fetched.stripe_weights
