@@ -19,7 +19,8 @@ from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from benchmarks.reporting import create_parser, print_progress, print_result
 from roundledger.client.invitation import format_invitation
-from roundledger.harness.behaviors import CorruptOperation, FakeCreated
+from roundledger.harness.behaviors import CorruptOperation
+from roundledger.harness.behaviors.base import FakeCreated
 from roundledger.harness.local_run import LocalRun, start_local_run
 from roundledger.harness.processes import start_child
 from roundledger.harness.scripted import ParticipantSpec
