@@ -34,6 +34,20 @@ def amend_audit_policy(
     issue_order(directory, AmendAuditPolicy(settings.audits.build_policy()), output, as_json)
 
 
+@app.command("schedule")
+def amend_schedule(
+    directory: RunDirectoryArgument, output: OutputOption = None, as_json: JsonOption = False
+) -> None:
+    """Apply the [training.schedule] table of run.toml to rounds that have not opened."""
+    from roundledger.owner.directory import RunDirectory
+    from roundledger.owner.settings import RunSettings
+    from roundledger.protocol.orders import AmendSchedule
+    from roundledger.storage.settings_files import read_settings
+
+    table = read_settings(RunDirectory(directory).run_file_path, RunSettings).training.schedule
+    issue_order(directory, AmendSchedule(table.build_schedule()), output, as_json)
+
+
 @app.command("keys")
 def replace_node_keys(
     directory: RunDirectoryArgument,

@@ -35,7 +35,7 @@ _SECTIONS = {
         "pause": ("orders:pause_run", "Stop opening rounds."),
         "resume": ("orders:resume_run", "Open rounds again."),
         "end": ("orders:end_run", "Make the current round the last one."),
-        "amend": ("amendments:app", "Change the audit policy, or replace leaked keys."),
+        "amend": ("amendments:app", "Change the audits or the schedule, or replace leaked keys."),
         "submit": ("orders:submit_order_file", "Submit orders that were signed offline."),
         "loadtest": ("loadtest:run_loadtest", "Rehearse a run under load and faults."),
     },

@@ -62,13 +62,16 @@ def plan_run(
     from roundledger.owner.forecast.disks import forecast_disks
     from roundledger.owner.forecast.fleet import MIXED_DUTIES, Workload
     from roundledger.owner.forecast.resources import forecast_resources
+    from roundledger.owner.models import prepare_model
     from roundledger.owner.settings import RunSettings
     from roundledger.storage.settings_files import read_settings
 
-    settings, path = RunSettings(), Path()
+    settings, recipe = RunSettings(), None
     if source is not None:
         path = RunDirectory(source).run_file_path if source.is_dir() else source
         settings = read_settings(path, RunSettings)
+        if model := prepare_model(path.parent, settings):
+            recipe = model.draft
     if audit_rate is not None:
         if not 0 <= audit_rate <= 1:
             raise ConfigurationError(f"--audit-rate={audit_rate} is not in 0..1")
@@ -83,8 +86,8 @@ def plan_run(
     workload = Workload(
         hosts, audits_per_round, auditors, dropout, duties or MIXED_DUTIES, auditing_share
     )
-    resources = forecast_resources(settings, workload, path.parent)
-    disks = forecast_disks(settings, hosts)
+    resources = forecast_resources(settings, workload, recipe)
+    disks = forecast_disks(settings, hosts, recipe)
     audits = forecast_audits(settings.build_policy(), workload)
     ledger_bytes = round(audits.ledger_bytes_per_round * resources.rounds_per_day)
     print_report(

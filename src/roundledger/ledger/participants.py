@@ -1,10 +1,13 @@
 """Enrollment and the owner's orders."""
 
+from msgspec.structs import replace
+
 from roundledger.ledger.audits import hooks as audit_hooks
 from roundledger.ledger.state import LedgerState, Participant, RejectedCommandError
 from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.orders import (
     AmendAuditPolicy,
+    AmendSchedule,
     EndRun,
     Order,
     Pause,
@@ -65,6 +68,8 @@ def check_order(state: LedgerState, signed_order: Signed[Order]) -> None:
             raise RejectedCommandError(f"the run has no replica_index={action.replica_index}")
         if action.public_key in state.replica_keys:
             raise RejectedCommandError(f"key {action.public_key.hex()} is already a replica key")
+    if isinstance(action, AmendSchedule) and state.manifest.format_version == 1:
+        raise RejectedCommandError("a version 1 run has no schedule; continue it with init --from")
     if isinstance(action, Resume) and state.is_ending:
         raise RejectedCommandError(
             f"the run was ended with round {state.last_round} and cannot be resumed"
@@ -98,6 +103,10 @@ def apply_order(state: LedgerState, signed_order: Signed[Order]) -> None:
             state.last_round, state.is_ending = state.last_opened_round, True
         case AmendAuditPolicy(policy):
             audit_hooks.amend_policy(state, policy)
+        case AmendSchedule(schedule):
+            # Step n never precedes round n, so no round that has opened is affected.
+            first_step = max(schedule.first_step, state.last_opened_round + 1)
+            state.amended_schedules.append(replace(schedule, first_step=first_step))
         case ReplaceReplicaKey(replica_index, public_key):
             state.replica_keys[replica_index] = public_key
             state.certificate_link = state.link

@@ -39,6 +39,7 @@ from roundledger.protocol.history import (
 from roundledger.protocol.manifest import AnyManifest, AuditPolicy, Manifest, Policy, Run
 from roundledger.protocol.orders import Order
 from roundledger.protocol.replies import Position
+from roundledger.protocol.schedule import Schedule
 from roundledger.protocol.signatures import PublicKey, Signed
 
 
@@ -231,6 +232,9 @@ class LedgerState(Struct):
     is_paused: bool = False
     is_ending: bool = False
     orders: list[Signed[Order]] = field(default_factory=list)
+    amended_schedules: list[Schedule] = field(default_factory=list)
+    # By round number: the losses that were measured after their round became final.
+    late_losses: dict[int, int] = field(default_factory=dict)
 
     participants: dict[int, Participant] = field(default_factory=dict)
     # A set in insertion order, so that a snapshot does not depend on the process's hash seed.

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 
 from roundledger.ledger import disputes, participants, rounds, variations
 from roundledger.ledger.audits.commands import apply_audit_command
+from roundledger.ledger.losses import record_late_loss
 from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.protocol import entries
 from roundledger.protocol.encoding import Buffer, decode
@@ -60,6 +61,8 @@ def _apply_command(state: LedgerState, command: Command) -> FinalRound | None:
             rounds.commit_round(state, seal_index, results)
         case entries.RecordLoss(seal_index, loss_micronats):
             state.get_sealed_round(seal_index).loss_micronats = loss_micronats
+        case entries.RecordLateLoss():
+            record_late_loss(state, command)
         case entries.Finalize(seal_index):
             return rounds.finalize_round(state, seal_index)
 

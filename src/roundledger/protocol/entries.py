@@ -125,6 +125,14 @@ class RecordEquivocation(Record, frozen=True, tag="equivocation"):
     proof: EquivocationProof
 
 
+class RecordLateLoss(Record, frozen=True, tag="late_loss"):
+    """Like `RecordLoss`, but the round may have become final meanwhile. Version 2 only."""
+
+    round_number: Unsigned
+    seal_index: Unsigned
+    loss_micronats: Unsigned
+
+
 class RecordVariation(Record, frozen=True, tag="variation"):
     """The result of the header's slot keeps varying on the referee. Version 2 only."""
 
@@ -156,6 +164,7 @@ Command = (
     | ConfirmChallenge
     | RecordEquivocation
     | RecordVariation
+    | RecordLateLoss
     | Finalize
     | UpdateAuditors
     | DrawAudits

@@ -3,6 +3,7 @@
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Positive, Record, Unsigned
 from roundledger.protocol.manifest import AuditPolicy
+from roundledger.protocol.schedule import Schedule
 from roundledger.protocol.signatures import PublicKey, Statement
 
 
@@ -34,6 +35,12 @@ class AmendAuditPolicy(Record, frozen=True, tag="amend_audit_policy"):
     policy: AuditPolicy
 
 
+class AmendSchedule(Record, frozen=True, tag="amend_schedule"):
+    """Replace the schedule from the first round that has not opened yet. Version 2 only."""
+
+    schedule: Schedule
+
+
 class ReplaceReplicaKey(Record, frozen=True, tag="replace_replica_key"):
     replica_index: Unsigned
     public_key: PublicKey
@@ -54,6 +61,7 @@ Action = (
     | AmendAuditPolicy
     | ReplaceReplicaKey
     | ReplaceBeacon
+    | AmendSchedule
 )
 
 

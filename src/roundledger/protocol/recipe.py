@@ -1,8 +1,9 @@
 """The part of the manifest that determines every trained weight."""
 
+from collections.abc import Sequence
 from enum import StrEnum
 from itertools import pairwise
-from typing import Annotated
+from typing import Annotated, Self
 
 import msgspec
 
@@ -170,6 +171,11 @@ class Recipe(Record, frozen=True):
     @property
     def base_model(self) -> str:
         return ""
+
+    def append_schedules(self, amendments: Sequence[Schedule]) -> Self:
+        if not amendments:
+            return self
+        return msgspec.structs.replace(self, schedules=(*self.schedules, *amendments))
 
     def get_stripe_range(self, stripe_index: int) -> range:
         return range(self.stripe_bounds[stripe_index], self.stripe_bounds[stripe_index + 1])

@@ -15,6 +15,7 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.evidence import Verdict
 from roundledger.protocol.history import CommittedRound
+from roundledger.protocol.schedule import Schedule
 from roundledger.storage.dataset_shards import ShardedDataset
 from roundledger.training.aggregation import StripeState, advance_stripe, serialize_weights
 from roundledger.training.codecs import create_codec
@@ -83,6 +84,8 @@ class Recomputation:
         directory, program = runner.context.directory, runner.context.program
         # Complete once `window` has closed.
         self.mismatches: list[Mismatch] = []
+        # An amendment changes only later rounds, so earlier tasks may see it too.
+        self.amended_schedules: Sequence[Schedule] = ()
         self._directory = directory
         self._run_id = directory.run.run_id
         self._program = program
@@ -186,6 +189,7 @@ class Recomputation:
         for header in item.struck_headers:
             payloads = self._directory.read_struck_update(header.update_digest)
             stripe_sum.add_payloads([payloads[stripe_index]])
+        recipe = recipe.append_schedules(self.amended_schedules)
         state, _, result = advance_stripe(recipe, previous.result().state, stripe_sum)
         return _DerivedStripe(state, result, digests)
 

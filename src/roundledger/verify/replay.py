@@ -304,6 +304,7 @@ class _Replay:
             details = event.decode_details()
             columns = details.headers, details.contribution_ids, details.final_round.contributions
             audited_headers = list(map(self._attach_passes, *columns))
+        self.recomputation.amended_schedules = event.amended_schedules
         self.recomputation.submit_round(
             commit, event.update_digests, event.bases, audited_headers, is_pruned
         )

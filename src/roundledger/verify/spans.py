@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from itertools import chain
 
 from msgspec import Raw, Struct, field
+from msgspec.structs import replace
 
 from roundledger.ledger.authentication import (
     get_public_key,
@@ -22,6 +23,7 @@ from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.evidence import Verdict
 from roundledger.protocol.history import ChainLink, CommittedRound, FinalRound
 from roundledger.protocol.manifest import Run
+from roundledger.protocol.schedule import Schedule
 from roundledger.protocol.signatures import PublicKey
 from roundledger.verify.bases import RoundBases, describe_bases
 from roundledger.verify.jobs import JobContext, SignatureJob
@@ -52,6 +54,7 @@ class RoundFinalized(Struct, frozen=True, tag=True):
     bases: RoundBases
     # One process consumes all events, and needs the details of few rounds.
     encoded_details: Raw
+    amended_schedules: tuple[Schedule, ...] = ()
 
     def decode_details(self) -> FinalRoundDetails:
         return decode(memoryview(self.encoded_details), FinalRoundDetails)
@@ -141,7 +144,8 @@ class SpanJob(Struct, frozen=True, tag=True):
             case entries.Commit() if state.head_commit:
                 yield RoundCommitted(state.head_commit)
             case entries.Finalize() if entry.outcome.final_round:
-                yield _describe_final_round(entry.outcome.final_round, entry.final_contributions)
+                event = _describe_final_round(entry.outcome.final_round, entry.final_contributions)
+                yield replace(event, amended_schedules=tuple(state.amended_schedules))
             case entries.RecordEquivocation():
                 yield EquivocationLogged()
             case entries.OpenDispute(challenge, final_slot) if final_slot:

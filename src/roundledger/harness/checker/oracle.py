@@ -31,8 +31,9 @@ def check_rederived_rounds(
     for number in range(last_round, 0, -1):
         for attempt in commits[number]:
             commits[number - 1].update(filter(None, (attempt.parent, attempt.base)))
+    recipe = timeline.run.manifest.recipe.append_schedules(timeline.states[-1].terms.schedules)
     runs: dict[RoundAttempt | None, SequentialRun] = {
-        timeline.lineage[0]: SequentialRun(timeline.run.manifest.recipe, export.read_dataset())
+        timeline.lineage[0]: SequentialRun(recipe, export.read_dataset())
     }
     with ThreadPoolExecutor(count_usable_cores()) as pool:
         for final in finals[:last_round]:

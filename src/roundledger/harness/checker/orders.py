@@ -3,9 +3,12 @@
 from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
 
+from msgspec import structs
+
 from roundledger.protocol import orders
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.manifest import AuditPolicy, Manifest
+from roundledger.protocol.schedule import Schedule
 from roundledger.protocol.signatures import PublicKey
 
 
@@ -20,6 +23,7 @@ class RunTerms:
     is_ended: bool = False
     # By participant index: the last round that had opened at its revocation.
     revocations: Mapping[int, int] = field(default_factory=dict)
+    schedules: tuple[Schedule, ...] = ()
     applied_orders: tuple[orders.Order, ...] = ()
 
 
@@ -49,6 +53,10 @@ def apply_order(terms: RunTerms, order: orders.Order, last_opened_round: int) ->
             return replace(terms, last_round=last_opened_round, is_ended=True)
         case orders.AmendAuditPolicy(policy):
             return replace(terms, audit_policy=policy)
+        case orders.AmendSchedule(schedule):
+            first_step = max(schedule.first_step, last_opened_round + 1)
+            schedule = structs.replace(schedule, first_step=first_step)
+            return replace(terms, schedules=(*terms.schedules, schedule))
         case orders.ReplaceReplicaKey(index, key) if index < len(keys) and key not in keys:
             return replace(terms, replica_keys=(*keys[:index], key, *keys[index + 1 :]))
         case orders.ReplaceBeacon(commitment) if commitment not in commitments:

@@ -9,6 +9,7 @@ from msgspec import Struct
 from roundledger.owner.forecast.resources import SECONDS_PER_DAY
 from roundledger.owner.placement import plan_placement
 from roundledger.owner.settings import RunSettings
+from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.rpc import NodeRole
 from roundledger.server.aggregator.sizes import SNAPSHOT_COUNT, StripeSizes
 from roundledger.server.aggregator.store.space import SpaceUse
@@ -24,8 +25,10 @@ class DiskForecast(Struct, frozen=True):
     retained_update_bytes: int | None
 
 
-def forecast_disks(settings: RunSettings, host_count: int) -> DiskForecast:
-    recipe, rounds = settings.training.build_recipe(), settings.rounds
+def forecast_disks(
+    settings: RunSettings, host_count: int, recipe: Recipe | None = None
+) -> DiskForecast:
+    recipe, rounds = recipe or settings.training.build_recipe(), settings.rounds
     aggregator = settings.nodes.aggregator
     placement = plan_placement(settings.cluster, recipe.stripe_count)
     machines = {

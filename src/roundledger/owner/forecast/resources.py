@@ -1,15 +1,13 @@
 """The payload bytes that a run moves and keeps per day, at its scheduled round rate."""
 
 from collections import Counter
-from pathlib import Path
 
 from msgspec import Struct
 
 from roundledger.owner.forecast.fleet import Workload
-from roundledger.owner.models import prepare_model
 from roundledger.owner.placement import plan_placement
 from roundledger.owner.settings import RunSettings
-from roundledger.protocol.recipe import WEIGHT_BYTES
+from roundledger.protocol.recipe import WEIGHT_BYTES, Recipe
 from roundledger.training.codecs import create_codec
 
 SECONDS_PER_DAY = 86_400
@@ -40,10 +38,9 @@ class ResourceForecast(Struct, frozen=True):
 
 
 def forecast_resources(
-    settings: RunSettings, workload: Workload, run_directory: Path = Path()
+    settings: RunSettings, workload: Workload, recipe: Recipe | None = None
 ) -> ResourceForecast:
-    model = prepare_model(run_directory, settings)
-    recipe = model.draft if model else settings.training.build_recipe()
+    recipe = recipe or settings.training.build_recipe()
     stripe_sizes = [len(recipe.get_stripe_range(index)) for index in range(recipe.stripe_count)]
     update_sizes, delta_sizes = (
         list(map(create_codec(codec).get_encoded_bytes, stripe_sizes))

@@ -5,7 +5,7 @@ import math
 
 from roundledger.protocol.checkpoints import build_checkpoint
 from roundledger.protocol.encoding import MAX_INTEGER
-from roundledger.protocol.entries import RecordLoss
+from roundledger.protocol.entries import RecordLateLoss, RecordLoss
 from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.manifest import MILLION
 from roundledger.server.follower import LedgerFollower
@@ -27,26 +27,42 @@ class LossRecorder:
         self._resources = evaluator.resources
         self._downloader = evaluator.downloader
         self._standby_delay_ms = standby_delay_ms
+        self._failed_seal_index = self._measured_seal_index = 0
 
     async def run(self) -> None:
-        """Take the newest round first: an older one may be final before its loss is logged."""
-        failed_seal_index = 0
+        """Take the newest round first, so that slow evaluations skip rounds and never lag."""
         while True:
-            state = self._follower.state
-            commits = [
-                round_.commit
-                for round_ in state.rounds.values()
-                if round_.commit
-                and round_.commit.seal_index > failed_seal_index
-                and round_.loss_micronats is None
-                and round_.commit.committed_ms + self._standby_delay_ms <= state.time_ms
-            ]
-            if not commits:
+            if (commit := self._select_commit()) is None:
                 await self._follower.wait_for_change()
-            elif (micronats := await self._compute_micronats(commits[-1])) is None:
-                failed_seal_index = commits[-1].seal_index
+            elif (micronats := await self._compute_micronats(commit)) is None:
+                self._failed_seal_index = commit.seal_index
+            elif self._follower.state.manifest.format_version == 1:
+                await self._follower.propose(RecordLoss(commit.seal_index, micronats))
             else:
-                await self._follower.propose(RecordLoss(commits[-1].seal_index, micronats))
+                command = RecordLateLoss(commit.round_number, commit.seal_index, micronats)
+                await self._follower.propose(command)
+
+    def _select_commit(self) -> CommittedRound | None:
+        state, commits = self._follower.state, []
+        for round_ in state.rounds.values():
+            if round_.commit and round_.loss_micronats is None:
+                commits.append(round_.commit)
+            elif round_.commit:
+                self._measured_seal_index = round_.commit.seal_index
+        if (
+            (final := state.final_commit)
+            and state.manifest.format_version > 1
+            and final.seal_index > self._measured_seal_index
+            and final.round_number not in state.late_losses
+        ):
+            commits.insert(0, final)
+        due_commits = [
+            commit
+            for commit in commits
+            if commit.seal_index > self._failed_seal_index
+            and commit.committed_ms + self._standby_delay_ms <= state.time_ms
+        ]
+        return due_commits[-1] if due_commits else None
 
     async def _compute_micronats(self, commit: CommittedRound) -> int | None:
         """Return None, and report why, if the program gives no loss that the ledger can hold."""

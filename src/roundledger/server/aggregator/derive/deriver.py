@@ -175,8 +175,9 @@ class Deriver:
         self, parent: HeldState, seal_index: int, stripe_sum: StripeSum
     ) -> HeldState:
         memory, self._next_memory = self._next_memory, None
+        recipe = self._stripe.recipe.append_schedules(self._ledger.state.amended_schedules)
         state, delta, result = await asyncio.to_thread(
-            advance_stripe, self._stripe.recipe, parent.state, stripe_sum, memory
+            advance_stripe, recipe, parent.state, stripe_sum, memory
         )
         commit = StripeCommit(parent.round_number + 1, seal_index, stripe_sum.update_count, result)
         self._store.deltas.put(result.delta, delta)

@@ -10,6 +10,7 @@ PROPOSER_ROLES: dict[type[entries.Command], NodeRole] = {
     entries.RecordEquivocation: NodeRole.AGGREGATOR,
     entries.RecordVerdict: NodeRole.REFEREE,
     entries.RecordVariation: NodeRole.REFEREE,
+    entries.RecordLateLoss: NodeRole.REFEREE,
     entries.RecordLoss: NodeRole.REFEREE,
 }
 

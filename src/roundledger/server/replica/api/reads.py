@@ -6,6 +6,8 @@ loads afterwards is final, so each reply describes one state.
 
 from bisect import bisect_right
 
+from msgspec.structs import replace
+
 from roundledger.ledger.bases import find_abandoned_base, list_retained_commits
 from roundledger.ledger.state import Round
 from roundledger.protocol.api import reads
@@ -100,9 +102,14 @@ class ReadService:
         )
 
     async def _get_final_summaries(self, numbers: range) -> list[reads.RoundSummary]:
-        return await self._final_summaries.get_value(
+        summaries = await self._final_summaries.get_value(
             numbers, lambda: self._history.load_summaries(numbers)
         )
+        losses = self._state.late_losses
+        return [
+            replace(summary, loss_micronats=losses[number]) if number in losses else summary
+            for number, summary in zip(numbers, summaries, strict=True)
+        ]
 
     def _summarize_round(self, round_: Round) -> reads.RoundSummary:
         key = ("summary", round_.round_number)
