@@ -166,7 +166,7 @@ class _ExportGenerator:
                 write_file(item.snapshot.get_path(directory), item.data)
                 snapshots.append(item.snapshot)
         root = build_contribution_tree(run.run_id, headers).root
-        finalization = build_finalization(self.state, final_round, root, unaudited_counts={})
+        finalization = build_finalization(self.state, final_round, root, {}, {})
         cosignatures = tuple(
             Cosignature(index, key.sign(run.run_id, finalization).signature)
             for index, key in enumerate(self._keyed_run.replica_keys)

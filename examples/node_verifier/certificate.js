@@ -8,7 +8,10 @@ export function verifyCertificate(bytes, ownerKey) {
   const [signedManifest, finalization, cosignatures] = certificate;
   const run = verifyManifest(signedManifest, ownerKey);
   const [roundNumber, checkpoint, contributionRoot, contributionCount] = finalization;
-  const { 5: lineageCount, 7: [logIndex, chainDigest], 10: keyReplacements } = finalization;
+  const { 5: lineageCount, 7: [logIndex, chainDigest], 9: advisories, 10: orders } = finalization;
+  const isWithdrawal = (order) => verifySigned(run.id, "order", order, ownerKey)[1][0] === "withdraw";
+  const keyReplacements = orders.filter((order) => !isWithdrawal(order));
+  const noticeCount = advisories.length + orders.length - keyReplacements.length;
 
   const replicaKeys = replaceKeys(run, keyReplacements);
   const signers = new Set();
@@ -23,7 +26,7 @@ export function verifyCertificate(bytes, ownerKey) {
   ensure(signers.size >= quorum, `expected ${quorum} cosignatures, found ${signers.size}`);
   return {
     run, roundNumber, checkpoint, contributionRoot, contributionCount,
-    lineageCount, logIndex, chainDigest, keyReplacements,
+    lineageCount, logIndex, chainDigest, keyReplacements, noticeCount,
   };
 }
 
@@ -34,7 +37,9 @@ function verifyManifest(signedManifest, ownerKey) {
   ensure(isEqual(manifestOwnerKey, ownerKey), "the manifest has another owner_key");
   const id = hashValues("run", manifest);
   verifySigned(id, "manifest", signedManifest, ownerKey);
-  return { id, ownerKey, signedManifest, initialCheckpoint, replicaKeys, beaconCommitment };
+  const { 8: policy } = manifest;
+  const isSelective = policy.includes("selective");
+  return { id, version, isSelective, ownerKey, signedManifest, initialCheckpoint, replicaKeys, beaconCommitment };
 }
 
 function replaceKeys(run, keyReplacements) {

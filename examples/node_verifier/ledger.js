@@ -21,13 +21,14 @@ export const computeChainDigest = (runId, entries) =>
 export const decodeCommands = (entries) =>
   new Map(entries.flatMap((entry, index) => (entry.length ? [[index + 1, decode(entry)[1]]] : [])));
 
-/** Verifies every signature. Returns the effective key replacements and the last beacon value. */
+/** Verifies every signature. Returns the effective key replacements and pardons, and the beacon value. */
 export function verifySignatures(run, commands) {
   const participantKeys = new Map();
   const enrolledKeys = new Set();
   const revoked = new Set();
   const replicaKeys = [...run.replicaKeys];
   const keyReplacements = [];
+  const pardonIndexes = new Set();
   let lastSequenceNumber = 0;
   let beaconValue = run.beaconCommitment;
   const usedCommitments = new Set([toHex(beaconValue)]);
@@ -51,7 +52,7 @@ export function verifySignatures(run, commands) {
       participantKeys.set(index, key);
       enrolledKeys.add(toHex(key));
     },
-    order(order) {
+    order(order, logIndex) {
       const [sequenceNumber, [tag, ...fields]] = verifySigned(run.id, "order", order, run.ownerKey);
       if (sequenceNumber <= lastSequenceNumber) return;
       if (tag === "replace_replica_key") {
@@ -60,6 +61,7 @@ export function verifySignatures(run, commands) {
         replicaKeys[replicaIndex] = key;
         keyReplacements.push(order);
       }
+      if (tag === "pardon" && run.version > 1) pardonIndexes.add(logIndex);
       if (tag === "revoke") fields[0].forEach((index) => revoked.add(index));
       if (tag === "reinstate") fields[0].forEach((index) => revoked.delete(index));
       if (tag === "replace_beacon") {
@@ -74,6 +76,8 @@ export function verifySignatures(run, commands) {
     },
     accept: (headers) => headers.forEach(verifyHeader),
     equivocation: (headers) => headers.forEach(verifyHeader),
+    variation: verifyHeader,
+    recheck: (rechecks) => rechecks.forEach(([header]) => verifyHeader(header)),
     passes(passes) {
       for (const pass of passes) {
         const [[auditorIndex]] = pass;
@@ -97,10 +101,10 @@ export function verifySignatures(run, commands) {
 
   for (const [logIndex, [tag, ...fields]] of commands) {
     try {
-      handlersByTag[tag]?.(...fields);
+      handlersByTag[tag]?.(...fields, logIndex);
     } catch (error) {
       throw new Error(`entry ${logIndex}: ${error.message}`);
     }
   }
-  return { keyReplacements, beaconValue };
+  return { keyReplacements, pardonIndexes, beaconValue };
 }

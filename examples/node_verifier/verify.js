@@ -2,9 +2,10 @@
 import { readFileSync, statSync } from "node:fs";
 import { join } from "node:path";
 import { verifyCertificate } from "./certificate.js";
+import { findContributions } from "./contributions.js";
 import { computeChainDigest, decodeCommands, readEntries, verifySignatures } from "./ledger.js";
 import { computeRoot, decodeRecordFile, ensure, hashValues, isEqual, toHex } from "./primitives.js";
-import { findContributions, findFinalRounds } from "./rounds.js";
+import { findFinalRounds } from "./rounds.js";
 
 function ensureCertified(name, actual, certified) {
   ensure(isEqual(actual, certified), `the export and the certificate differ in ${name}`);
@@ -19,12 +20,12 @@ function verifyExport(directory, ownerKey) {
   const entries = readEntries(directory, certificate.logIndex);
   ensureCertified("chain_digest", computeChainDigest(run.id, entries), certificate.chainDigest);
   const commands = decodeCommands(entries);
-  const { keyReplacements } = verifySignatures(run, commands);
+  const { keyReplacements, pardonIndexes } = verifySignatures(run, commands);
   ensureCertified("key_replacements", keyReplacements, certificate.keyReplacements);
 
   const { finalizeIndexes, checkpoint } = findFinalRounds(run, commands, certificate.roundNumber);
   ensureCertified("checkpoint", checkpoint, certificate.checkpoint);
-  const finalRounds = findContributions(run, commands, finalizeIndexes);
+  const finalRounds = findContributions(run, commands, finalizeIndexes, pardonIndexes);
   const headerDigests = finalRounds.at(-1) ?? [];
   ensureCertified("contribution_root", computeRoot(headerDigests), certificate.contributionRoot);
   ensureCertified("contribution_count", headerDigests.length, certificate.contributionCount);
@@ -40,12 +41,16 @@ if (!/^[0-9a-f]{64}$/i.test(ownerKeyText.trim())) {
 }
 try {
   const ownerKey = Buffer.from(ownerKeyText.trim(), "hex");
-  const { run, roundNumber, checkpoint } = statSync(path).isDirectory()
+  const { run, roundNumber, checkpoint, noticeCount } = statSync(path).isDirectory()
     ? verifyExport(path, ownerKey)
     : verifyCertificate(readFileSync(path), ownerKey);
   console.log(`run: ${toHex(run.id)}`);
   console.log(`final round: ${roundNumber}`);
   console.log(`checkpoint digest: ${toHex(hashValues("checkpoint", ...checkpoint.map(computeRoot)))}`);
+  if (noticeCount > 0) {
+    console.log(`advisories and withdrawals: ${noticeCount}`);
+    process.exit(3);
+  }
 } catch (error) {
   console.error(`verification failed: ${error.message}`);
   process.exit(1);

@@ -44,3 +44,8 @@ def test_interrupted_init_can_be_repeated(tmp_path, name):
     assert run_json("invite", tmp_path)["participant_indexes"] == [0]
     assert not list(tmp_path.rglob(".*"))
     assert "manifest.bin already exists" in run_failing("init", tmp_path)
+
+
+def test_rejected_value_lists_the_valid_ones(tmp_path):
+    (tmp_path / "run.toml").write_text(RUN_FILE + '[training.delta_codec]\nname = "int4"\n')
+    assert "valid values: int8, ternary, top_k" in run_failing("init", tmp_path)

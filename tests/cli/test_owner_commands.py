@@ -2,6 +2,7 @@
 
 import csv
 import importlib
+import io
 import json
 import shutil
 import subprocess
@@ -211,3 +212,31 @@ def test_node_refuses_the_data_of_another_run(tmp_path):
     (tmp_path / "identity.replica-0.0123456789abcdef").touch()
     error = run_failing("node", tmp_path / "run/nodes/replica-0", "--data-directory", tmp_path)
     assert "belongs to another node or run" in error
+
+
+def test_orders_take_effect_after_the_owner_directory_is_restored(tmp_path, monkeypatch):
+    owner = create_small_run(tmp_path, replica_count=1)
+    counters_path = owner.directory.owner_path / "counters.bin"
+    backup = counters_path.read_bytes()
+    with start_cluster(tmp_path):
+        run_json("invite", tmp_path)
+        for command, *arguments in (["pause"], ["resume"], ["revoke", 0]):
+            run_json(command, tmp_path, *arguments)
+        counters_path.write_bytes(backup)
+        assert run_json("pause", tmp_path)["orders"][0]["sequence_number"] == 4
+        wait_for_status(tmp_path, lambda status: status["waiting_for"]["code"] == "paused")
+        assert run_json("invite", tmp_path)["participant_indexes"] == [1]
+        assert (
+            run_json("withdraw", tmp_path, "4-", "--reason", "x")["orders"][0]["action"][
+                "last_round"
+            ]
+            is None
+        )
+        assert "reason is not valid" in run_failing("withdraw", tmp_path, 4, "--reason", "x" * 201)
+        assert run_json("amend", "timing", tmp_path)["orders"][0]["action"]["round_ms"] == 500
+        for answer, exit_status in (("n", 1), ("y", 0)):
+            terminal = io.StringIO(f"{answer}\n")
+            terminal.isatty = lambda: True
+            monkeypatch.setattr("sys.stdin", terminal)
+            assert run_command("end", tmp_path).returncode == exit_status
+        assert run_json("status", tmp_path)["last_order_number"] == 7

@@ -63,7 +63,7 @@ def build_certificate_vector(keyed_run, header, as_of):
         as_of=as_of,
         unaudited_convicted_count=0,
         advisories=(),
-        key_replacements=(order,),
+        orders=(order,),
     )
     cosignatures = tuple(
         Cosignature(index, key.sign(run.run_id, finalization).signature)

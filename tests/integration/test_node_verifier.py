@@ -7,14 +7,17 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from roundledger.harness.behaviors import CorruptOperation
 from roundledger.protocol.certificates import Certificate, Cosignature
 from roundledger.protocol.entries import extend_chain
 from roundledger.protocol.history import ChainLink
+from roundledger.protocol.manifest import Rederivation
 from roundledger.protocol.orders import Order, ReplaceReplicaKey
 from roundledger.verify.export_directory import open_export
 from roundledger.verify.proof_files import CertificateEvidence, write_proof_file
 from tests.compatibility.conftest import root
 from tests.verify.conftest import finished_run
+from tests.verify.test_selective_replay import train_with_late_conviction
 
 __all__ = ["finished_run", "root"]  # Fixtures.
 
@@ -105,8 +108,18 @@ def test_run_with_convictions_and_rollbacks(run_node, finished_run, forger):
     forger.certify()  # Unchanged, so each rejection below is due to its own change.
     for path in (finished_run.early_export, finished_run.export, forger.export.root):
         result = run_node("verify.js", path, finished_run.owner_key.hex())
-        assert result.returncode == 0, result.stderr
+        assert result.returncode == (0 if path == finished_run.early_export else 3), result.stderr
         assert f" {forger.finalization.lineage_contribution_count} final" in result.stdout
+
+
+@pytest.mark.parametrize("rederivation", Rederivation)
+@pytest.mark.parametrize("first_fake_round", [1, 2, 9])
+def test_version_2_run(run_node, tmp_path, rederivation, first_fake_round):
+    behaviors = [CorruptOperation(1, 5, first_round=first_fake_round)]
+    run = train_with_late_conviction(tmp_path, behaviors, rederivation)
+    run.cluster.loop.close()
+    result = run_node("verify.js", tmp_path, run.owner_key.hex())
+    assert (result.returncode, result.stderr) == (0, "")
 
 
 def test_other_owner(get_rejection):
@@ -166,7 +179,7 @@ def test_replicas_certify_other_contributions(forger, get_rejection, field, valu
 
 def test_replicas_certify_a_key_replacement(forger, get_rejection):
     keys, order = forger.keys, Order(1, ReplaceReplicaKey(2, bytes(32)))
-    forger.certify(key_replacements=(keys.replica_keys[0].sign(keys.run.run_id, order),))
+    forger.certify(orders=(keys.replica_keys[0].sign(keys.run.run_id, order),))
     assert "invalid order signature" in get_rejection()
-    forger.certify(key_replacements=(keys.owner_key.sign(keys.run.run_id, order),))
+    forger.certify(orders=(keys.owner_key.sign(keys.run.run_id, order),))
     assert "differ in key_replacements" in get_rejection()

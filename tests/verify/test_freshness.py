@@ -9,7 +9,9 @@ from roundledger.protocol.api.attestations import GET_ATTESTATION
 from roundledger.protocol.api.reads import GET_CERTIFICATE
 from roundledger.protocol.errors import ForkError
 from roundledger.protocol.history import ChainLink
+from roundledger.protocol.orders import Order, ReplaceReplicaKey
 from roundledger.protocol.replies import UnavailableError
+from roundledger.protocol.signatures import Signed
 from roundledger.verify.certificates import VerifiedCertificate, check_succession
 from roundledger.verify.downloads import fetch_verified_certificate, refresh_certificate
 from roundledger.verify.export_directory import open_export
@@ -80,7 +82,9 @@ def test_fork_is_told_apart_from_a_later_state(early, late):
     with pytest.raises(UnavailableError, match="older"):
         check_succession(held, early.finalization)
     with pytest.raises(ForkError):
-        check_succession(replace(held, key_replacements=("order",)), held)
+        check_succession(
+            replace(held, orders=(Signed(Order(1, ReplaceReplicaKey(0, bytes(32))), b""),)), held
+        )
     for changes in [
         {"as_of": later_link, "advisories": ()},
         {"as_of": later_link, "round_number": held.round_number - 1},

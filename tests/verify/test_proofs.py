@@ -140,7 +140,7 @@ def test_certificate_needs_a_majority_of_the_current_replica_keys(finished_run, 
     run_id, old_keys, new_key = keyed_run.run.run_id, keyed_run.replica_keys, derive_key("new")
 
     def verify_cosigned(signers, *orders):
-        finalization = replace(certificate.finalization, key_replacements=orders)
+        finalization = replace(certificate.finalization, orders=orders)
         cosignatures = [
             Cosignature(i, key.sign(run_id, finalization).signature) for i, key in signers
         ]

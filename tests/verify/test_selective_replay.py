@@ -31,7 +31,7 @@ from tests.verify.conftest import FinishedRun
 ROUND_COUNT, OFFENDER, HONEST_HOST = 4, 0, 1
 
 
-def train_with_late_conviction(root, behaviors):
+def train_with_late_conviction(root, behaviors, rederivation=Rederivation.SELECTIVE):
     """The offender equivocates in round 3, before any audit."""
     policy = PolicyV2(
         round_ms=ROUND_MS,
@@ -42,7 +42,7 @@ def train_with_late_conviction(root, behaviors):
         start_host_count=3,
         last_round=ROUND_COUNT,
         audit=AuditPolicy(sample_ppm=MILLION),
-        rederivation=Rederivation.SELECTIVE,
+        rederivation=rederivation,
     )
     keyed_run = build_test_run(policy, recipe=build_decoder_recipe(stripe_count=2))
     cluster = SimulatedCluster(SimulatedLoop(0), keyed_run)

@@ -7,7 +7,7 @@ import typer
 
 from roundledger.cli.options import JsonOption, RunDirectoryArgument, check_new_file
 from roundledger.cli.orders import OutputOption, issue_order, save_orders
-from roundledger.cli.output import print_report
+from roundledger.cli.output import print_lines, print_report
 from roundledger.protocol.errors import ConfigurationError
 
 app = typer.Typer()
@@ -46,6 +46,61 @@ def amend_schedule(
 
     table = read_settings(RunDirectory(directory).run_file_path, RunSettings).training.schedule
     issue_order(directory, AmendSchedule(table.build_schedule()), output, as_json)
+
+
+@app.command("timing")
+def amend_timing(
+    directory: RunDirectoryArgument, output: OutputOption = None, as_json: JsonOption = False
+) -> None:
+    """Apply the round length, the window and the timeouts of run.toml."""
+    from roundledger.owner.directory import RunDirectory
+    from roundledger.owner.settings import RunSettings
+    from roundledger.protocol.orders import AmendTiming
+    from roundledger.storage.settings_files import read_settings
+
+    policy = read_settings(RunDirectory(directory).run_file_path, RunSettings).build_policy()
+    action = AmendTiming(*(getattr(policy, name) for name in AmendTiming.__struct_fields__))
+    issue_order(directory, action, output, as_json)
+
+
+@app.command("add-referee")
+def add_referee(
+    directory: RunDirectoryArgument,
+    machine: Annotated[str, typer.Option(help="The host name of its server.")] = "127.0.0.1",
+    port: Annotated[
+        int | None, typer.Option(min=1, max=65_534, help="The lower of its two ports.")
+    ] = None,
+    output: OutputOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Write the directory of a new referee, and admit it without restarting any node."""
+    from roundledger.owner.referees import create_referee, record_membership
+    from roundledger.owner.signing import Owner
+
+    check_new_file(output)
+    owner = Owner(directory)
+    action = create_referee(owner, machine, port)
+    issue_order(directory, action, output, as_json)
+    record_membership(owner.directory, action)
+    if not as_json:
+        path = f"nodes/referee-{action.referee_index}"
+        print_lines(f"Copy {path} to its server, and run: roundledger node {path}")
+
+
+@app.command("remove-referee")
+def remove_referee(
+    directory: RunDirectoryArgument,
+    node: Annotated[str, typer.Argument(help="Its name, such as referee-1.")],
+    output: OutputOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Make every node refuse a referee, for good."""
+    from roundledger.owner.directory import RunDirectory
+    from roundledger.owner.referees import plan_removal, record_membership
+
+    action = plan_removal(RunDirectory(directory), node)
+    issue_order(directory, action, output, as_json)
+    record_membership(RunDirectory(directory), action)
 
 
 @app.command("keys")

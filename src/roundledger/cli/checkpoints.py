@@ -45,7 +45,12 @@ def download_checkpoint(
     """Download a checkpoint as safetensors, with its certificate and a model card."""
     from roundledger.verify.fetch import Selection, fetch_checkpoint
     from roundledger.verify.findings import CHECK_DESCRIPTIONS
-    from roundledger.verify.model_card import NON_FINAL_WARNING, describe_ancestry, describe_audits
+    from roundledger.verify.model_card import (
+        NON_FINAL_WARNING,
+        describe_ancestry,
+        describe_audits,
+        describe_losses,
+    )
 
     ancestors = parse_ancestor_sources(ancestor_urls, ancestor_keys)
     selection = Selection(round_number, allow_non_final, allow_advisory, fully_verified, ancestors)
@@ -53,17 +58,21 @@ def download_checkpoint(
     with show_progress("Downloading weights", counts_bytes=True) as report_progress:
         loaded = query_run(url, owner_key, partial(fetch, report_progress=report_progress))
     finalization = loaded.certificate.finalization if loaded.certificate else None
+    attestation = loaded.certificate.attestation if loaded.certificate else None
     report = {
         "directory": str(output),
         "round_number": loaded.round_number,
         "checkpoint_digest": loaded.checkpoint.compute_digest(),
         "finalization": finalization,
+        "loss": attestation and attestation.body.loss,
+        "best_loss": attestation and attestation.body.best_loss,
         "checks_not_run": loaded.checks_not_run,
     }
     print_report(
         report,
         f"Wrote the checkpoint of round {loaded.round_number} to {output}.",
         *(describe_audits(finalization) if finalization else [NON_FINAL_WARNING]),
+        *describe_losses(loaded.certificate),
         *describe_ancestry(loaded.ancestry),
         *(f"Not checked: {CHECK_DESCRIPTIONS[name]}." for name in loaded.checks_not_run),
         as_json=as_json,

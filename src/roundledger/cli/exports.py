@@ -77,12 +77,12 @@ def replay_directory(
         lines.append(f"Not checked: that {report.owner_key.hex()} is the owner (pass --owner-key).")
     lines.append("Not checked: advisories logged after the export (repeat `roundledger export`).")
     print_report(vars(report), *lines, as_json=as_json)
-    if report.advisories:
+    if report.advisories or report.withdrawals:
         raise typer.Exit(ExitStatus.ADVISORY)
 
 
 def _format_report(report: ReplayReport) -> list[str]:
-    from roundledger.verify.model_card import describe_advisory
+    from roundledger.verify.model_card import describe_advisory, describe_withdrawal
 
     counts = (
         f"{name.replace('_', ' ')} {count:,}" for name, count in report.checked_counts.items()
@@ -90,6 +90,7 @@ def _format_report(report: ReplayReport) -> list[str]:
     return [
         f"Reproduced {report.final_rounds} final rounds of run {report.run_id.hex()}.",
         f"Final checkpoint: {report.final_checkpoint_digest.hex()}",
+        f"Contributions without a standing audit: {report.unaudited_count:,}.",
         f"Checked: {'; '.join(counts)}.",
         *(
             f"Convicted: participant {item.participant_index}, for {item.offence} in round "
@@ -97,4 +98,5 @@ def _format_report(report: ReplayReport) -> list[str]:
             for item in report.convictions
         ),
         *map(describe_advisory, report.advisories),
+        *map(describe_withdrawal, report.withdrawals),
     ]

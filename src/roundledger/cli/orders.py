@@ -1,8 +1,9 @@
-"""`revoke`, `reinstate`, `pause`, `resume`, `end` and `submit`."""
+"""`revoke`, `reinstate`, `pause`, `resume`, `end`, `withdraw` and `submit`."""
 
 from __future__ import annotations
 
 import re
+import sys
 from collections.abc import Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -10,19 +11,20 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from roundledger.cli.options import JsonOption, RunDirectoryArgument, check_new_file
-from roundledger.cli.output import create_retry_printer, print_report
+from roundledger.cli.output import create_retry_printer, escape_text, print_report
 from roundledger.protocol.errors import ConfigurationError
 
 if TYPE_CHECKING:
-    from roundledger.owner.directory import RunDirectory
     from roundledger.owner.signing import Owner
     from roundledger.protocol.orders import Action, Order
+    from roundledger.protocol.replies import Position
     from roundledger.protocol.signatures import Signed
 
 OutputOption = Annotated[
     Path | None,
     typer.Option(help="Sign offline: write the order to this file, for `roundledger submit`."),
 ]
+YesOption = Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")]
 _ParticipantsArgument = Annotated[
     list[str], typer.Argument(help="Participant indexes or ranges, such as 7 10-19.")
 ]
@@ -73,13 +75,55 @@ def resume_run(
     issue_order(directory, Resume(), output, as_json)
 
 
+def confirm_end(directory: Path, is_confirmed: bool) -> None:
+    """Ask only in a terminal, so that scripts need no option."""
+    if sys.stdin.isatty() and not is_confirmed:
+        question = f"End the run in {escape_text(str(directory))}? This cannot be undone."
+        typer.confirm(question, abort=True, err=True)
+
+
 def end_run(
-    directory: RunDirectoryArgument, output: OutputOption = None, as_json: JsonOption = False
+    directory: RunDirectoryArgument,
+    output: OutputOption = None,
+    is_confirmed: YesOption = False,
+    as_json: JsonOption = False,
 ) -> None:
     """Make the latest opened round the last one. This cannot be undone."""
     from roundledger.protocol.orders import EndRun
 
+    confirm_end(directory, is_confirmed)
     issue_order(directory, EndRun(), output, as_json)
+
+
+def withdraw_rounds(
+    directory: RunDirectoryArgument,
+    rounds: Annotated[str, typer.Argument(help="Such as 40, 40-55, or 40- for all from 40 on.")],
+    reason: Annotated[str, typer.Option(help="Shown to every user, in at most 200 characters.")],
+    recommend_round: Annotated[int | None, typer.Option(help="A round to use instead.")] = None,
+    successor: Annotated[str | None, typer.Option(help="The id of a run to use instead.")] = None,
+    output: OutputOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Tell users, in the certificates, not to use the checkpoints of some rounds."""
+    from roundledger.protocol.orders import Withdraw
+    from roundledger.protocol.signatures import parse_public_key
+
+    match = re.fullmatch(r"([0-9]{1,15})(-([0-9]{1,15})?)?", rounds.strip())
+    if match is None:
+        raise ConfigurationError(f"{rounds!r:.40} is not a round or a range like 40-55 or 40-")
+    last_round = match[3] if match[2] else match[1]
+    action = Withdraw(
+        int(match[1]),
+        int(last_round) if last_round else None,
+        escape_text(reason),
+        recommend_round,
+        None if successor is None else parse_public_key(successor, "--successor"),
+    )
+    if not action.includes_round(action.first_round):
+        raise ConfigurationError(f"the range {rounds!r} is empty")
+    if recommend_round is not None and action.includes_round(recommend_round):
+        raise ConfigurationError(f"--recommend-round {recommend_round} is itself withdrawn")
+    issue_order(directory, action, output, as_json)
 
 
 def submit_order_file(
@@ -92,14 +136,19 @@ def submit_order_file(
     as_json: JsonOption = False,
 ) -> None:
     """Submit signed orders. DIRECTORY needs only manifest.bin and urls.toml."""
+    import asyncio
+
     from roundledger.owner.directory import RunDirectory
+    from roundledger.owner.requests import submit_orders
     from roundledger.owner.signing import Owner, read_order_file
 
     run_directory = RunDirectory(directory)
     orders = read_order_file(order_file, run_directory.read_run())
     if sign_again:
-        orders = tuple(Owner(directory).sign_order(order.body.action) for order in orders)
-    _submit_and_report(run_directory, orders, as_json)
+        _issue_and_report(Owner(directory), [order.body.action for order in orders], as_json)
+    else:
+        position = asyncio.run(submit_orders(run_directory, orders, create_retry_printer()))
+        _report_orders(orders, position, as_json)
 
 
 def issue_order(directory: Path, action: Action, output: Path | None, as_json: bool) -> None:
@@ -110,7 +159,7 @@ def issue_order(directory: Path, action: Action, output: Path | None, as_json: b
     if output:
         save_orders(owner, [action], output, "Pass it to `roundledger submit`.", as_json)
     else:
-        _submit_and_report(owner.directory, [owner.sign_order(action)], as_json)
+        _issue_and_report(owner, [action], as_json)
 
 
 def save_orders(
@@ -141,14 +190,16 @@ def parse_indexes(arguments: Sequence[str]) -> tuple[int, ...]:
     return tuple(sorted(indexes))
 
 
-def _submit_and_report(
-    directory: RunDirectory, orders: Sequence[Signed[Order]], as_json: bool
-) -> None:
+def _issue_and_report(owner: Owner, actions: Sequence[Action], as_json: bool) -> None:
     import asyncio
 
-    from roundledger.owner.requests import submit_orders
+    from roundledger.owner.requests import issue_orders
 
-    position = asyncio.run(submit_orders(directory, orders, create_retry_printer()))
+    orders, position = asyncio.run(issue_orders(owner, actions, create_retry_printer()))
+    _report_orders(orders, position, as_json)
+
+
+def _report_orders(orders: Sequence[Signed[Order]], position: Position, as_json: bool) -> None:
     bodies = [order.body for order in orders]
     lines = [
         f"Order {body.sequence_number} ({body.action.__struct_config__.tag}) is in the ledger."

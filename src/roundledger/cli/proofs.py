@@ -44,7 +44,7 @@ def check_file(
     fork of its ledger, and 5 if no majority of replicas answered --url.
     """
     from roundledger.verify.findings import CHECK_DESCRIPTIONS, verify_file
-    from roundledger.verify.model_card import describe_ancestry, describe_audits
+    from roundledger.verify.model_card import describe_ancestry, describe_audits, describe_losses
 
     findings, failure = verify_file(file, parse_owner_key(owner_key)), None
     sources = parse_ancestor_sources(ancestor_urls, ancestor_keys)
@@ -71,6 +71,7 @@ def check_file(
         findings.statement,
         f"Run: {findings.run.run_id.hex()}",
         *(describe_audits(finalization) if finalization else ()),
+        *describe_losses(findings.certificate),
         *describe_ancestry(findings.ancestry),
         *(f"Checked: {CHECK_DESCRIPTIONS[name]}." for name in findings.checks_run),
         *(f"Not checked: {CHECK_DESCRIPTIONS[name]}." for name in findings.checks_not_run),

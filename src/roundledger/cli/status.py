@@ -46,6 +46,8 @@ def show_status(
 
 
 def _format_status(status: Status, owner_key: bytes) -> list[str]:
+    from roundledger.protocol.losses import describe_loss
+
     rows = {
         "run": status.run_id.hex() + (" (complete)" if status.is_run_complete else ""),
         "owner key": owner_key.hex(),
@@ -63,6 +65,8 @@ def _format_status(status: Status, owner_key: bytes) -> list[str]:
         "incidents": f"open disputes {status.open_dispute_count}, "
         f"advisories {status.advisory_count}",
     }
+    if status.loss:
+        rows["held-out loss"] = describe_loss(status.loss, status.best_loss)
     lines = list(rows.items())
     waits = {"round waits": status.waiting_for, "finality waits": status.finality_waiting_for}
     for label, blocker in waits.items():

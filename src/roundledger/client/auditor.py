@@ -156,7 +156,7 @@ class Auditor:
             audit.worker = self._scope.create_task(self._run_audit(audit))
             if max_count := context.settings.max_audits_per_round:
                 next_start_ms = max(next_start_ms, get_monotonic_ms() - PACING_SLACK_MS)
-                next_start_ms += context.run.manifest.policy.round_ms / max_count
+                next_start_ms += context.resources.round_ms / max_count
 
     def _select_audit(self) -> _Audit | None:
         """An audit that has failed is retried, but does not hold up the next."""
@@ -193,7 +193,7 @@ class Auditor:
                 audit.listed_event.clear()
                 await audit.listed_event.wait()
             audit.listed_index = 0
-            round_seconds = context.run.manifest.policy.round_ms / 1000
+            round_seconds = context.resources.round_ms / 1000
             await asyncio.sleep(ANSWER_INTERVAL_ROUND_FRACTION * round_seconds)
 
     async def _attempt_audit(self, audit: _Audit) -> Execution | None:

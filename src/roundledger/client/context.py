@@ -73,6 +73,8 @@ class RunResources:
     ) -> None:
         recipe = run.manifest.recipe
         self.run = run
+        # The owner can amend it.
+        self.round_ms = run.manifest.policy.round_ms
         self.referee_names = NodeRole.REFEREE.select_names(node_names)
         self.program = load_program(recipe, device)
         self.dataset = PartialDataset(recipe.dataset)

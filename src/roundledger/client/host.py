@@ -180,5 +180,5 @@ class Host:
 
     def _get_remaining_ms(self) -> float:
         if self._deadline_ms is None:
-            return self._context.run.manifest.policy.round_ms
+            return self._context.resources.round_ms
         return self._deadline_ms - get_monotonic_ms()

@@ -150,6 +150,9 @@ class Participant:
                 return Departure.CONVICTED
             if duties.is_run_complete and not duties.disputes:
                 return Departure.RUN_COMPLETE
+            if duties.round_ms:
+                context.resources.round_ms = duties.round_ms
+                priorities.round_seconds = duties.round_ms / 1000
             host.update_duties(duties)
             if auditor:
                 priorities.order_audits(duties.audits)

@@ -40,7 +40,7 @@ class DevicePriorities:
         self.upload_seconds = 0.0
         self._engine = engine
         self._participant_index = participant_index
-        self._round_seconds = round_ms / 1000
+        self.round_seconds = round_ms / 1000
         self._audits: dict[Slot, tuple[int, AuditReason]] = {}
         self._slot_round = 0
         self._is_slot_urgent = False
@@ -72,17 +72,17 @@ class DevicePriorities:
 
     def expect_slot(self, opening_time: float) -> None:
         """Keep a long step of an audit from delaying the slot of the round that opens next."""
-        start_time = self._find_latest_start(opening_time + self._round_seconds)
+        start_time = self._find_latest_start(opening_time + self.round_seconds)
         self._engine.reserve_device(
             max(opening_time, start_time),
-            opening_time + MAX_OPENING_DELAY_ROUND_FRACTION * self._round_seconds,
+            opening_time + MAX_OPENING_DELAY_ROUND_FRACTION * self.round_seconds,
         )
 
     def _find_latest_start(self, deadline_time: float) -> float:
         if not (compute_seconds := self._engine.estimate_speed().contribution_seconds):
             return -math.inf
         margin_seconds = max(
-            DEADLINE_MARGIN_ROUND_FRACTION * self._round_seconds,
+            DEADLINE_MARGIN_ROUND_FRACTION * self.round_seconds,
             UPLOAD_MARGIN * self.upload_seconds,
         )
         return deadline_time - margin_seconds - COMPUTE_MARGIN * compute_seconds

@@ -1,13 +1,14 @@
 """What replicas state about final rounds. Offline replay derives the same statements."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping, Sequence
 
+from roundledger.ledger.audits.standing import is_still_verified
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.certificates import Finalization
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.entries import FinalSlot
 from roundledger.protocol.history import CommittedRound, FinalContribution, FinalRound
-from roundledger.protocol.orders import Order, ReplaceReplicaKey
+from roundledger.protocol.orders import Order, ReplaceReplicaKey, Withdraw
 from roundledger.protocol.signatures import Signed
 
 
@@ -19,37 +20,75 @@ def add_unaudited_counts(unaudited_counts: dict[int, int], final_round: FinalRou
             unaudited_counts[executor_index] = unaudited_counts.get(executor_index, 0) + 1
 
 
+def list_voiding_convictions(state: LedgerState) -> list[int]:
+    """Return the convicted keys if any is an auditor. Otherwise every final pass stands."""
+    has_auditor = any(state.participants[index].is_auditor for index in state.convictions)
+    return list(state.convictions) if has_auditor else []
+
+
+def list_voided_contributions(
+    state: LedgerState, round_number: int, contributions: Iterable[FinalContribution]
+) -> list[FinalContribution]:
+    """Return those that were verified at their finality, and no longer are."""
+    return [
+        item
+        for item in contributions
+        if item.is_reexecuted and not is_still_verified(state, round_number, item)
+    ]
+
+
 def build_finalization(
     state: LedgerState,
     final_round: FinalRound,
     contribution_root: Digest,
     unaudited_counts: Mapping[int, int],
+    voided_by_round: Mapping[int, Sequence[FinalContribution]],
 ) -> Finalization:
     """`unaudited_counts` covers `final_round` and every round before it."""
     commit = final_round.commit
+    voided = [
+        item
+        for number, items in voided_by_round.items()
+        if number <= commit.round_number
+        for item in items
+    ]
     return Finalization(
         round_number=commit.round_number,
         checkpoint=state.build_checkpoint(commit),
         contribution_root=contribution_root,
         contribution_count=commit.contribution_count,
-        reexecuted_count=sum(item.is_reexecuted for item in final_round.contributions),
+        reexecuted_count=sum(item.is_reexecuted for item in final_round.contributions)
+        - len(voided_by_round.get(commit.round_number, ())),
         lineage_contribution_count=final_round.lineage_contribution_count,
-        lineage_reexecuted_count=final_round.lineage_reexecuted_count,
+        lineage_reexecuted_count=final_round.lineage_reexecuted_count - len(voided),
         as_of=max(final_round.link, state.certificate_link, key=lambda link: link.log_index),
-        unaudited_convicted_count=sum(
-            unaudited_counts.get(index, 0) for index in state.convictions
-        ),
+        unaudited_convicted_count=sum(unaudited_counts.get(index, 0) for index in state.convictions)
+        + sum(item.executor_index in state.convictions for item in voided),
         advisories=tuple(
             advisory
             for advisory in state.advisories
             if advisory.slot.round_number <= commit.round_number
         ),
-        key_replacements=list_key_replacements(state),
+        orders=(
+            *list_key_replacements(state),
+            *(
+                item
+                for item in state.orders
+                if isinstance(item.body.action, Withdraw)
+                and item.body.action.includes_round(commit.round_number)
+            ),
+        ),
     )
 
 
 def list_key_replacements(state: LedgerState) -> tuple[Signed[Order], ...]:
     return tuple(item for item in state.orders if isinstance(item.body.action, ReplaceReplicaKey))
+
+
+def list_withdrawals(state: LedgerState) -> tuple[Withdraw, ...]:
+    return tuple(
+        item.body.action for item in state.orders if isinstance(item.body.action, Withdraw)
+    )
 
 
 def build_final_slot(

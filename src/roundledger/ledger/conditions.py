@@ -22,6 +22,8 @@ def find_open_blocker(state: LedgerState) -> Blocker | None:
         return None  # Re-derivation continues at the bounds.
     if state.head_round == state.last_round:
         return Blocker("last_round", f"the run ends with round {state.last_round}")
+    if state.is_diverged:
+        return Blocker("diverged", state.losses.describe_divergence())
     if state.is_paused:
         return Blocker("paused", "the owner has paused the run")
     if state.head_round == 0 and len(state.active_hosts) < policy.start_host_count:

@@ -1,14 +1,19 @@
 """Enrollment and the owner's orders."""
 
-from msgspec.structs import replace
+from typing import cast
+
+from msgspec.structs import asdict, replace
 
 from roundledger.ledger.audits import hooks as audit_hooks
 from roundledger.ledger.state import LedgerState, Participant, RejectedCommandError
 from roundledger.protocol.enrollment import Enrollment
+from roundledger.protocol.manifest import PolicyV2
 from roundledger.protocol.orders import (
     AmendAuditPolicy,
     AmendSchedule,
+    AmendTiming,
     EndRun,
+    HandOver,
     Order,
     Pause,
     Reinstate,
@@ -16,6 +21,7 @@ from roundledger.protocol.orders import (
     ReplaceReplicaKey,
     Resume,
     Revoke,
+    Withdraw,
 )
 from roundledger.protocol.signatures import Signed
 
@@ -70,6 +76,8 @@ def check_order(state: LedgerState, signed_order: Signed[Order]) -> None:
             raise RejectedCommandError(f"key {action.public_key.hex()} is already a replica key")
     if isinstance(action, AmendSchedule) and state.manifest.format_version == 1:
         raise RejectedCommandError("a version 1 run has no schedule; continue it with init --from")
+    if isinstance(action, AmendTiming) and state.manifest.format_version == 1:
+        raise RejectedCommandError("the timing of a version 1 run is fixed; start a successor run")
     if isinstance(action, Resume) and state.is_ending:
         raise RejectedCommandError(
             f"the run was ended with round {state.last_round} and cannot be resumed"
@@ -99,7 +107,12 @@ def apply_order(state: LedgerState, signed_order: Signed[Order]) -> None:
             state.is_paused = True
         case Resume():
             state.is_paused = False
-        case EndRun():
+            state.losses.reset_reference()
+        case AmendTiming() as timing:
+            state.amended_policy = replace(cast(PolicyV2, state.policy), **asdict(timing))
+        case Withdraw():
+            state.certificate_link = state.link
+        case EndRun() | HandOver():
             state.last_round, state.is_ending = state.last_opened_round, True
         case AmendAuditPolicy(policy):
             audit_hooks.amend_policy(state, policy)

@@ -25,6 +25,7 @@ from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.entries import Appointment
 from roundledger.protocol.history import CommittedRound, FinalContribution, FinalRound
+from roundledger.protocol.losses import RoundLoss
 
 # A round that opens within this share of its length after the last deadline keeps the cadence.
 CADENCE_TOLERANCE_PERCENT = 10
@@ -150,6 +151,9 @@ def finalize_round(state: LedgerState, seal_index: int) -> FinalRound:
     state.lineage_contribution_count += len(contributions)
     base_commit = find_abandoned_base(state, round_)
     state.final_commit = round_.commit
+    if round_.loss_micronats is not None:
+        state.losses.add_loss(RoundLoss(round_.round_number, round_.loss_micronats))
+        state.is_paused |= state.is_diverged
     del state.rounds[round_.round_number]
     return FinalRound(
         commit=round_.commit,

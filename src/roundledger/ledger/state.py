@@ -36,7 +36,8 @@ from roundledger.protocol.history import (
     Taint,
     Variation,
 )
-from roundledger.protocol.manifest import AnyManifest, AuditPolicy, Manifest, Policy, Run
+from roundledger.protocol.losses import LossHistory
+from roundledger.protocol.manifest import AnyManifest, AuditPolicy, Manifest, Policy, PolicyV2, Run
 from roundledger.protocol.orders import Order
 from roundledger.protocol.replies import Position
 from roundledger.protocol.schedule import Schedule
@@ -231,6 +232,8 @@ class LedgerState(Struct):
     epoch: int = 0
     is_paused: bool = False
     is_ending: bool = False
+    amended_policy: PolicyV2 | None = None
+    losses: LossHistory = field(default_factory=LossHistory)
     orders: list[Signed[Order]] = field(default_factory=list)
     amended_schedules: list[Schedule] = field(default_factory=list)
     # By round number: the losses that were measured after their round became final.
@@ -265,7 +268,11 @@ class LedgerState(Struct):
 
     @property
     def policy(self) -> Policy:
-        return self.manifest.policy
+        return self.amended_policy or self.manifest.policy
+
+    @property
+    def is_diverged(self) -> bool:
+        return 0 < self.policy.divergence_loss_count <= self.losses.excess_count
 
     @property
     def position(self) -> Position:

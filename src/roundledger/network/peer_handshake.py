@@ -5,7 +5,6 @@ of the run; this handshake shows which, and keeps other local users out on plain
 """
 
 import secrets
-from collections.abc import Mapping
 from dataclasses import dataclass
 
 from roundledger.protocol.digests import DIGEST_BYTES, Digest
@@ -29,7 +28,7 @@ class PeerIdentity:
     node_name: str
     key: SigningKey
     # The key of every node of the cluster, by node name.
-    peer_keys: Mapping[str, PublicKey]
+    peer_keys: dict[str, PublicKey]
 
 
 class Hello(Record, frozen=True):

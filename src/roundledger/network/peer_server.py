@@ -33,7 +33,7 @@ class PeerServer:
             settings.max_connections,
             settings.connect_timeout_ms,
         )
-        self.connections: set[PeerConnection] = set()
+        self.connections: set[_ServerConnection] = set()
         self._tasks: set[asyncio.Task[None]] = set()
 
     async def serve(self, listener: socket.socket, tls_context: ssl.SSLContext | None) -> None:
@@ -45,6 +45,11 @@ class PeerServer:
                 connection.close("the server stopped")
             for task in self._tasks:
                 task.cancel()
+
+    def disconnect_peer(self, node_name: str) -> None:
+        for connection in list(self.connections):
+            if connection.handshake.peer_name == node_name:
+                connection.close("the owner has removed the node")
 
     def start_request(
         self, connection: "_ServerConnection", call_id: int, data: memoryview

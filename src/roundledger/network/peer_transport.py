@@ -154,6 +154,13 @@ class PeerTransport:
         except DecodingError as error:
             raise UnavailableError(f"{node_name}: {error}") from error
 
+    def add_peer(self, node_name: str, address: str) -> None:
+        self._peers.setdefault(node_name, _Peer(*parse_address(address)))
+
+    def remove_peer(self, node_name: str) -> None:
+        if (peer := self._peers.pop(node_name, None)) and peer.connection:
+            peer.connection.close("the owner has removed the node")
+
     def close(self) -> None:
         for peer in self._peers.values():
             if peer.attempt:

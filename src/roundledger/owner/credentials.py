@@ -72,12 +72,9 @@ def rotate_beacon(owner: Owner) -> ReplaceBeacon:
 def rotate_node_keys(owner: Owner, node_name: str) -> list[Action]:
     """Replace every secret in a leaked node directory. Return the actions that activate them."""
     directory = owner.directory
-    try:
-        peers = decode_peer_certificates(_read_pem(directory.peers_path))
-    except ValueError as error:
-        raise ConfigurationError(f"{directory.peers_path} is damaged: {error}") from error
+    certificates = read_peer_certificates(directory)
     reissue_server_identity(owner, node_name)
-    issue_peer_identities(directory, [node_name], {name: peers[name].pem for name in peers})
+    issue_peer_identities(directory, [node_name], certificates)
     replica_names = owner.run.manifest.list_replica_names()
     if node_name not in replica_names:
         return []
@@ -85,6 +82,14 @@ def rotate_node_keys(owner: Owner, node_name: str) -> list[Action]:
     directory.get_node_directory(node_name).add_replica_key(seed)
     replica_index = replica_names.index(node_name)
     return [ReplaceReplicaKey(replica_index, SigningKey(seed).public_key), rotate_beacon(owner)]
+
+
+def read_peer_certificates(directory: RunDirectory) -> dict[str, bytes]:
+    try:
+        peers = decode_peer_certificates(_read_pem(directory.peers_path))
+    except ValueError as error:
+        raise ConfigurationError(f"{directory.peers_path} is damaged: {error}") from error
+    return {name: peer.pem for name, peer in peers.items()}
 
 
 def _read_pem(path: Path) -> bytes:

@@ -21,7 +21,7 @@ from roundledger.verify.ancestry import AncestorSources, Ancestry, fetch_ancestr
 from roundledger.verify.certificates import VerifiedCertificate
 from roundledger.verify.checkpoint_files import load_checkpoint
 from roundledger.verify.downloads import refresh_certificate
-from roundledger.verify.model_card import describe_first_fake
+from roundledger.verify.model_card import describe_first_fake, describe_withdrawal
 
 
 @dataclass(frozen=True)
@@ -97,6 +97,8 @@ def build_parent_link(certificate: VerifiedCertificate, ancestry: Ancestry) -> P
                 f"the parent checkpoint has an advisory: in run {item.run.run_id.hex()}, "
                 f"{describe_first_fake(advisories)}; fetch the checkpoint of an earlier round"
             )
+        for notice in item.finalization.withdrawals:
+            raise ConfigurationError(f"run {item.run.run_id.hex()}: {describe_withdrawal(notice)}")
     finalization = certificate.finalization
     return ParentLink(
         certificate.run.run_id,

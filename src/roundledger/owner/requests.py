@@ -1,17 +1,20 @@
-"""The owner's requests to a running cluster. They need no secret of the run directory."""
+"""The owner's requests to a running cluster."""
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
+from contextlib import asynccontextmanager
 from random import Random
 
 from roundledger.client.connection import DEFAULT_RETRY_TIMEOUT_MS
 from roundledger.client.session import Session
 from roundledger.network.http_transport import HttpTransport
 from roundledger.owner.directory import RunDirectory
-from roundledger.protocol.api.common import Read
+from roundledger.owner.signing import Owner
+from roundledger.protocol.api.common import Empty, Read
+from roundledger.protocol.api.ownership import GET_USED_NUMBERS
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.api.reads import GET_STATUS, Status
-from roundledger.protocol.orders import Order
+from roundledger.protocol.orders import Action, Order
 from roundledger.protocol.replies import Position, RequestError, UnavailableError
 from roundledger.protocol.signatures import Signed
 
@@ -22,19 +25,38 @@ def _create_transport(directory: RunDirectory) -> HttpTransport:
     return HttpTransport(directory.read_urls().urls, directory.read_trust())
 
 
+@asynccontextmanager
+async def open_session(
+    directory: RunDirectory, on_retry: Callable[[Exception], None] | None = None
+) -> AsyncIterator[Session]:
+    names = directory.read_run().manifest.list_replica_names()
+    async with _create_transport(directory) as transport:
+        session = Session(transport, names, Random(), retry_timeout_ms=DEFAULT_RETRY_TIMEOUT_MS)
+        session.on_retry = on_retry
+        yield session
+
+
 async def submit_orders(
     directory: RunDirectory,
     orders: Sequence[Signed[Order]],
     on_retry: Callable[[Exception], None] | None = None,
 ) -> Position:
     """Return once all of `orders` are in the ledger. Submitting one again changes nothing."""
-    names = directory.read_run().manifest.list_replica_names()
-    async with _create_transport(directory) as transport:
-        session = Session(transport, names, Random(), retry_timeout_ms=DEFAULT_RETRY_TIMEOUT_MS)
-        session.on_retry = on_retry
+    async with open_session(directory, on_retry) as session:
         for order in orders:
             await session.call_replica(SUBMIT_ORDER, OrderRequest(order))
     return session.position
+
+
+async def issue_orders(
+    owner: Owner, actions: Sequence[Action], on_retry: Callable[[Exception], None] | None = None
+) -> tuple[list[Signed[Order]], Position]:
+    """Number `actions` after the ledger's last order, because `owner/` may be an old backup."""
+    async with open_session(owner.directory, on_retry) as session:
+        used = await session.call_replica(GET_USED_NUMBERS, Empty())
+    owner.skip_used_numbers(used.invite_count, used.order_count)
+    orders = list(map(owner.sign_order, actions))
+    return orders, await submit_orders(owner.directory, orders, on_retry)
 
 
 async def fetch_best_status(directory: RunDirectory) -> Status:

@@ -194,6 +194,9 @@ class RoundSettings(Struct, frozen=True, forbid_unknown_fields=True):
     audit_timeout_seconds: Seconds | None = None
     # The referee re-executes if a party to a dispute is silent for this long. Default: 2 rounds.
     move_timeout_seconds: Seconds | None = None
+    # The run pauses once this many held-out losses in a row are not finite or over 20% above the
+    # best. 0: never.
+    divergence_loss_count: Unsigned = _POLICY.divergence_loss_count
     # The number of parts into which each exchange of a dispute splits the trace.
     dispute_arity: Annotated[int, Meta(ge=2, le=256)] = _POLICY.dispute_arity
 
@@ -296,6 +299,7 @@ class RunSettings(Struct, frozen=True, forbid_unknown_fields=True):
             substitute_timeout_ms=convert_to_ms(rounds.substitute_timeout_seconds, 1),
             audit_timeout_ms=convert_to_ms(rounds.audit_timeout_seconds, 2),
             move_timeout_ms=convert_to_ms(rounds.move_timeout_seconds, 2),
+            divergence_loss_count=rounds.divergence_loss_count,
             dispute_arity=rounds.dispute_arity,
             audit=self.audits.build_policy(),
             rederivation=rounds.rederivation,

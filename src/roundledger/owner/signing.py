@@ -4,6 +4,9 @@ import secrets
 from collections.abc import Sequence
 from pathlib import Path
 
+import msgspec
+from msgspec.structs import fields
+
 from roundledger.client.invitation import Invitation
 from roundledger.network.certificates import RunAuthority
 from roundledger.network.tls import normalize_url
@@ -96,8 +99,23 @@ class Owner:
         """Sign the next order. The ledger refuses an order once a later one is applied."""
         if isinstance(action, Revoke | Reinstate):
             self._check_participants(action.participant_indexes)
+        for field in fields(action):
+            try:
+                msgspec.convert(getattr(action, field.name), field.type)
+            except msgspec.ValidationError as error:
+                raise ConfigurationError(
+                    f"the order's {field.name} is not valid: {error}"
+                ) from error
         sequence_number = self._advance_counters(order_count=1).order_count + 1
         return self.key.sign(self.run.run_id, Order(sequence_number, action))
+
+    def skip_used_numbers(self, invite_count: int, order_count: int) -> None:
+        """Catch up with the ledger, after the counters were restored from a backup."""
+        old = self._read_counters()
+        self._advance_counters(
+            invite_count=max(0, invite_count - old.invite_count),
+            order_count=max(0, order_count - old.order_count),
+        )
 
     def create_authority(self) -> RunAuthority:
         return RunAuthority(self.run.run_id, self._seed)

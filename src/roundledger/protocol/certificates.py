@@ -9,9 +9,10 @@ from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Positive, Record, Unsigned
 from roundledger.protocol.history import Advisory, ChainLink, Conviction
+from roundledger.protocol.losses import RoundLoss
 from roundledger.protocol.manifest import SignedManifest
 from roundledger.protocol.merkle import MerkleProof
-from roundledger.protocol.orders import Order
+from roundledger.protocol.orders import Order, Withdraw
 from roundledger.protocol.signatures import PublicKey, Signature, Signed, Statement, StatementT
 
 NONCE_BYTES = 16
@@ -35,7 +36,16 @@ class Finalization(Statement, frozen=True):
     # Contributions of the lineage that nobody re-executed and whose executor was convicted later.
     unaudited_convicted_count: Unsigned
     advisories: tuple[Advisory, ...]
-    key_replacements: tuple[Signed[Order], ...]
+    # Every replacement of a replica's key, then every withdrawal of this round.
+    orders: tuple[Signed[Order], ...]
+
+    @property
+    def key_replacements(self) -> tuple[Signed[Order], ...]:
+        return tuple(item for item in self.orders if not isinstance(item.body.action, Withdraw))
+
+    @property
+    def withdrawals(self) -> list[Withdraw]:
+        return [item.body.action for item in self.orders if isinstance(item.body.action, Withdraw)]
 
     @property
     def unaudited_count(self) -> int:
@@ -77,6 +87,9 @@ class Attestation(Statement, frozen=True):
     # A commit index that a quorum confirmed after the nonce had arrived.
     log_index: Unsigned
     finalization: Finalization
+    # The held-out loss of its round, and the lowest of all final rounds.
+    loss: RoundLoss | None
+    best_loss: RoundLoss | None
 
 
 class ConvictionNotice(Statement, frozen=True):

@@ -93,10 +93,16 @@ class Policy(Record, frozen=True):
     def draws_at_acceptance(self) -> bool:
         return False
 
+    @property
+    def divergence_loss_count(self) -> int:
+        return 0
+
 
 class PolicyV2(Policy, frozen=True):
     draws_at_acceptance: bool = False
     rederivation: Rederivation = Rederivation.SELECTIVE
+    # The run pauses after this many excessive losses in a row. 0: never.
+    divergence_loss_count: Unsigned = 100
 
 
 class ParentLink(Record, frozen=True):

@@ -1,7 +1,7 @@
 """Orders that the owner signs, offline, to change a run in progress."""
 
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.encoding import Positive, Record, Unsigned
+from roundledger.protocol.encoding import Label, Positive, Record, Unsigned
 from roundledger.protocol.manifest import AuditPolicy
 from roundledger.protocol.schedule import Schedule
 from roundledger.protocol.signatures import PublicKey, Statement
@@ -52,6 +52,49 @@ class ReplaceBeacon(Record, frozen=True, tag="replace_beacon"):
     commitment: Digest
 
 
+class AmendTiming(Record, frozen=True, tag="amend_timing"):
+    """Replace these fields of the policy. The open round keeps its deadline. Version 2 only."""
+
+    round_ms: Positive
+    window_ms: Unsigned
+    substitute_timeout_ms: Positive
+    audit_timeout_ms: Positive
+    move_timeout_ms: Positive
+
+
+class AddReferee(Record, frozen=True, tag="add_referee"):
+    referee_index: Unsigned
+    url: str
+    peer_address: str
+    certificate_pem: str
+
+
+class RemoveReferee(Record, frozen=True, tag="remove_referee"):
+    referee_index: Unsigned
+
+
+class Withdraw(Record, frozen=True, tag="withdraw"):
+    """Tell users not to use the checkpoints of some rounds. The rounds themselves do not change."""
+
+    first_round: Positive
+    # Inclusive. None: every later round, also a future one.
+    last_round: Positive | None
+    reason: Label
+    recommended_round: Positive | None
+    successor_run_id: Digest | None
+
+    def includes_round(self, round_number: int) -> bool:
+        return self.first_round <= round_number <= (self.last_round or round_number)
+
+
+class HandOver(Record, frozen=True, tag="hand_over"):
+    """End the run, and tell its participants where to wait for its successor."""
+
+    replica_urls: tuple[str, ...]
+    # See `ServerTrust.system_roots`.
+    system_roots: bool
+
+
 Action = (
     Revoke
     | Reinstate
@@ -62,6 +105,11 @@ Action = (
     | ReplaceReplicaKey
     | ReplaceBeacon
     | AmendSchedule
+    | AmendTiming
+    | AddReferee
+    | RemoveReferee
+    | Withdraw
+    | HandOver
 )
 
 

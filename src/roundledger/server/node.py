@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 from random import Random
 from typing import Protocol
 
+from roundledger.ledger.state import LedgerState
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.rpc import Service, Transport
 from roundledger.server.health.observations import NodeObservations
@@ -29,6 +30,10 @@ class NodeContext:
 
 class Node(Protocol):
     service: Service
+
+    @property
+    def state(self) -> LedgerState:
+        """The node's current view of the ledger."""
 
     async def run(self) -> None:
         """Serve until cancelled. An exception ends the process, and its supervisor restarts it."""

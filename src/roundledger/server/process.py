@@ -33,6 +33,7 @@ from roundledger.server.dashboard.routes import add_dashboard_routes
 from roundledger.server.health.certificate import ServerCertificate
 from roundledger.server.health.probes import Prober
 from roundledger.server.health.self_checks import SelfChecks
+from roundledger.server.membership import Membership
 from roundledger.server.node import Node, NodeContext
 from roundledger.server.roles import build_node
 from roundledger.server.telemetry import MetricsPage, collect_log_metrics, configure_logging
@@ -183,6 +184,9 @@ async def _serve_node(
     try:
         await _run_until_signal(
             node.run(),
+            Membership(
+                node, urls, identity, transport, peer_server, (caller_context, peer_context)
+            ).run(),
             peer_server.serve(peer_listener, peer_context),
             http_server.serve(http_listener, certificate.context if certificate else None),
             _monitor_health(context, config, checks, certificate, http_server),

@@ -58,7 +58,37 @@ def convert_settings(document: Any, settings_type: type[StructT], source: str) -
         _check_names(document, msgspec.inspect.type_info(settings_type), "")
         return msgspec.convert(document, settings_type)
     except msgspec.ValidationError as error:
-        raise ConfigurationError(f"{source}: {str(error).replace('`$.', '`'):.500}") from error
+        message = str(error).replace("`$.", "`")
+        choices = _list_choices(msgspec.inspect.type_info(settings_type), message)
+        hint = f"; valid values: {', '.join(map(str, choices))}" if choices else ""
+        raise ConfigurationError(f"{source}: {message:.500}{hint}") from error
+
+
+def _iterate_members(item: msgspec.inspect.Type) -> Iterator[msgspec.inspect.Type]:
+    """Look through unions and arrays."""
+    if isinstance(item, msgspec.inspect.UnionType):
+        for member in item.types:
+            yield from _iterate_members(member)
+    elif isinstance(item, msgspec.inspect.CollectionType):
+        yield from _iterate_members(item.item_type)
+    else:
+        yield item
+
+
+def _list_choices(root: msgspec.inspect.Type, message: str) -> list[object]:
+    """Return the values of the enumeration, literal or tag at the path that ends `message`."""
+    members, choices = [root], list[object]()
+    for name in re.findall(r"[a-z_]\w*", message.rpartition(" - at ")[2]):
+        tables = [item for item in members if isinstance(item, msgspec.inspect.StructType)]
+        choices = [table.tag for table in tables if table.tag_field == name]
+        fields = (field for table in tables for field in table.fields if field.encode_name == name)
+        members = [member for field in fields for member in _iterate_members(field.type)]
+    for member in members:
+        if isinstance(member, msgspec.inspect.EnumType):
+            choices += (item.value for item in member.cls)
+        elif isinstance(member, msgspec.inspect.LiteralType):
+            choices += member.values
+    return list(dict.fromkeys(choices))
 
 
 def _check_names(table: object, table_type: msgspec.inspect.Type, prefix: str) -> None:

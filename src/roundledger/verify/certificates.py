@@ -64,6 +64,8 @@ def verify_certificate(certificate: Certificate, owner_key: PublicKey | str) -> 
     finalization = certificate.finalization
     cosigned = Cosigned(finalization, certificate.cosignatures)
     verify_cosignatures(run, cosigned, finalization.key_replacements)
+    for order in finalization.orders:
+        verify_signature(run.run_id, order, owner_key)
     return VerifiedCertificate(run, certificate)
 
 
@@ -115,6 +117,10 @@ def check_succession(held: Finalization, current: Finalization) -> None:
         )
     if (
         (current_index == held_index and current.as_of != held.as_of)
+        or any(
+            item.includes_round(current.round_number) and item not in current.withdrawals
+            for item in held.withdrawals
+        )
         or current.round_number < held.round_number
         or current.key_replacements[: len(held.key_replacements)] != held.key_replacements
     ):

@@ -16,6 +16,7 @@ from roundledger.protocol.checkpoints import Checkpoint, build_checkpoint
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.history import Advisory, CommittedRound
 from roundledger.protocol.manifest import Run
+from roundledger.protocol.orders import Withdraw
 from roundledger.protocol.recipe import WEIGHT_BYTES
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport
@@ -26,7 +27,7 @@ from roundledger.verify.certificates import VerifiedCertificate
 from roundledger.verify.checkpoint_directory import list_file_names, write_checkpoint_directory
 from roundledger.verify.checkpoint_files import LoadedCheckpoint
 from roundledger.verify.downloads import fetch_verified_certificate, refresh_certificate
-from roundledger.verify.model_card import describe_first_fake
+from roundledger.verify.model_card import describe_first_fake, describe_withdrawal
 from roundledger.verify.reporting import ProgressCallback, ignore_progress
 
 
@@ -126,6 +127,7 @@ def _check_ancestry(ancestry: Ancestry, selection: Selection) -> None:
             "that nobody re-executed, so none of its rounds is fully verified"
         )
     for item in ancestry.certificates:
+        _check_withdrawals(item.run, item.finalization.withdrawals, selection)
         if (advisories := item.finalization.advisories) and not selection.allow_advisory:
             raise CheckpointRefusedError(
                 f"ancestor run {item.run.run_id.hex()} has an advisory: "
@@ -145,8 +147,14 @@ async def _select_checkpoint(
                 f"round {round_number} is not final and can still be rolled back; "
                 "--allow-non-final downloads it without a certificate"
             )
+        incidents = await reader.fetch_incidents()
         # Every advisory concerns a final round, so it is in this round's lineage.
-        _check_advisories(round_number, (await reader.fetch_incidents()).advisories, selection)
+        _check_advisories(round_number, incidents.advisories, selection)
+        _check_withdrawals(
+            run,
+            [item for item in incidents.withdrawals if item.includes_round(round_number)],
+            selection,
+        )
         return round_number, build_checkpoint(commit.results), None
 
     certificate = await fetch_verified_certificate(session, run, round_number)
@@ -162,6 +170,7 @@ async def _select_checkpoint(
             f"{finalization.round_number}, so neither it nor a later round is fully verified"
         )
     _check_advisories(finalization.round_number, finalization.advisories, selection)
+    _check_withdrawals(run, finalization.withdrawals, selection)
     return finalization.round_number, finalization.checkpoint, certificate
 
 
@@ -172,6 +181,14 @@ def _check_advisories(
         raise CheckpointRefusedError(
             f"round {round_number} has an advisory: {describe_first_fake(advisories)}; "
             "choose an earlier --round, or pass --allow-advisory"
+        )
+
+
+def _check_withdrawals(run: Run, notices: Sequence[Withdraw], selection: Selection) -> None:
+    if notices and not selection.allow_advisory:
+        raise CheckpointRefusedError(
+            f"run {run.run_id.hex()}: {describe_withdrawal(notices[-1])} "
+            "Choose another --round, or pass --allow-advisory"
         )
 
 

@@ -60,7 +60,9 @@ class Findings:
     @property
     def has_advisory(self) -> bool:
         certificates = filter(None, (self.certificate, *self.ancestry.certificates))
-        return any(item.finalization.advisories for item in certificates)
+        return any(
+            item.finalization.advisories or item.finalization.withdrawals for item in certificates
+        )
 
     def add_check(self, name: str) -> "Findings":
         not_run = tuple(item for item in self.checks_not_run if item != name)

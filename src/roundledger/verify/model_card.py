@@ -5,6 +5,8 @@ from collections.abc import Sequence
 
 from roundledger.protocol.certificates import Finalization
 from roundledger.protocol.history import Advisory
+from roundledger.protocol.losses import describe_loss
+from roundledger.protocol.orders import Withdraw
 from roundledger.protocol.recipe import LICENSE_NAME
 from roundledger.verify.ancestry import Ancestry
 from roundledger.verify.certificates import VerifiedCertificate
@@ -18,6 +20,22 @@ def describe_advisory(advisory: Advisory) -> str:
         f"Advisory: the contribution for host {advisory.slot.host_index} in round "
         f"{advisory.slot.round_number} is a proved fake (ledger entry {advisory.log_index})."
     )
+
+
+def describe_withdrawal(notice: Withdraw) -> str:
+    last_round = "on" if notice.last_round is None else f"to {notice.last_round}"
+    reason = _format_code(notice.reason)
+    text = f"Withdrawn by the owner, from round {notice.first_round} {last_round}: {reason}."
+    if notice.recommended_round:
+        text += f" Use round {notice.recommended_round}."
+    return text + (f" Use run {notice.successor_run_id.hex()}." if notice.successor_run_id else "")
+
+
+def describe_losses(certificate: VerifiedCertificate | None) -> list[str]:
+    attestation = certificate.attestation.body if certificate and certificate.attestation else None
+    if attestation is None or not (attestation.loss or attestation.best_loss):
+        return []
+    return [f"Held-out loss: {describe_loss(attestation.loss, attestation.best_loss)}."]
 
 
 def describe_first_fake(advisories: Sequence[Advisory]) -> str:
@@ -35,7 +53,11 @@ def describe_audits(finalization: Finalization) -> list[str]:
     sentences = [f"Audits re-executed {reexecuted:,} of {total:,} contributions ({percent:g}%)."]
     if count := finalization.unaudited_convicted_count:
         sentences.append(f"Keys that were convicted later made {count:,} unaudited contributions.")
-    return [*sentences, *map(describe_advisory, finalization.advisories)]
+    return [
+        *sentences,
+        *map(describe_advisory, finalization.advisories),
+        *map(describe_withdrawal, finalization.withdrawals),
+    ]
 
 
 def describe_ancestry(ancestry: Ancestry) -> list[str]:
@@ -69,6 +91,7 @@ def _describe_attestation(certificate: VerifiedCertificate) -> list[str]:
         return []
     return [
         f"No other advisory existed at ledger entry {certificate.attestation.body.log_index}.",
+        *describe_losses(certificate),
         *describe_ancestry(Ancestry(unchecked=certificate.run.manifest.parent)),
     ]
 

@@ -1,5 +1,6 @@
 """Offline replay: derives every final checkpoint from an export and checks every claim in it."""
 
+import zlib
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
@@ -15,12 +16,16 @@ from roundledger.dispute.proofs import verify_fraud_proof
 from roundledger.ledger.certification import (
     build_final_slot,
     build_finalization,
+    list_voided_contributions,
+    list_voiding_convictions,
+    list_withdrawals,
 )
 from roundledger.ledger.state import LedgerState, create_state, decode_state
 from roundledger.protocol import entries
 from roundledger.protocol.certificates import Finalization
 from roundledger.protocol.contributions import Header, build_contribution_tree
 from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import decode
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.evidence import Verdict
 from roundledger.protocol.history import (
@@ -31,6 +36,7 @@ from roundledger.protocol.history import (
     FinalContribution,
     FinalRound,
 )
+from roundledger.protocol.orders import Withdraw
 from roundledger.protocol.signatures import PublicKey, parse_public_key
 from roundledger.verify import spans
 from roundledger.verify.bases import TaintCheck
@@ -67,9 +73,12 @@ class ReplayReport:
     owner_key: PublicKey
     final_rounds: int
     final_checkpoint_digest: Digest
+    # The final contributions without a standing pass.
+    unaudited_count: int
     epoch: int
     convictions: tuple[Conviction, ...]
     advisories: tuple[Advisory, ...]
+    withdrawals: tuple[Withdraw, ...]
     # How many of each kind of object the replay checked.
     checked_counts: dict[str, int]
 
@@ -113,7 +122,7 @@ def replay_export(
             report_progress(replay.final_round_count, certified.round_number)
     state = decode_state(result.last_state)
     with label_errors(directory.certificate_path):
-        replay.verify_finalization(state)
+        finalization = replay.verify_finalization(state)
     if replay.recomputation.mismatches:
         load_verified_program(state.manifest)
         raise ReexecutionMismatchError(replay.recomputation.mismatches)
@@ -122,9 +131,11 @@ def replay_export(
         owner_key=state.manifest.owner_key,
         final_rounds=state.final_round,
         final_checkpoint_digest=state.build_checkpoint(state.final_commit).compute_digest(),
+        unaudited_count=finalization.unaudited_count,
         epoch=state.epoch,
         convictions=tuple(state.convictions.values()),
         advisories=tuple(state.advisories),
+        withdrawals=list_withdrawals(state),
         checked_counts={"entries": state.log_index, **replay.counts},
     )
     _check_uncertified_entries(directory, state)
@@ -221,6 +232,7 @@ class _Replay:
         # By round number: the commit of each final round, and the span that finalized it.
         self._final_commits: dict[int, CommittedRound] = {}
         self._finalizing_spans: dict[int, spans.SpanJob] = {}
+        self._compressed_contributions: dict[int, bytes] = {}
         self._unaudited_counts: Counter[int] = Counter()
         # The certified round and its contribution root.
         self._certified_round: tuple[FinalRound, Digest] | None = None
@@ -255,10 +267,20 @@ class _Replay:
         for signature_job in result.signature_jobs:
             self._window.submit_task(self._runner.run_job, signature_job, type(None))
 
-    def verify_finalization(self, state: LedgerState) -> None:
+    def verify_finalization(self, state: LedgerState) -> Finalization:
         if self._certified_round is None:
             raise VerificationError(f"the ledger has no final round {self._certified.round_number}")
-        derived = build_finalization(state, *self._certified_round, self._unaudited_counts)
+        voided = {
+            number: list_voided_contributions(
+                state, number, decode(zlib.decompress(data), list[FinalContribution])
+            )
+            for number, data in self._compressed_contributions.items()
+            if list_voiding_convictions(state)
+        }
+        derive = partial(build_finalization, state, *self._certified_round, self._unaudited_counts)
+        derived = derive(voided)
+        if state.manifest.format_version == 1 and derive({}) == self._certified:
+            return derived  # Release 0.1.0 counted every pass for good.
         wrong_fields = [
             name
             for name in derived.__struct_fields__
@@ -266,6 +288,7 @@ class _Replay:
         ]
         if wrong_fields:
             raise VerificationError(f"the ledger contradicts the fields {', '.join(wrong_fields)}")
+        return derived
 
     def _check_verdict(self, log_index: int, verdict: Verdict, party_keys: list[PublicKey]) -> None:
         for proof, key in zip(verdict.fraud_proofs, party_keys, strict=True):
@@ -315,6 +338,7 @@ class _Replay:
 
         self._final_commits[commit.round_number] = commit
         if commit.round_number <= self._certified.round_number:
+            self._compressed_contributions[commit.round_number] = event.compressed_contributions
             self._unaudited_counts.update(event.unaudited_counts)
         if commit.round_number == self._certified.round_number:
             details = event.decode_details()

@@ -1,5 +1,6 @@
 """Applies the entries between two snapshots of an export, and reports the remaining checks."""
 
+import zlib
 from collections.abc import Iterator
 from itertools import chain
 
@@ -54,6 +55,8 @@ class RoundFinalized(Struct, frozen=True, tag=True):
     bases: RoundBases
     # One process consumes all events, and needs the details of few rounds.
     encoded_details: Raw
+    # Replay keeps these of all rounds, because any later conviction can void their passes.
+    compressed_contributions: bytes
     amended_schedules: tuple[Schedule, ...] = ()
 
     def decode_details(self) -> FinalRoundDetails:
@@ -188,6 +191,7 @@ def _describe_final_round(final_round: FinalRound, items: list[Contribution]) ->
         {},
         describe_bases(final_round, headers),
         Raw(encode(details)),
+        zlib.compress(encode(final_round.contributions), level=1),
     )
     add_unaudited_counts(event.unaudited_counts, final_round)
     return event

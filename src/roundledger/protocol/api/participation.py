@@ -11,7 +11,7 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Message, Unsigned
 from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.history import CommittedRound
-from roundledger.protocol.orders import Order
+from roundledger.protocol.orders import HandOver, Order
 from roundledger.protocol.replies import Assignment
 from roundledger.protocol.rpc import Endpoint, NodeRole, Route
 from roundledger.protocol.signatures import Signed, Statement
@@ -83,6 +83,10 @@ class Duties(Reply, frozen=True):
     deltas: tuple[memoryview, ...] = ()
     # The head, if the assignment's base is another commit. The next base will descend from it.
     head_commit: CommittedRound | None = None
+    # The round length, if the owner has amended it.
+    round_ms: Unsigned | None = None
+    # Set once the run is complete, if it has a successor.
+    handover: HandOver | None = None
 
 
 class PresentedPass(Message, frozen=True):

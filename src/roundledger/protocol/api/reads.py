@@ -17,7 +17,9 @@ from roundledger.protocol.history import (
     Taint,
     Variation,
 )
+from roundledger.protocol.losses import RoundLoss
 from roundledger.protocol.manifest import SignedManifest
+from roundledger.protocol.orders import Withdraw
 from roundledger.protocol.rpc import Endpoint, NodeRole, Route
 from roundledger.protocol.signatures import PublicKey
 
@@ -88,6 +90,9 @@ class Status(Reply, frozen=True):
     # None for a few seconds after a change of leader.
     online_host_count: Unsigned | None = None
     online_auditor_count: Unsigned | None = None
+    # The latest and the lowest held-out loss of the final rounds.
+    loss: RoundLoss | None = None
+    best_loss: RoundLoss | None = None
     # Problems of the whole run. Those of one node are in `nodes`.
     problems: tuple[Problem, ...] = ()
 
@@ -154,6 +159,7 @@ class IncidentsReply(Reply, frozen=True):
     advisories: tuple[Advisory, ...]
     taints: tuple[Taint, ...] = ()
     variations: tuple[Variation, ...] = ()
+    withdrawals: tuple[Withdraw, ...] = ()
 
 
 class EntriesRead(Read, frozen=True):

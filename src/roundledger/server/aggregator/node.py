@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 
 from roundledger.concurrency import run_concurrently
+from roundledger.ledger.state import LedgerState
 from roundledger.protocol.api import stripes
 from roundledger.protocol.api.stripes import ByteRange, DatasetRead
 from roundledger.protocol.encoding import encode
@@ -89,6 +90,10 @@ class Aggregator:
         self._reporter = Reporter(shared, settings, list(self.members.values()))
         self.service = Service(lambda: ledger.state.position)
         self._bind_endpoints()
+
+    @property
+    def state(self) -> LedgerState:
+        return self.ledger.state
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:

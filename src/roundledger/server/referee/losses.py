@@ -2,11 +2,13 @@
 
 import asyncio
 import math
+from collections.abc import Callable
 
 from roundledger.protocol.checkpoints import build_checkpoint
 from roundledger.protocol.encoding import MAX_INTEGER
 from roundledger.protocol.entries import RecordLateLoss, RecordLoss
 from roundledger.protocol.history import CommittedRound
+from roundledger.protocol.losses import NON_FINITE_MICRONATS
 from roundledger.protocol.manifest import MILLION
 from roundledger.server.follower import LedgerFollower
 from roundledger.server.node import NodeContext
@@ -20,13 +22,13 @@ class LossRecorder:
         context: NodeContext,
         follower: LedgerFollower,
         evaluator: Evaluator,
-        standby_delay_ms: int,
+        get_standby_delay_ms: Callable[[], int],
     ) -> None:
         self._problems = context.problems
         self._follower = follower
         self._resources = evaluator.resources
         self._downloader = evaluator.downloader
-        self._standby_delay_ms = standby_delay_ms
+        self._get_standby_delay_ms = get_standby_delay_ms
         self._failed_seal_index = self._measured_seal_index = 0
 
     async def run(self) -> None:
@@ -60,12 +62,12 @@ class LossRecorder:
             commit
             for commit in commits
             if commit.seal_index > self._failed_seal_index
-            and commit.committed_ms + self._standby_delay_ms <= state.time_ms
+            and commit.committed_ms + self._get_standby_delay_ms() <= state.time_ms
         ]
         return due_commits[-1] if due_commits else None
 
     async def _compute_micronats(self, commit: CommittedRound) -> int | None:
-        """Return None, and report why, if the program gives no loss that the ledger can hold."""
+        """Report a problem if the program gives no finite loss."""
         resources, dataset = self._resources, self._resources.dataset
         weights = await resources.weights_cache.load_weights(
             self._downloader, commit.round_number, build_checkpoint(commit.results).stripe_weights
@@ -74,6 +76,7 @@ class LossRecorder:
         await self._downloader.fill_dataset(dataset, byte_ranges)
         with resources.discard_corrupt_inputs():
             await asyncio.to_thread(rehash_inputs, weights, dataset, byte_ranges)
+        loss = None
         try:
             loss = await asyncio.to_thread(resources.program.compute_loss, weights, dataset)
             if loss is not None and math.isfinite(loss) and 0 <= loss * MILLION <= MAX_INTEGER:
@@ -86,4 +89,4 @@ class LossRecorder:
             "loss_unavailable",
             f"round {commit.round_number} has no loss: the program's compute_loss {outcome}",
         )
-        return None
+        return None if loss is None or loss < 0 else NON_FINITE_MICRONATS

@@ -7,6 +7,7 @@ from functools import partial
 
 from roundledger.client.compute import ComputeEngine
 from roundledger.client.reference import ReferenceMismatchError
+from roundledger.ledger.state import LedgerState
 from roundledger.protocol.api.disputes import GET_QUESTION, MAX_MOVE_BYTES, SUBMIT_MOVE
 from roundledger.protocol.api.nodes import REEXECUTE_STRIPE, ReexecuteReply, ReexecuteRequest
 from roundledger.protocol.audits import get_claimed_result
@@ -44,7 +45,9 @@ class Referee:
         self._run = context.run
         self._problems = context.problems
         self._settings = settings
-        self._standby_delay_ms = context.node_index * settings.standby_delay_ms
+        self._node_urls = context.node_urls
+        self._preceding_names = list(map(NodeRole.REFEREE.format_name, range(context.node_index)))
+        self._standby_step_ms = settings.standby_delay_ms
         self._follower = follower = LedgerFollower(context, NodeRole.REFEREE)
         self._confirmer = confirmer
         self.engine = engine = ComputeEngine(settings.max_reexecutions)
@@ -58,7 +61,9 @@ class Referee:
         # The headers that a repair did not reproduce.
         self._suspect_cases: dict[Case, None] = {}
         self._judge = judge = Judge(context, settings, follower, self._evaluator, confirmer)
-        self._losses = LossRecorder(context, follower, self._evaluator, self._standby_delay_ms)
+        self._losses = LossRecorder(
+            context, follower, self._evaluator, self._compute_standby_delay_ms
+        )
         self._job_event = asyncio.Event()
         follower.entry_listeners.append(lambda _: self._job_event.set())
         follower.reset_listeners.append(self._job_event.set)
@@ -66,6 +71,10 @@ class Referee:
         self.service.bind(GET_QUESTION, judge.router.get_question)
         self.service.bind(SUBMIT_MOVE, judge.router.submit_move, max_request_bytes=MAX_MOVE_BYTES)
         self.service.bind(REEXECUTE_STRIPE, self._reexecute_stripe)
+
+    @property
+    def state(self) -> LedgerState:
+        return self._follower.state
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
@@ -78,6 +87,10 @@ class Referee:
             ):
                 group.create_task(self._repeat_job(self._losses.run))
             await self._schedule_jobs(group)
+
+    def _compute_standby_delay_ms(self) -> int:
+        """A referee that the owner has removed delays nobody."""
+        return self._standby_step_ms * len(self._node_urls.keys() & self._preceding_names)
 
     def is_ready(self) -> bool:
         return self._follower.is_current
@@ -130,7 +143,7 @@ class Referee:
         return jobs
 
     async def _start_job(self, job: Job) -> None:
-        await asyncio.sleep(self._standby_delay_ms / 1000)
+        await asyncio.sleep(self._compute_standby_delay_ms() / 1000)
         await job()
 
     async def _repeat_job(self, attempt: Job) -> None:

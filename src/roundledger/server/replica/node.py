@@ -17,6 +17,7 @@ from roundledger.server.replica.api.browsing import BrowsingService
 from roundledger.server.replica.api.certificates import CertificateService
 from roundledger.server.replica.api.duties import DutyService
 from roundledger.server.replica.api.feed import FeedService
+from roundledger.server.replica.api.ownership import OwnershipService
 from roundledger.server.replica.api.permissions import check_reporter
 from roundledger.server.replica.api.reads import ReadService
 from roundledger.server.replica.api.status import StatusService
@@ -36,6 +37,7 @@ from roundledger.server.replica.state.final_rounds import FinalRounds
 from roundledger.server.replica.state.history import HistoryStore
 from roundledger.server.replica.state.snapshots import Snapshot, load_snapshot
 from roundledger.server.replica.state.state_checks import StateChecker
+from roundledger.server.replica.state.voided_passes import VoidedPasses
 
 # Sufficient for `MAX_PASSES_PER_REQUEST` passes of 450 steps each.
 MAX_PASSES_REQUEST_BYTES = 4 * 1024 * 1024
@@ -86,13 +88,14 @@ class Replica:
             snapshot, context.disk, cluster, history, checker, settings
         )
         final_rounds = FinalRounds(run.run_id, self.log, history)
+        voided = self.voided_passes = VoidedPasses(applier, history)
         self._liveness = LivenessReporter(cluster)
         self._leader = Leader(cluster, applier, signatures, settings, beacons, context.node_urls)
         self._duties = DutyService(cluster, applier, self._liveness, AttachedDeltas(context))
         self._writes = WriteService(run, cluster, applier, signatures, history, final_rounds)
-        self._reads = ReadService(context, applier, history, final_rounds)
+        self._reads = ReadService(context, applier, history, final_rounds, voided)
         self._status = StatusService(cluster, applier, self._liveness)
-        self._certificates = CertificateService(run, keys, cluster, applier, final_rounds)
+        self._certificates = CertificateService(run, keys, cluster, applier, final_rounds, voided)
         self._browsing = BrowsingService(self.log, applier, history)
         self._feed = FeedService(cluster, applier, checker, self._liveness)
         applier.entry_listeners.append(EventLogger(self.state, self.log.is_ready_leader).log_entry)
@@ -112,6 +115,7 @@ class Replica:
             for run_part in (
                 self._cluster.run,
                 self._history.run,
+                self.voided_passes.run,
                 self.applier.run,
                 self._liveness.run,
                 self._leader.run,
@@ -189,6 +193,7 @@ class Replica:
         bind(reads.GET_INCIDENTS, self._reads.get_incidents)
         bind(reads.READ_ENTRIES, self._feed.read_entries)
         self._certificates.bind_endpoints(self.service)
+        OwnershipService(self.applier).bind_endpoints(self.service)
         bind(browsing.LIST_PARTICIPANTS, self._browsing.list_participants)
         bind(browsing.LIST_ROUND_SLOTS, self._browsing.list_round_slots)
         bind(browsing.LIST_HOST_SLOTS, self._browsing.list_host_slots)

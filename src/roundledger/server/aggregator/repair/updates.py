@@ -25,7 +25,7 @@ class UpdateRestorer:
     def __init__(self, context: NodeContext, store: StripeStore, peers: PeerGroup) -> None:
         self._store = store
         self._peers = peers
-        self._referee_names = NodeRole.REFEREE.select_names(context.node_urls)
+        self._node_urls = context.node_urls
         # No rollback removes it, and each further attempt would log another verdict.
         self._final_fake: SignedHeader | None = None
         self.fetched_count = self.reexecuted_count = 0
@@ -100,7 +100,9 @@ class UpdateRestorer:
                     self._final_fake = header
                 raise
 
-        reply = await self._peers.try_members(self._referee_names, call_referee)
+        reply = await self._peers.try_members(
+            NodeRole.REFEREE.select_names(self._node_urls), call_referee
+        )
         stored = await asyncio.to_thread(
             verify_update, stripe, header, reply.siblings, reply.payload
         )

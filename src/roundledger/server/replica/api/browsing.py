@@ -3,7 +3,8 @@
 from collections.abc import Sequence
 from typing import cast
 
-from roundledger.ledger.state import Contribution
+from roundledger.ledger.audits.standing import is_still_verified
+from roundledger.ledger.state import Contribution, LedgerState
 from roundledger.protocol.api import browsing
 from roundledger.protocol.api.browsing import EvidenceSummary, PendingAudit, SlotSummary
 from roundledger.protocol.api.common import Read
@@ -26,13 +27,15 @@ from roundledger.server.replica.state.summaries import (
 CACHED_EVIDENCE_COUNT = 1024
 
 
-def _summarize_final_slot(round_number: int, contribution: FinalContribution) -> SlotSummary:
+def _summarize_final_slot(
+    state: LedgerState, round_number: int, contribution: FinalContribution
+) -> SlotSummary:
     return SlotSummary(
         round_number=round_number,
         host_index=contribution.host_index,
         executor_index=contribution.executor_index,
         accept_index=contribution.accept_index,
-        is_reexecuted=contribution.is_reexecuted,
+        is_reexecuted=is_still_verified(state, round_number, contribution),
         auditor_indexes=contribution.auditor_indexes,
         pending_audit=None,
     )
@@ -79,7 +82,9 @@ class BrowsingService:
             slots = tuple(self._summarize_slot(current[host]) for host in sorted(current)[page])
             return browsing.RoundSlotsReply(position, len(current), slots)
         final = await self._load_contributions(number)
-        slots = tuple(_summarize_final_slot(number, contribution) for contribution in final[page])
+        slots = tuple(
+            _summarize_final_slot(state, number, contribution) for contribution in final[page]
+        )
         return browsing.RoundSlotsReply(position, len(final), slots)
 
     async def list_host_slots(self, request: browsing.HostSlotsRead) -> browsing.HostSlotsReply:
@@ -97,7 +102,7 @@ class BrowsingService:
         for number in range(first_round, min(last_round, state.final_round) + 1):
             contributions = await self._load_contributions(number)
             if (offset := find_host_offset(contributions, host_index)) is not None:
-                slots.append(_summarize_final_slot(number, contributions[offset]))
+                slots.append(_summarize_final_slot(state, number, contributions[offset]))
         return browsing.HostSlotsReply(
             position, first_round, last_round, (*slots, *non_final_slots)
         )

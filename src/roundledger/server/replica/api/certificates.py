@@ -17,7 +17,9 @@ from roundledger.protocol.certificates import (
     ConvictionNotice,
     Finalization,
     InclusionProof,
+    Nonce,
 )
+from roundledger.protocol.losses import RoundLoss
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.protocol.rpc import Service
@@ -28,6 +30,7 @@ from roundledger.server.replica.peer_api import COSIGN_ROUND, CosignReply
 from roundledger.server.replica.state.applier import Applier
 from roundledger.server.replica.state.final_rounds import FinalRounds
 from roundledger.server.replica.state.shared_cache import SharedCache
+from roundledger.server.replica.state.voided_passes import VoidedPasses
 
 CACHED_CERTIFICATE_COUNT = 256
 # A reader verifies an inclusion proof, so a wrong cached value can only make it fail.
@@ -42,11 +45,13 @@ class CertificateService:
         cluster: Cluster,
         applier: Applier,
         final_rounds: FinalRounds,
+        voided_passes: VoidedPasses,
     ) -> None:
         self._run = run
         self._cosigner = Cosigner(keys, cluster, applier.state)
         self._applier = applier
         self._state = applier.state
+        self._voided_passes = voided_passes
         self._final_rounds = final_rounds
         self._certificates: SharedCache[Certificate] = SharedCache(CACHED_CERTIFICATE_COUNT)
 
@@ -84,7 +89,7 @@ class CertificateService:
         position, round_number, nonce = self._state.position, request.round_number, request.nonce
         certificate = await self._get_certificate(round_number)
         attestation = await self._cosigner.collect_signatures(
-            Attestation(nonce, position.log_index, certificate.finalization),
+            await self._derive_attestation(nonce, position.log_index, certificate.finalization),
             COSIGN_ATTESTATION,
             AttestationRead(round_number, nonce, min_log_index=position.log_index),
         )
@@ -109,12 +114,22 @@ class CertificateService:
         """The caller has confirmed `min_log_index` as the commit index since it got the nonce."""
         await self._applier.prepare_read(request)
         finalization = await self._derive_finalization(request.round_number)
-        attestation = Attestation(request.nonce, request.min_log_index, finalization)
+        attestation = await self._derive_attestation(
+            request.nonce, request.min_log_index, finalization
+        )
         return self._cosigner.sign_statement(attestation)
 
     async def cosign_conviction(self, request: reads.ParticipantRead) -> CosignReply:
         await self._applier.prepare_read(request)
         return self._cosigner.sign_statement(self._derive_notice(request.participant_index))
+
+    async def _derive_attestation(
+        self, nonce: Nonce, log_index: int, finalization: Finalization
+    ) -> Attestation:
+        round_number = finalization.round_number
+        micronats = (await self._final_rounds.get_round(round_number)).final_round.loss_micronats
+        loss = None if micronats is None else RoundLoss(round_number, micronats)
+        return Attestation(nonce, log_index, finalization, loss, self._state.losses.best)
 
     def _derive_notice(self, participant_index: int) -> ConvictionNotice:
         state = self._state
@@ -130,8 +145,10 @@ class CertificateService:
     async def _derive_finalization(self, round_number: int) -> Finalization:
         self._check_final(round_number)
         loaded = await self._final_rounds.get_round(round_number)
+        await self._voided_passes.wait_until_current()
+        voided = self._voided_passes.group_by_round()
         return build_finalization(
-            self._state, loaded.final_round, loaded.tree.root, loaded.unaudited_counts
+            self._state, loaded.final_round, loaded.tree.root, loaded.unaudited_counts, voided
         )
 
     async def _get_certificate(self, round_number: int) -> Certificate:

@@ -7,6 +7,7 @@ from roundledger.ledger import duties
 from roundledger.ledger.audits.duties import get_audit_queues, list_audit_tasks
 from roundledger.ledger.authentication import get_public_key
 from roundledger.ledger.conditions import find_open_blocker
+from roundledger.ledger.order_effects import find_handover
 from roundledger.ledger.transition import Outcome
 from roundledger.protocol.api.common import MAX_WAIT_MS
 from roundledger.protocol.api.participation import AuditTask, Duties, PollRequest, Presence
@@ -140,6 +141,8 @@ class DutyService:
             is_revoked=index in state.revocations,
             is_convicted=index in state.convictions,
             is_run_complete=state.is_run_complete,
+            round_ms=state.amended_policy.round_ms if state.amended_policy else None,
+            handover=find_handover(state) if state.is_run_complete else None,
             waiting_for=None if assignment else self._describe_delay(),
             deltas=self._deltas.get_deltas(assignment, held_digest)
             if assignment and open_slots

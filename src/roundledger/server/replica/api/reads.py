@@ -8,7 +8,9 @@ from bisect import bisect_right
 
 from msgspec.structs import replace
 
+from roundledger.ledger.audits.standing import is_still_verified
 from roundledger.ledger.bases import find_abandoned_base, list_retained_commits
+from roundledger.ledger.certification import list_withdrawals
 from roundledger.ledger.state import Round
 from roundledger.protocol.api import reads
 from roundledger.protocol.api.common import Empty, Read
@@ -23,6 +25,7 @@ from roundledger.server.replica.state.summaries import (
     summarize_participant,
     summarize_round,
 )
+from roundledger.server.replica.state.voided_passes import VoidedPasses
 
 # The most stripe results in one list of rounds. A list always has room for one round.
 MAX_LISTED_RESULTS = 1_000
@@ -36,11 +39,13 @@ class ReadService:
         applier: Applier,
         history: HistoryStore,
         final_rounds: FinalRounds,
+        voided_passes: VoidedPasses,
     ) -> None:
         self._context = context
         self._applier = applier
         self._state = applier.state
         self._history = history
+        self._voided_passes = voided_passes
         self._final_rounds = final_rounds
         self._final_summaries: SharedCache[list[reads.RoundSummary]] = SharedCache(
             CACHED_LIST_COUNT
@@ -74,7 +79,9 @@ class ReadService:
         loaded = await self._final_rounds.get_round(number)
         final_round = loaded.final_round
         contributions = final_round.contributions
-        reexecuted_hosts = tuple(item.host_index for item in contributions if item.is_reexecuted)
+        reexecuted_hosts = tuple(
+            item.host_index for item in contributions if is_still_verified(state, number, item)
+        )
         return reads.RoundReply(
             position,
             summary,
@@ -99,17 +106,25 @@ class ReadService:
             tuple(state.advisories),
             tuple(state.taints),
             tuple(state.variations),
+            withdrawals=list_withdrawals(state),
         )
 
     async def _get_final_summaries(self, numbers: range) -> list[reads.RoundSummary]:
         summaries = await self._final_summaries.get_value(
             numbers, lambda: self._history.load_summaries(numbers)
         )
+        summaries = list(map(self._subtract_voided_passes, summaries))
         losses = self._state.late_losses
         return [
             replace(summary, loss_micronats=losses[number]) if number in losses else summary
             for number, summary in zip(numbers, summaries, strict=True)
         ]
+
+    def _subtract_voided_passes(self, summary: reads.RoundSummary) -> reads.RoundSummary:
+        """Hosts list rounds after a conviction, so unlike a certificate, this waits for no scan."""
+        if voided := self._voided_passes.list_contributions(summary.round_number):
+            return replace(summary, reexecuted_count=summary.reexecuted_count - len(voided))
+        return summary
 
     def _summarize_round(self, round_: Round) -> reads.RoundSummary:
         key = ("summary", round_.round_number)

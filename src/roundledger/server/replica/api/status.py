@@ -76,6 +76,8 @@ class StatusService:
             is_serving=log_status.is_available,
             time_ms=state.time_ms,
             final_round=state.final_round,
+            loss=state.losses.latest,
+            best_loss=state.losses.best,
             head_round=state.head_round,
             open_round=state.open_round.round_number if state.open_round else None,
             final_checkpoint_digest=state.build_checkpoint(state.final_commit).compute_digest(),

@@ -14,6 +14,7 @@ from roundledger.ledger.audits.passes import find_answered_audit
 from roundledger.ledger.audits.state import Audit
 from roundledger.ledger.authentication import verify_command_signatures
 from roundledger.ledger.certification import build_final_slot
+from roundledger.ledger.order_effects import needs_entry
 from roundledger.ledger.state import ChallengeLimitError, RejectedCommandError
 from roundledger.planning.audits.base import compute_batch_interval_ms
 from roundledger.protocol import entries
@@ -83,10 +84,7 @@ class WriteService:
         command = entries.ApplyOrder(request.order)
 
         async def build_command() -> Command | None:
-            if any(order.body == request.order.body for order in self._state.orders):
-                return None
-            participants.check_order(self._state, request.order)
-            return command
+            return command if needs_entry(self._state, request.order) else None
 
         await self._verify_signatures(command)
         return await self._submit_command(build_command)

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -58,7 +58,7 @@ class Leader:
         signatures: SignatureCache,
         settings: ReplicaSettings,
         beacons: Sequence[BeaconChain],
-        node_names: Iterable[str],
+        node_names: Collection[str],
     ) -> None:
         self._cluster = cluster
         self._log = cluster.log
@@ -70,7 +70,9 @@ class Leader:
         self._planner: Planner | None = None
         # Belongs to the term of `_planner`.
         self._entry_checker: EntryChecker
-        self._node_expiry_ms = {name: 0 for name in node_names if name not in cluster.replica_names}
+        # It changes when the owner adds or removes a referee.
+        self._node_names = node_names
+        self._node_expiry_ms: dict[str, int] = {}
         # Requested commands in flight. Equal requests share one entry.
         self._proposals_by_command: dict[bytes, _Proposal] = {}
         self._proposals_by_index: dict[int, _Proposal] = {}
@@ -145,14 +147,18 @@ class Leader:
         self._node_expiry_ms |= dict.fromkeys(report.node_names, now_ms + LIVENESS_TIMEOUT_MS)
 
         def get_node_state(name: str) -> str:
-            if self._node_expiry_ms[name] <= now_ms:
+            if self._node_expiry_ms.get(name, 0) <= now_ms:
                 return "unreachable"
             return "disk_full" if name in full_disks else "active"
 
         return LeaderView(
             planner.round_blocker,
             planner.finality_blocker,
-            tuple(NodeHealth(name, get_node_state(name)) for name in self._node_expiry_ms),
+            tuple(
+                NodeHealth(name, get_node_state(name))
+                for name in self._node_names
+                if name not in self._cluster.replica_names
+            ),
             online=self._presences.merge_presences(report.presences, now_ms),
         )
 

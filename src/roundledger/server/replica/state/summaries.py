@@ -5,6 +5,7 @@ from roundledger.protocol.api.reads import ParticipantReply, Phase, RoundSummary
 from roundledger.protocol.checkpoints import build_checkpoint
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.history import CommittedRound
+from roundledger.protocol.losses import NON_FINITE_MICRONATS
 from roundledger.protocol.replies import NotFoundError
 
 
@@ -29,7 +30,7 @@ def build_summary(
         commit=commit,
         weights_digest=checkpoint.compute_weights_digest() if checkpoint else None,
         checkpoint_digest=checkpoint.compute_digest() if checkpoint else None,
-        loss_micronats=loss_micronats,
+        loss_micronats=None if loss_micronats == NON_FINITE_MICRONATS else loss_micronats,
         finalized_ms=finalized_ms,
     )
 

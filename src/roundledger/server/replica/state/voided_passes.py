@@ -1,0 +1,67 @@
+"""Finds the final contributions whose passes no longer stand, after a conviction."""
+
+import asyncio
+from collections.abc import Sequence
+from typing import NoReturn
+
+from roundledger.ledger.certification import list_voided_contributions, list_voiding_convictions
+from roundledger.protocol.history import FinalContribution
+from roundledger.protocol.replies import UnavailableError
+from roundledger.server.replica.peer_api import PEER_TIMEOUT_MS
+from roundledger.server.replica.state.applier import Applier
+from roundledger.server.replica.state.history import RETRY_DELAY_MS, HistoryStore
+from roundledger.server.waiting import ChangeNotifier
+
+
+class VoidedPasses:
+    """A conviction costs one scan of the stored rounds, in the background."""
+
+    def __init__(self, applier: Applier, history: HistoryStore) -> None:
+        self._applier = applier
+        self._state = applier.state
+        self._history = history
+        # By round number. A later re-execution can restore any of them.
+        self._candidates: dict[int, list[FinalContribution]] = {}
+        self._scanned_convictions: list[int] = []
+        self._scans = ChangeNotifier()
+
+    async def run(self) -> NoReturn:
+        while True:
+            await self._applier.changes.wait_until(lambda: not self._is_current(), None)
+            convictions = list_voiding_convictions(self._state)
+            self._candidates = {
+                number: voided
+                for number in range(1, self._state.final_round + 1)
+                if (
+                    voided := list_voided_contributions(
+                        self._state, number, await self._load_contributions(number)
+                    )
+                )
+            }
+            self._scanned_convictions = convictions
+            self._scans.notify()
+
+    async def wait_until_current(self) -> None:
+        """After this returns, the other methods are exact until the caller's next await."""
+        if not await self._scans.wait_until(self._is_current, PEER_TIMEOUT_MS // 2):
+            raise UnavailableError("the final rounds are being recounted after a conviction")
+
+    def list_contributions(self, round_number: int) -> list[FinalContribution]:
+        candidates = self._candidates.get(round_number, ())
+        return list_voided_contributions(self._state, round_number, candidates)
+
+    def group_by_round(self) -> dict[int, list[FinalContribution]]:
+        return self._applier.memoize(
+            ("voided_passes", *self._scanned_convictions),
+            lambda: {number: self.list_contributions(number) for number in self._candidates},
+        )
+
+    def _is_current(self) -> bool:
+        return self._scanned_convictions == list_voiding_convictions(self._state)
+
+    async def _load_contributions(self, round_number: int) -> Sequence[FinalContribution]:
+        while True:
+            try:
+                return (await self._history.load_details(round_number)).final_round.contributions
+            except UnavailableError:
+                await asyncio.sleep(RETRY_DELAY_MS / 1000)

@@ -1,0 +1,54 @@
+"""A final contribution counts as unverified again once its executor and auditor are convicted."""
+
+import asyncio
+
+import pytest
+
+from roundledger.harness.behaviors import CorruptOperation, PassFakes
+from roundledger.protocol.api.reads import GET_ROUND, RoundRead
+from roundledger.protocol.manifest import MILLION, AuditPolicy
+from roundledger.verify.export import export_run
+from roundledger.verify.fetch import CheckpointRefusedError, Selection, fetch_checkpoint
+from roundledger.verify.replay import replay_export
+from tests.client.scenarios import create_cluster, wait_for_completion
+from tests.referee.scenarios import ManualAuditor
+from tests.verify.test_replay import forge_export
+
+
+def test_fake_that_convicted_colluders_finalized_is_not_fully_verified(tmp_path):
+    audit = AuditPolicy(sample_ppm=MILLION, repeat_ppm=0)
+    cluster = create_cluster(last_round=2, audit=audit)
+    selection, root = Selection(1, fully_verified=True), tmp_path / "export"
+
+    async def play_scenario():
+        cluster.start_nodes()
+        cluster.start_participant(9, is_host=False, is_auditor=True, behaviors=[PassFakes()])
+        await cluster.wait_for_state(lambda state: state.active_auditors)
+        cluster.start_participant(0, behaviors=[CorruptOperation()])
+        await wait_for_completion(cluster)
+        session = cluster.create_session("user")
+        await fetch_checkpoint(session, cluster.run, tmp_path / "before", selection)
+
+        await (await ManualAuditor(cluster, 50).enroll()).open_challenge(2, 0)
+        await cluster.wait_for_state(lambda state: set(state.convictions) == {0, 9})
+        for _ in range(2):
+            with pytest.raises(CheckpointRefusedError, match="nobody re-executed 1 of the 1"):
+                await fetch_checkpoint(session, cluster.run, tmp_path / "after", selection)
+            reply = await session.call_replica(GET_ROUND, RoundRead(1))
+            assert (reply.summary.reexecuted_count, reply.reexecuted_hosts) == (0, ())
+            for name in cluster.run.manifest.list_replica_names():
+                cluster.kill_process(name)
+                cluster.start_node(name)
+            await asyncio.sleep(3)
+        return (await export_run(session, cluster.run, root)).finalization
+
+    finalization = cluster.loop.run(play_scenario())
+    assert (finalization.reexecuted_count, finalization.unaudited_convicted_count) == (0, 2)
+    assert replay_export(root).unaudited_count == 2
+    released_counts = {
+        "reexecuted_count": 1,
+        "lineage_reexecuted_count": 2,
+        "unaudited_convicted_count": 0,
+    }
+    forge_export(cluster.keyed_run, root, **released_counts)
+    assert replay_export(root).unaudited_count == 2
