@@ -12,6 +12,7 @@ from roundledger.client.events import DisputeLeft
 from roundledger.client.reference import ReferenceMismatchError
 from roundledger.harness.behaviors import CorruptOperation
 from roundledger.harness.faulty_program import corrupt_operation
+from roundledger.protocol.errors import CorruptMemoryError
 from roundledger.protocol.history import Offence
 from roundledger.protocol.manifest import MILLION, AuditPolicy, Policy, PolicyV2
 from roundledger.training.decoder.program import DecoderProgram
@@ -147,6 +148,23 @@ def test_varying_slot_is_struck_and_reported(monkeypatch):
     assert not state.convictions
     assert "host 0 in round 2 gave 4 different results" in problems["varying_result"]
     assert_final_lineage(cluster, [HOSTS, (1, 2), HOSTS])
+
+
+def test_referee_with_a_damaged_kernel_restarts_instead_of_striking_a_slot(monkeypatch):
+    counter = itertools.count(1)
+
+    def damage_kernel(process_name, seed):
+        if process_name != "referee-0":
+            return seed
+        monkeypatch.setattr(SyntheticProgram, "KNOWN_ANSWER", "")
+        return seed + np.uint8(next(counter))
+
+    edit_slot(monkeypatch, damage_kernel)
+    cluster = create_audited_cluster()
+    with pytest.raises(ExceptionGroup) as caught:
+        run_cluster(cluster, is_auditor=False)
+    assert caught.group_contains(CorruptMemoryError)
+    assert not cluster.observer.state.variations
 
 
 def test_varying_slot_of_a_version_1_run_ends_no_volunteer_and_is_reported(monkeypatch):

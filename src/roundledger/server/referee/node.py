@@ -13,7 +13,7 @@ from roundledger.protocol.api.nodes import REEXECUTE_STRIPE, ReexecuteReply, Ree
 from roundledger.protocol.audits import get_claimed_result
 from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.digests import hash_object
-from roundledger.protocol.errors import RoundledgerError
+from roundledger.protocol.errors import CorruptMemoryError, RoundledgerError
 from roundledger.protocol.merkle import MerkleTree
 from roundledger.protocol.replies import InvalidRequestError
 from roundledger.protocol.rpc import NodeRole, Service
@@ -151,6 +151,8 @@ class Referee:
         while True:
             try:
                 await attempt()
+            except CorruptMemoryError:
+                raise
             except RoundledgerError as error:
                 if str(error) != last_message:
                     logger.warning("a job failed and will be retried: %s", error)
