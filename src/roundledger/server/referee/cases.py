@@ -12,6 +12,9 @@ from roundledger.protocol.digests import Digest
 
 # A run without auditors can have thousands pending, and each case has a task.
 MAX_AUDIT_CASES = 32
+# A skipped audit has timed out at its auditor and all three replacements, if that many exist.
+MIN_LATE_AUDITORS = 4
+# This many of them have passed a later contribution.
 MIN_SKIPPING_AUDITORS = 2
 
 
@@ -59,12 +62,15 @@ def _iterate_skipped_audits(state: LedgerState) -> Iterator[Case]:
     paused pass nothing, so their work does not reach the referee.
     """
     pass_ids: dict[int, int] | None = None
+    min_late_count = max(
+        MIN_SKIPPING_AUDITORS, min(MIN_LATE_AUDITORS, len(state.active_auditors) - 1)
+    )
     for audit in state.audits.pending.values():
-        if len(audit.assignees or audit.assignments) < MIN_SKIPPING_AUDITORS:
+        if len(audit.assignees or audit.assignments) < min_late_count:
             continue
         late_indexes = [index for index, item in audit.assignments.items() if item.is_expired]
         late_indexes += audit.assignees[: None if state.time_ms >= audit.deadline_ms else -1]
-        if not audit.is_required or len(set(late_indexes)) < MIN_SKIPPING_AUDITORS:
+        if not audit.is_required or len(set(late_indexes)) < min_late_count:
             continue
         pass_ids = _find_latest_passes(state) if pass_ids is None else pass_ids
         active_count = sum(
