@@ -1,0 +1,58 @@
+# Re-executing beside the game, and telling mistakes from fraud
+
+## Problem
+
+In release 0.1.0 the referee re-executed a slot only after the game, so a slow party bought a move timeout per
+exchange, and one false challenger stopped commits for 47 to 57 round lengths. One execution decided a verdict:
+a flipped bit convicted an honest host, and another release of a plug-in convicted 20 of 20 volunteers.
+
+## Decisions
+
+**The first result decides.** A party needs more than one execution to play, so on equal machines the
+re-execution nearly always wins, and a large model's convictions rarely have a short proof. A finished
+re-execution therefore waits for the game until the dispute is a tenth of a round old. Without a cap of 5 s, a
+run with long rounds that seal early waited 24 s for each silent party. The rule that deferred a verdict until
+the open round's seal is gone: a selective rollback keeps that round open.
+
+**Confirmation in another process.**
+
+| Option | Outcome |
+|---|---|
+| A second execution on a thread | Not built. It shares the weights, the kernels and the hash seed with the first |
+| Agreement of two referees | Not built. A run may have one referee, and it needs a ledger rule that released runs lack |
+| A new process for every verdict | Used for plug-ins. For built-in programs it would add the imports and the loading of kernels to every fake's time to its verdict |
+| **A reused worker process** | Used for built-in programs. It is replaced after any disagreement |
+
+One confirmation is too few for a plug-in. A result that depends on set order is constant within a process, and
+with two equally likely values, two processes agree half the time. Plug-ins get eight, and their fraud proofs
+never decide alone. A value that only a rare hash seed gives still convicts the host that had that seed.
+
+A result that equals the header and convicts nobody gets no worker: the executor's execution is the
+independent one. That halves the work of a referee that runs a run's audits.
+
+**Errors.** A declared error gives a zero update. Skipping the slot instead would leave a roster that no
+re-derivation can fill. We first treated every other exception as silence, but a cheater's header for a slot on
+which the program crashes then held finality for good. Errors that no shortage causes, such as `IndexError`,
+now strike the slot if they recur in a second trial. The auditors are silent on such a slot, so it
+must also reach the referee. Taking every audit that two working auditors let time out gave the referee 27 audits
+in 30 rounds of an honest but congested fleet (64 hosts, 8 auditors, simulated); requiring four timeouts gave it 1.
+
+**Pinning behaviour.** A hash of the source would reject harmless releases and miss a changed dependency. The
+manifest holds a digest of four probe contributions instead. Version 1 runs use audited final contributions as
+their pin, three of them, since one could be a fake that a colluder passed.
+
+## Mistakes on the way
+
+- A referee with the wrong release first called itself unready. `up` then waited for it and never showed the cause.
+- A verdict's count of recent convictions ignored verdicts in flight, so they are now proposed one at a time.
+- The single execution of a matching audit raised before the trials could classify its error.
+
+## Results
+
+On real processes, restarting the servers with another release of a plug-in convicted 0 of 6 volunteers, and
+the ledger replayed. A random slot was struck, and none of 6 auditing volunteers exited.
+
+A false challenger now opens one dispute. Goodput was 1.0 with fast auditors. With 120 hosts and 15 auditors that
+compute for 0.75 of a round, it was 0.79 with audits drawn at the seal and 0.90 with audits drawn at acceptance
+(one run each, on a busy machine). The remaining loss is not the dispute's: the challenger had been the only fast
+auditor, and coverage reached the history bound without it.
