@@ -86,7 +86,7 @@ async def _drive_participants(
 ) -> None:
     auditors = workload.auditors[share]
     await others.start_participants(auditors)
-    await observer.wait_for_state(lambda s: len(s.active_auditors) == len(workload.auditors))
+    await observer.wait_for_state(lambda s: len(s.active_auditors) >= len(workload.auditors))
     if workload.has_cheater:
         await others.pause_participants(spec.participant_index for spec in auditors)
     await hosts.start_participants(workload.hosts[share])
