@@ -20,6 +20,7 @@ from tests.mutation.mutants import apply_mutant
 # A mutant may loop forever. A test that takes this much longer than its traced run has killed it.
 TIMEOUT_FACTOR = 4
 TIMEOUT_MARGIN_SECONDS = 8
+MAX_BASELINE_SECONDS = 40
 MAX_DATA_BYTES = 6 * 1024**3
 
 
@@ -91,7 +92,7 @@ class MutationPlugin:
             if baseline:
                 yield baseline
             else:
-                print(f"not used, because it fails without a mutant: {self._items[index].nodeid}")
+                print(f"not used, because it fails or is too slow: {self._items[index].nodeid}")
 
     def _run_item(self, item_index):
         item = self._items[item_index]
@@ -108,6 +109,7 @@ class MutationPlugin:
             return trace_line if frame.f_code.co_filename in paths else None
 
         start_seconds = time.monotonic()
+        signal.alarm(MAX_BASELINE_SECONDS)
         threading.settrace(trace_call)
         sys.settrace(trace_call)
         self._run_item(item_index)

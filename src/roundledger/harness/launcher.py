@@ -17,7 +17,7 @@ def _exit_when_closed(descriptor: int) -> None:
 
 def main() -> None:
     descriptor, module = int(sys.argv.pop(1)), sys.argv.pop(1)
-    os.set_inheritable(descriptor, False)
+    # It stays inheritable, because a node that finds a wrong value in memory executes this again.
     if sys.platform == "linux":
         # The kernel sends this signal itself, so it also ends a child that is paused. Unlike
         # PR_SET_PDEATHSIG, it does not fire when only the thread that started the child exits.

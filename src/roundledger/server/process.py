@@ -79,6 +79,7 @@ def run_node(
             _raise_version_error(error)
             if ExceptionGroup("", [error]).subgroup(CorruptMemoryError):
                 logger.exception("starting again, because a value in memory is wrong")
+                logging.shutdown()
                 os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
             logger.exception("the node failed")
             return 1

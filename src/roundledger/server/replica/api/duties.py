@@ -71,6 +71,8 @@ class DutyService:
         presence = request.presence.body
         index = presence.participant_index
         if self._verified_presences.get(index) != request.presence:
+            # A ledger that has lost the enrollment must not make the participant leave.
+            await self._applier.wait_for_index(request.min_log_index)
             await self._verify_presence(request.presence)
         await self._applier.wait_for_index(request.min_log_index)
         self._liveness.start_poll(presence)

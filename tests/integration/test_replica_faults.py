@@ -1,0 +1,96 @@
+"""Wrong values, lost data and a distant leader, on real processes with real hosts."""
+
+import asyncio
+import os
+import signal
+from contextlib import asynccontextmanager
+
+from roundledger.protocol.api.common import Read
+from roundledger.protocol.api.reads import GET_STATUS
+from roundledger.verify.export import export_run
+from roundledger.verify.replay import replay_export
+from tests.cluster.support import TIMEOUT_SECONDS, start_test_run
+from tests.integration import corruptible_node
+from tests.simulation.loop import wait_until
+
+HOST_COUNT = 4
+REPLICA_NAMES = ["replica-0", "replica-1", "replica-2"]
+
+
+async def wait_for_rounds(test_run):
+    last_round = test_run.observer.state.head_round + 3
+    await test_run.wait_for_state(lambda state: state.final_round >= last_round)
+
+
+async def wait_for_log_text(test_run, node_name, text):
+    path = test_run.cluster.nodes[node_name].log_path
+    await wait_until(lambda: text in path.read_text(), 1000 * TIMEOUT_SECONDS, interval_ms=100)
+
+
+@asynccontextmanager
+async def start_checked_run(path, **options):
+    """After the block, the run must continue, convict nobody and replay."""
+    async with start_test_run(path / "run", HOST_COUNT, **options) as test_run:
+        await test_run.start_hosts(HOST_COUNT, is_auditor=True)
+        await wait_for_rounds(test_run)
+        yield test_run
+        await wait_for_rounds(test_run)
+        await export_run(test_run.connection.session, test_run.run, path / "export")
+    report = replay_export(path / "export", test_run.run.manifest.owner_key)
+    assert report.final_rounds >= 6 and not report.convictions
+
+
+def test_wrong_commit_and_wrong_state_heal_without_a_supervisor(tmp_path):
+    async def run_scenario():
+        async with start_checked_run(tmp_path) as test_run:
+            cluster = test_run.cluster
+            cluster.node_modules |= dict.fromkeys(REPLICA_NAMES, corruptible_node.__name__)
+            cluster.restart_nodes(*REPLICA_NAMES)
+            await cluster.wait_until_ready()
+            for signal_number, text in [
+                (signal.SIGUSR2, "no majority reported the commit"),
+                (signal.SIGUSR1, "differs from that of 2 replicas"),
+            ]:
+                name = await cluster.find_leader()
+                os.kill(pid := cluster.get_pids()[name], signal_number)
+                await wait_for_log_text(test_run, name, text)
+                await wait_for_rounds(test_run)
+                await cluster.wait_until_ready()
+                assert cluster.get_pids()[name] == pid
+
+    asyncio.run(run_scenario())
+
+
+def test_replicas_on_empty_directories_run_no_round(tmp_path):
+    async def run_scenario():
+        async with start_checked_run(tmp_path) as test_run:
+            cluster = test_run.cluster
+            cluster.kill_nodes(*cluster.nodes)
+            for name in REPLICA_NAMES:
+                await cluster.copy_node_data(name, tmp_path / name)
+                await cluster.wipe_node(name)
+            cluster.start_nodes(*cluster.nodes)
+            for name in cluster.nodes.keys() - REPLICA_NAMES:
+                await wait_for_log_text(test_run, name, "problem ledger_forked")
+            status = await test_run.fetch_status("replica-0")
+            assert (status.head_round, status.open_round) == (0, None)
+            for name in REPLICA_NAMES:
+                await cluster.restore_node_data(name, tmp_path / name)
+            cluster.start_nodes(*REPLICA_NAMES)
+
+    asyncio.run(run_scenario())
+
+
+def test_distant_leader_hands_over(tmp_path):
+    async def run_scenario():
+        async with start_checked_run(tmp_path, use_proxies=True) as test_run:
+            cluster = test_run.cluster
+            name = await cluster.find_leader()
+            other_names = [other for other in cluster.nodes if other != name]
+            cluster.links.shape_traffic([name], other_names, delay_ms=100)
+            await wait_for_log_text(test_run, name, "handing over")
+            await test_run.wait_for_reply(
+                name, GET_STATUS, Read(), lambda status: status.leader_name in other_names
+            )
+
+    asyncio.run(run_scenario())
