@@ -75,6 +75,8 @@ async def train_with_incidents(cluster):
         LATE_CHEATER: [CorruptOperation(1, 5, first_round=FAKE_ROUND, last_round=FAKE_ROUND)],
     }
     cluster.start_nodes()
+    # A game ends before the re-execution, so that one verdict has only a fraud proof.
+    cluster.nodes["referee-0"].engine.pace = lambda job: 1
     challenger = await ManualAuditor(cluster, CHALLENGER).enroll()
     false_challenger = await ManualAuditor(cluster, FALSE_CHALLENGER).enroll()
     # Without another enrolled auditor, the referee would check the result of `challenger`.
@@ -82,7 +84,7 @@ async def train_with_incidents(cluster):
     false_challenger.program = corrupt_operation(false_challenger.program, 0, 0)
     for index in range(HOST_COUNT):
         cluster.start_participant(index, behaviors=behaviors.get(index, ()))
-    # This dispute ends by a timeout, after the next one has abandoned its base.
+    # This dispute ends by a re-execution, after the next one has abandoned its base.
     await false_challenger.open_challenge(3, HONEST_HOST)
     challenger.start_responding(await challenger.open_challenge(2, CHEATER))
     await wait_for_offences(cluster, 3)
