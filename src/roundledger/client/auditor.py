@@ -4,6 +4,7 @@ import asyncio
 import math
 from dataclasses import dataclass, field
 from functools import partial
+from typing import cast
 
 from roundledger.client.context import ParticipantContext
 from roundledger.client.events import AuditPassed, ChallengeOpened, RequestFailed
@@ -40,8 +41,8 @@ PASS_BATCH_DELAY_MS = 50
 ANSWER_GRACE_MS = 2_000
 # The least time between two answers to one audit, as a share of a round.
 ANSWER_INTERVAL_ROUND_FRACTION = 1 / 20
-# Per lane of the device: the audits that may hold their inputs, suspended ones included.
-MAX_STARTED_AUDITS = 4
+# Per lane of the device: the audits that may hold their inputs while others run.
+MAX_SUSPENDED_AUDITS = 3
 # A capped auditor makes up for this much lateness, so that late timers do not lower its rate.
 PACING_SLACK_MS = 50
 
@@ -162,10 +163,16 @@ class Auditor:
         """An audit that has failed is retried, but does not hold up the next."""
         lane_count = self._context.settings.max_parallel_audits
         pending = [audit for audit in self._audits.values() if not audit.is_computed]
-        if sum(bool(audit.worker) for audit in pending) >= MAX_STARTED_AUDITS * lane_count:
-            return None
         candidates = [audit for audit in pending if audit.attempt_count <= 1][:lane_count]
-        return next((audit for audit in candidates if not audit.worker), None)
+        selected = next((audit for audit in candidates if not audit.worker), None)
+        started = [audit for audit in pending if audit.worker and audit not in candidates]
+        if selected and len(started) > MAX_SUSPENDED_AUDITS * lane_count:
+            # The least urgent one gives up its inputs, unless it is more urgent than the new one.
+            if pending.index(evicted := started[-1]) < pending.index(selected):
+                return None
+            cast(asyncio.Task[None], evicted.worker).cancel()
+            evicted.worker, evicted.attempt_count = None, 0
+        return selected
 
     async def _run_audit(self, audit: _Audit) -> None:
         context = self._context
