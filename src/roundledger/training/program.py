@@ -124,7 +124,7 @@ class Program(ABC):
         return []
 
     def compute_loss(self, weights: Weights, dataset: Dataset) -> float | None:
-        """Return the held-out loss in nats per byte, or None if the program defines none."""
+        """Return the held-out loss in nats per token, or None if the program defines none."""
         return None
 
     def compute_logits(self, weights: Weights, prompt: bytes) -> NDArray[np.float64] | None:

@@ -39,7 +39,7 @@ function createFigures(status, measured) {
     [
       "Held-out loss",
       formatLoss(latest?.loss_micronats ?? null),
-      latest ? `nats per byte, round ${formatCount(latest.round_number)}` : "not measured",
+      latest ? `nats per token, round ${formatCount(latest.round_number)}` : "not measured",
     ],
     [
       "Hosts online",
@@ -105,7 +105,7 @@ export async function renderOverview({ read, status, manifest }) {
     createFigures(status, measured),
     createSection(
       "Held-out loss",
-      { width: "two-thirds", aside: createNote("nats per byte, by round") },
+      { width: "two-thirds", aside: createNote("nats per token, by round") },
       createLossChart(measured),
     ),
     createProgressSection(status, manifest.policy),
