@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -75,6 +76,24 @@ def test_self_test_names_an_inexact_kernel(monkeypatch):
     monkeypatch.setattr(load_backend("cpu"), "compute_row_squares", sum_in_float)
     with pytest.raises(VerificationError, match="compute_row_squares"):
         create_program().run_self_test()
+
+
+def test_comparison_with_the_cpu_finds_a_fault_that_no_sampled_tile_holds(monkeypatch):
+    def compute_swiglu(gate_up):
+        output = cpu.compute_swiglu(gate_up)
+        output[20, 100] = 1
+        return output
+
+    cpu, program = load_backend("cpu"), create_program()
+    faulty = SimpleNamespace(**vars(cpu) | {"compute_swiglu": compute_swiglu})
+    for module in ("fused", "runtime"):
+        target = f"roundledger.training.llama.{module}.load_backend"
+        monkeypatch.setattr(target, {"cpu": cpu, "faulty": faulty, "exact": cpu}.get)
+    program.device = "exact"
+    program.run_self_test()
+    program.device = "faulty"
+    with pytest.raises(VerificationError, match="differently from the CPU"):
+        program.run_self_test()
 
 
 @pytest.mark.parametrize("value", [np.nan, np.inf, 3e38])

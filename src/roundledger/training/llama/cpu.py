@@ -11,10 +11,11 @@ from torch import Tensor
 from roundledger.training.jit import jit
 from roundledger.training.llama.dimensions import BLOCK_SIZE
 from roundledger.training.llama.model import ADAM_EPSILON, BETA1, BETA2, AdamState, Quantized
-from roundledger.training.llama.reference import arithmetic
+from roundledger.training.llama.reference import arithmetic, layers
 from roundledger.training.llama.reference.arithmetic import MIN_MAGNITUDE
 from roundledger.training.values import Value, hash_value
 
+CACHED_ELEMENTS = 2**16
 _MIN_MAGNITUDE_BITS = np.float32(MIN_MAGNITUDE).view(np.int32)
 
 
@@ -107,6 +108,15 @@ def compute_row_squares(gradient: Tensor) -> Tensor:
     return totals
 
 
+def compute_logit_gradient(logits: Tensor, targets: Tensor, token_count: int) -> Tensor:
+    """Run the reference on a few rows at a time, so that its temporaries stay in the cache."""
+    gradient, row_count = torch.empty_like(logits), max(1, CACHED_ELEMENTS // logits.shape[1])
+    for start in range(0, len(logits), row_count):
+        rows = slice(start, start + row_count)
+        gradient[rows] = layers.compute_logit_gradient(logits[rows], targets[rows], token_count)
+    return gradient
+
+
 @jit
 def _apply_adam(
     weights: Value, means: Value, variances: Value, gradients: Value, factors: Value
@@ -153,5 +163,6 @@ FUNCTIONS: dict[str, Any] = {
     "quantize_columns": partial(_quantize_matrix, is_transposed=True),
     "multiply_matrices": partial(arithmetic.multiply_matrices, multiply_limbs=_multiply_limbs),
     "compute_row_squares": compute_row_squares,
+    "compute_logit_gradient": compute_logit_gradient,
     "apply_adam": apply_adam,
 }

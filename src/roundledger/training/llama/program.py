@@ -71,12 +71,15 @@ class LlamaProgram(Program):
 
     def run_self_test(self) -> None:
         require_modules("torch")
-        from roundledger.training.llama.self_test import compare_backend
+        from roundledger.training.llama.self_test import compare_backend, compare_devices
 
         # All layers have the same shapes, and only the first step differs from the others.
         program = LlamaProgram(self._replace_settings({"layer_count": 1, "local_steps": 2}))
         program.device = self.device
-        compare_backend(program, [program.create_initial_weights(range(program.parameter_count))])
+        stripes = [program.create_initial_weights(range(program.parameter_count))]
+        compare_backend(program, stripes)
+        if self.device != "cpu":
+            compare_devices(program, LlamaProgram(program.recipe), stripes)
 
     def get_probe_recipe(self) -> Recipe:
         names = ("local_steps", "batch_size", "width", "layer_count", "kv_head_count", "mlp_width")

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from roundledger.protocol.contributions import Slot
-from roundledger.protocol.digests import create_hasher
+from roundledger.protocol.digests import Digest, create_hasher
 from roundledger.protocol.errors import VerificationError
 from roundledger.training.graph import Operation, OperationContext
 from roundledger.training.program import Program
@@ -21,12 +21,8 @@ def compare_backend(
 ) -> None:
     """Run the first step fused, then operation by operation, and recompute tiles of each."""
     graph, step = program.graph, program.graph.steps[0]
-    byte_count = sum(map(len, graph.select_data([0], 1, 0)))
-    data = create_hasher("self-test").digest(byte_count)
-    context = OperationContext(Slot(1, bytes(32), 0), data)
+    context, digests = _build_context(program), _hash_first_step(program, stripes)
     values = dict(zip(graph.base_names, stripes, strict=True))
-    outputs = step.compute_fused([0], context, values) if step.compute_fused else {}
-    digests = {name: outputs.pop(name).digest for name in list(outputs)}
     for operation in step.operations:
         inputs = [values[name] for name in operation.inputs]
         values[operation.name] = output = operation.compute(context, *inputs)
@@ -40,6 +36,27 @@ def compare_backend(
             )
         for name in graph.get_last_reads(operation):
             del values[name]
+
+
+def compare_devices(program: Program, cpu_program: Program, stripes: Sequence[Value]) -> None:
+    """Compare a whole step, which also exposes a fault that affects only a few tiles."""
+    if _hash_first_step(program, stripes) != _hash_first_step(cpu_program, stripes):
+        raise VerificationError(
+            f"device {program.device!r} computed a step differently from the CPU; its "
+            "contributions would fail audits"
+        )
+
+
+def _build_context(program: Program) -> OperationContext:
+    byte_count = sum(map(len, program.graph.select_data([0], 1, 0)))
+    return OperationContext(Slot(1, bytes(32), 0), create_hasher("self-test").digest(byte_count))
+
+
+def _hash_first_step(program: Program, stripes: Sequence[Value]) -> dict[str, Digest]:
+    compute_fused = program.graph.steps[0].compute_fused
+    values = dict(zip(program.graph.base_names, stripes, strict=True))
+    outputs = compute_fused([0], _build_context(program), values) if compute_fused else {}
+    return {name: output.digest for name, output in outputs.items()}
 
 
 def _match_tiles(
