@@ -19,12 +19,14 @@ settings.register_profile("explore", deadline=None, suppress_health_check=[Healt
 settings.register_profile("fixed", settings.get_profile("explore"), derandomize=True)
 settings.load_profile("fixed")
 
+# Their modules need the `llama` extra, which only the integration tests have.
+OPTIONAL_PACKAGES = ("roundledger.training.llama.", "roundledger.owner.models.")
+
 
 def import_all_modules():
     """Hypothesis draws the constants of imported modules, which earlier tests must not change."""
     for module in pkgutil.walk_packages(roundledger.__path__, "roundledger."):
-        # The Llama program needs PyTorch, which only the integration tests have.
-        if not module.name.endswith("__main__") and ".training.llama." not in module.name:
+        if not (module.name.endswith("__main__") or module.name.startswith(OPTIONAL_PACKAGES)):
             importlib.import_module(module.name)
 
 
