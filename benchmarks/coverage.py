@@ -55,11 +55,7 @@ CASES = {
 
 def run_case(round_count: int | None, seed: int, name: str) -> dict[str, object]:
     audit_policy, workload = CASES[name]
-    return asdict(
-        forecast_audits(
-            PolicyV2(draws_at_acceptance=True, audit=audit_policy), workload, round_count, seed
-        )
-    )
+    return asdict(forecast_audits(PolicyV2(audit=audit_policy), workload, round_count, seed))
 
 
 def main() -> None:

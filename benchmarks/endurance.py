@@ -220,7 +220,7 @@ def build_settings(host_count: int) -> RunSettings:
         rounds=RoundSettings(
             round_seconds=5, window_seconds=1, start_host_count=host_count, seal_when_complete=True
         ),
-        audits=AuditSettings(best_effort=False),
+        audits=AuditSettings(audit_rate=0.05, best_effort=False),
         cluster=ClusterSettings(referee_count=2),
     )
 

@@ -86,7 +86,7 @@ def build_settings(options: argparse.Namespace) -> RunSettings:
             seal_when_complete=True,
             history_bound=options.rounds,
         ),
-        audits=AuditSettings(best_effort=False),
+        audits=AuditSettings(audit_rate=0.05, best_effort=False),
         cluster=ClusterSettings(replica_count=options.replicas, beacon_length=BEACON_LENGTH),
     )
 

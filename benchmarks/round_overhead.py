@@ -108,7 +108,7 @@ def build_settings(options: argparse.Namespace) -> RunSettings:
             start_host_count=options.hosts,
             seal_when_complete=True,
         ),
-        audits=AuditSettings(best_effort=False),
+        audits=AuditSettings(audit_rate=0.05, best_effort=False),
         cluster=ClusterSettings(tls_on_loopback=options.tls, beacon_length=BEACON_LENGTH),
     )
 

@@ -30,7 +30,7 @@ HONEST_HOST = Party((behaviors.Straggle(100),))
 SHORT_MOVES = {"move_timeout_seconds": 0.5}
 FALSE_RESULT = (Offence.FALSE_OPERATION, Offence.FALSE_HEADER)
 FALSE_CHALLENGE = (Offence.FALSE_OPERATION, Offence.FALSE_CHALLENGE)
-SPARSE_AUDITS = AuditSettings(screen_count=0, coverage_rounds=3, best_effort=False)
+SPARSE_AUDITS = AuditSettings(audit_rate=0.05, screen_count=0, coverage_rounds=3, best_effort=False)
 
 
 def build_proved_cheater(behavior, operation_name="update/0"):
@@ -70,7 +70,7 @@ FALSE_RESULTS = Attack(
         16: build_proved_cheater(behaviors.PlantRareToken(first_round=2)),
         17: Party((behaviors.IgnoreSubstitutions(),)),
     },
-    AuditSettings(screen_count=1, coverage_rounds=3, best_effort=False),
+    AuditSettings(audit_rate=0.05, screen_count=1, coverage_rounds=3, best_effort=False),
     training=TrainingSettings(program_settings=SMALL_DECODER, stripe_count=2),
 )
 

@@ -42,7 +42,7 @@ def check_successor(root, parent_url, parent_key):
 
 
 async def finalize_fake_and_check_successor(root):
-    audits = AuditSettings(repeat_rate=0)
+    audits = AuditSettings(audit_rate=0.05, repeat_rate=0)
     async with start_test_run(root / "parent", 1, audits=audits, last_round=1) as parent:
         (colluder,) = parent.owner.create_invitations(1, is_host=False, is_auditor=True)
         await parent.fleet.start_participants([ParticipantSpec(colluder, (PassFakes(),))])

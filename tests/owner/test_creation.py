@@ -10,7 +10,7 @@ from roundledger.owner.placement import plan_placement
 from roundledger.owner.settings import AuditSettings, ClusterSettings, RoundSettings, RunSettings
 from roundledger.owner.signing import Owner
 from roundledger.protocol.errors import ConfigurationError
-from roundledger.protocol.manifest import PolicyV2
+from roundledger.protocol.manifest import AuditPolicy, PolicyV2
 from roundledger.server.config import read_key_file, read_manifest
 from roundledger.storage.settings_files import read_settings
 from tests.support.commands import create_small_run
@@ -23,7 +23,7 @@ def parse_run_file(tmp_path, content):
 
 
 def test_seconds_and_rates_translate_to_the_policy():
-    assert RunSettings().build_policy() == PolicyV2()
+    assert RunSettings().build_policy() == PolicyV2(audit=AuditPolicy(sample_ppm=1_000_000))
     rounds = RoundSettings(round_seconds=0.29, move_timeout_seconds=7)
     policy = RunSettings(rounds=rounds, audits=AuditSettings(audit_rate=0.07)).build_policy()
     assert (policy.round_ms, policy.window_ms, policy.move_timeout_ms) == (290, 1160, 7000)

@@ -27,7 +27,7 @@ copy_count = 3
 def forecast_small_run(audits_per_round, **audit_fields):
     workload = Workload(60, audits_per_round, 4, 0)
     return forecast_audits(
-        PolicyV2(draws_at_acceptance=True, audit=AuditPolicy(screen_count=0, **audit_fields)),
+        PolicyV2(audit=AuditPolicy(screen_count=0, **audit_fields)),
         workload,
         100,
     )
@@ -43,9 +43,7 @@ def test_plain_sampling_matches_its_closed_form():
 
 def test_timing_and_screens_do_not_change_the_chance_of_the_sample():
     audit_policy = AuditPolicy(screen_count=10, coverage=Coverage.NONE, best_effort=False)
-    forecast = forecast_audits(
-        PolicyV2(draws_at_acceptance=True, audit=audit_policy), Workload(60, 30, 4, 0), 200
-    )
+    forecast = forecast_audits(PolicyV2(audit=audit_policy), Workload(60, 30, 4, 0), 200)
     assert (forecast.escape_rate, forecast.timed_fakes_finalized) == (
         pytest.approx(0.95, abs=0.006),
         pytest.approx(19, abs=2.5),
@@ -54,9 +52,7 @@ def test_timing_and_screens_do_not_change_the_chance_of_the_sample():
 
 def test_persistent_cheater_is_counted_beyond_the_end_of_a_short_trace():
     audit_policy = AuditPolicy(screen_count=0, coverage=Coverage.NONE, best_effort=False)
-    forecast = forecast_audits(
-        PolicyV2(draws_at_acceptance=True, audit=audit_policy), Workload(600, 60, 4, 0), 32
-    )
+    forecast = forecast_audits(PolicyV2(audit=audit_policy), Workload(600, 60, 4, 0), 32)
     assert forecast.persistent_fakes_finalized == pytest.approx(0.95**4 / 0.05, rel=0.1)
 
 

@@ -39,8 +39,8 @@ NON_AUDITING_BEHAVIORS = (behaviors.GuessPasses, behaviors.IgnoreAudits, behavio
 # The fields of a version 2 policy, or None for version 1.
 LEDGER_RULES = {
     "version_1": None,
-    "full": {"rederivation": Rederivation.FULL, "draws_at_acceptance": True},
-    "selective": {"rederivation": Rederivation.SELECTIVE, "draws_at_acceptance": True},
+    "full": {"rederivation": Rederivation.FULL},
+    "selective": {"rederivation": Rederivation.SELECTIVE},
 }
 DEFAULT_RULES_NAMES = ("version_1",)
 # With these values, a short run of a tiny model takes the paths of a long run of a large one.

@@ -177,6 +177,8 @@ def _apply_overrides(defaults: RunSettings, overrides: dict[str, object]) -> Run
 
 
 def _report_run(owner: Owner, as_json: bool) -> None:
+    from roundledger.ledger.audits.explanations import describe_assurance, describe_demand
+
     manifest, urls = owner.run.manifest, owner.directory.read_urls().urls
     path = shlex.quote(str(owner.directory.path))
     print_report(
@@ -191,6 +193,8 @@ def _report_run(owner: Owner, as_json: bool) -> None:
         f"  owner key  {manifest.owner_key.hex()}",
         *(f"  {name:<13} {url}" for name, url in urls.items()),
         *([_UNCHECKED_PARENT] if manifest.parent and not manifest.parent_urls else []),
+        describe_assurance(manifest.policy.audit),
+        describe_demand(manifest.policy),
         "The training data will be public: anyone who reaches the servers can download it.",
         f"Publish the owner key. Back up {owner.directory.owner_path}; no server needs it.",
         f"Start all nodes here:  roundledger up {path}",
@@ -205,7 +209,11 @@ def create_invites(
     count: Annotated[int, typer.Option(min=1, help="The number of invites.")] = 1,
     role: Annotated[
         InviteRole, typer.Option(case_sensitive=False, help="What the holder may do.")
-    ] = InviteRole.HOST,
+    ] = InviteRole.BOTH,
+    operator: Annotated[
+        str | None,
+        typer.Option(help="Who runs these keys. One operator's keys never audit each other."),
+    ] = None,
     output: Annotated[
         Path | None, typer.Option(help="Write a CSV file with mode 0600 instead of printing.")
     ] = None,
@@ -218,7 +226,10 @@ def create_invites(
 
     check_new_file(output)
     invitations = Owner(directory).create_invitations(
-        count, is_host=role != InviteRole.AUDITOR, is_auditor=role != InviteRole.HOST
+        count,
+        is_host=role != InviteRole.AUDITOR,
+        is_auditor=role != InviteRole.HOST,
+        operator=operator,
     )
     tokens = {item.invite.body.participant_index: format_invitation(item) for item in invitations}
     indexes = (

@@ -32,6 +32,7 @@ _SECTIONS = {
         "status": ("status:show_status", "Show progress, and what the run waits for."),
         "revoke": ("orders:revoke_participants", "Bar participants from future rounds."),
         "reinstate": ("orders:reinstate_participants", "Undo a revocation."),
+        "pardon": ("orders:pardon_participants", "Let a convicted key take part again."),
         "pause": ("orders:pause_run", "Stop opening rounds."),
         "resume": ("orders:resume_run", "Open rounds again."),
         "end": ("orders:end_run", "Make the current round the last one."),

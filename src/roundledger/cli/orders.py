@@ -1,4 +1,4 @@
-"""`revoke`, `reinstate`, `pause`, `resume`, `end`, `withdraw` and `submit`."""
+"""`revoke`, `reinstate`, `pardon`, `pause`, `resume`, `end`, `withdraw` and `submit`."""
 
 from __future__ import annotations
 
@@ -51,10 +51,25 @@ def reinstate_participants(
     output: OutputOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Undo a revocation. A conviction is permanent."""
+    """Undo a revocation. For a conviction, see `pardon`."""
     from roundledger.protocol.orders import Reinstate
 
     issue_order(directory, Reinstate(parse_indexes(participants)), output, as_json)
+
+
+def pardon_participants(
+    directory: RunDirectoryArgument,
+    participants: _ParticipantsArgument,
+    output: OutputOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Let convicted participants take part again, for example after a hardware repair.
+
+    Their removed work stays removed, and their next 32 contributions are audited twice.
+    """
+    from roundledger.protocol.orders import Pardon
+
+    issue_order(directory, Pardon(parse_indexes(participants)), output, as_json)
 
 
 def pause_run(

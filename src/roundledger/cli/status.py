@@ -62,6 +62,7 @@ def _format_status(status: Status, owner_key: bytes) -> list[str]:
         f"convicted {status.conviction_count}",
         "audits": f"pending {status.pending_audit_count}, "
         f"rounds in the backlog {status.backlog_round_count}",
+        "audit policy": status.audit_assurance,
         "incidents": f"open disputes {status.open_dispute_count}, "
         f"advisories {status.advisory_count}",
     }

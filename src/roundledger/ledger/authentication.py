@@ -5,6 +5,7 @@ from typing import Any
 
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol import entries
+from roundledger.protocol.draws import RequestRechecks
 from roundledger.protocol.enrollment import verify_enrollment
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.manifest import Run
@@ -22,6 +23,8 @@ def iterate_signed_statements(command: entries.Command) -> Iterator[tuple[Signed
     match command:
         case entries.Accept(headers):
             yield from ((header, header.body.executor_index) for header in headers)
+        case RequestRechecks(rechecks):
+            yield from ((item.header, item.header.body.executor_index) for item in rechecks)
         case entries.RecordPasses(passes):
             yield from ((audit_pass, audit_pass.body.auditor_index) for audit_pass in passes)
         case entries.OpenDispute(challenge) | entries.ConfirmChallenge(challenge):

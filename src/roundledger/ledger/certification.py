@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Mapping, Sequence
 
+from roundledger.ledger.audits.pardons import list_offenders
 from roundledger.ledger.audits.standing import is_still_verified
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.certificates import Finalization
@@ -22,8 +23,8 @@ def add_unaudited_counts(unaudited_counts: dict[int, int], final_round: FinalRou
 
 def list_voiding_convictions(state: LedgerState) -> list[int]:
     """Return the convicted keys if any is an auditor. Otherwise every final pass stands."""
-    has_auditor = any(state.participants[index].is_auditor for index in state.convictions)
-    return list(state.convictions) if has_auditor else []
+    offenders = list_offenders(state)
+    return offenders if any(state.participants[index].is_auditor for index in offenders) else []
 
 
 def list_voided_contributions(
@@ -45,7 +46,7 @@ def build_finalization(
     voided_by_round: Mapping[int, Sequence[FinalContribution]],
 ) -> Finalization:
     """`unaudited_counts` covers `final_round` and every round before it."""
-    commit = final_round.commit
+    commit, offenders = final_round.commit, set(list_offenders(state))
     voided = [
         item
         for number, items in voided_by_round.items()
@@ -62,8 +63,8 @@ def build_finalization(
         lineage_contribution_count=final_round.lineage_contribution_count,
         lineage_reexecuted_count=final_round.lineage_reexecuted_count - len(voided),
         as_of=max(final_round.link, state.certificate_link, key=lambda link: link.log_index),
-        unaudited_convicted_count=sum(unaudited_counts.get(index, 0) for index in state.convictions)
-        + sum(item.executor_index in state.convictions for item in voided),
+        unaudited_convicted_count=sum(unaudited_counts.get(index, 0) for index in offenders)
+        + sum(item.executor_index in offenders for item in voided),
         advisories=tuple(
             advisory
             for advisory in state.advisories

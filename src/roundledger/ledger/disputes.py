@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Iterator
 
 from roundledger.ledger.audits import hooks as audit_hooks
+from roundledger.ledger.audits.pardons import is_pardoned
 from roundledger.ledger.audits.rechecks import complete_recheck, has_recheck
 from roundledger.ledger.rollback import apply_convictions
 from roundledger.ledger.state import (
@@ -182,7 +183,8 @@ def list_convictions(state: LedgerState, command: RecordVerdict) -> list[Convict
     for index, offence, operation_name in _iterate_offences(state, command):
         if index not in state.participants:
             raise RejectedCommandError(f"participant {index} is not enrolled")
-        if index not in state.convictions and index not in convictions:
+        is_convicted = index in state.convictions or index in convictions
+        if not (is_convicted or is_pardoned(state, index, command.verdict.header.body)):
             convictions[index] = Conviction(index, state.log_index, offence, slot, operation_name)
     return list(convictions.values())
 
@@ -254,6 +256,8 @@ def check_equivocation(state: LedgerState, proof: EquivocationProof) -> None:
         raise RejectedCommandError("the headers are not two results for one slot and executor")
     if executor_index not in state.participants or executor_index in state.convictions:
         raise RejectedCommandError(f"participant {executor_index} is convicted or not enrolled")
+    if is_pardoned(state, executor_index, proof.first.body):
+        raise RejectedCommandError(f"participant {executor_index} is pardoned for this slot")
 
 
 def record_equivocation(state: LedgerState, proof: EquivocationProof) -> None:

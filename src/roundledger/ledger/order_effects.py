@@ -46,8 +46,13 @@ def needs_entry(state: LedgerState, signed_order: Signed[orders.Order]) -> bool:
         check_order(state, signed_order)
         return True
     later_orders = applied[applied.index(order) + 1 :]
-    if any(_undoes_action(item.action, order.action) for item in later_orders) or (
-        isinstance(order.action, orders.Resume) and state.is_paused
+    is_convicted_again = isinstance(order.action, orders.Pardon) and any(
+        index in state.convictions for index in order.action.participant_indexes
+    )
+    if (
+        is_convicted_again
+        or any(_undoes_action(item.action, order.action) for item in later_orders)
+        or (isinstance(order.action, orders.Resume) and state.is_paused)
     ):
         raise RejectedCommandError(
             f"order {order.sequence_number} was applied earlier and has been undone; "

@@ -5,6 +5,7 @@ from typing import cast
 from msgspec.structs import asdict, replace
 
 from roundledger.ledger.audits import hooks as audit_hooks
+from roundledger.ledger.audits.pardons import apply_pardon, check_pardon
 from roundledger.ledger.state import LedgerState, Participant, RejectedCommandError
 from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.manifest import PolicyV2
@@ -15,6 +16,7 @@ from roundledger.protocol.orders import (
     EndRun,
     HandOver,
     Order,
+    Pardon,
     Pause,
     Reinstate,
     ReplaceBeacon,
@@ -78,6 +80,8 @@ def check_order(state: LedgerState, signed_order: Signed[Order]) -> None:
         raise RejectedCommandError("a version 1 run has no schedule; continue it with init --from")
     if isinstance(action, AmendTiming) and state.manifest.format_version == 1:
         raise RejectedCommandError("the timing of a version 1 run is fixed; start a successor run")
+    if isinstance(action, Pardon):
+        check_pardon(state, action.participant_indexes)
     if isinstance(action, Resume) and state.is_ending:
         raise RejectedCommandError(
             f"the run was ended with round {state.last_round} and cannot be resumed"
@@ -103,6 +107,10 @@ def apply_order(state: LedgerState, signed_order: Signed[Order]) -> None:
                     state.revocations.pop(index, None)
                 if index in state.participants:
                     refresh_roles(state, index)
+        case Pardon(indexes):
+            for index in dict.fromkeys(indexes):
+                apply_pardon(state, index)
+                refresh_roles(state, index)
         case Pause():
             state.is_paused = True
         case Resume():

@@ -179,10 +179,6 @@ class Round(Struct):
     def is_screened(self) -> bool:
         return self.audits.is_screened
 
-    @property
-    def is_sample_drawn(self) -> bool:
-        return self.seal_index is not None and self.audits.draw_index > self.seal_index
-
     def list_unfilled_hosts(self) -> list[int]:
         return sorted(self.host_indexes - self.contributions.keys())
 

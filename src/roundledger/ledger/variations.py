@@ -1,6 +1,7 @@
 """A slot whose result varies on the referee. The program is at fault, so nobody is convicted."""
 
 from roundledger.ledger.audits import hooks as audit_hooks
+from roundledger.ledger.audits.rechecks import complete_recheck
 from roundledger.ledger.rollback import remove_varying_slot
 from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.protocol.contributions import Slot
@@ -17,8 +18,13 @@ def record_variation(state: LedgerState, slot: Slot) -> None:
         if contribution.header.slot == slot and contribution.finding is not Finding.VARYING
     ]
     disputes = [dispute for dispute in state.disputes if dispute.header.slot != slot]
-    if not records and len(disputes) == len(state.disputes):
+    rechecked = [
+        item.header.body for item in state.audits.rechecks if item.header.body.slot == slot
+    ]
+    if not (records or rechecked) and len(disputes) == len(state.disputes):
         raise RejectedCommandError("the slot is already settled")
+    for header in rechecked:
+        complete_recheck(state, header, is_correct=False)
     state.disputes = disputes
     state.variations.append(Variation(state.log_index, slot))
     for contribution in records:

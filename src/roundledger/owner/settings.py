@@ -204,8 +204,9 @@ class RoundSettings(Struct, frozen=True, forbid_unknown_fields=True):
 class AuditSettings(Struct, frozen=True, forbid_unknown_fields=True):
     """`roundledger amend audit-policy` changes this table while the run is in progress."""
 
-    # The share of each round that is re-executed, at least one contribution.
-    audit_rate: Rate = _POLICY.audit.sample_ppm / MILLION
+    # The share of contributions that are re-executed before they are final. Below 1, one key can
+    # plant a backdoor. screen_count and coverage narrow that gap, and do nothing at 1.
+    audit_rate: Rate = 1.0
     # The number of statistical outliers of each round that are re-executed as well.
     screen_count: Unsigned = _POLICY.audit.screen_count
     # How every executor is audited before its work is final: "block", "latest" or "none".

@@ -1,6 +1,7 @@
 """What the owner's key signs, offline, after the manifest: invites and orders."""
 
 import secrets
+import unicodedata
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -11,11 +12,12 @@ from roundledger.client.invitation import Invitation
 from roundledger.network.certificates import RunAuthority
 from roundledger.network.tls import normalize_url
 from roundledger.owner.directory import RunDirectory
+from roundledger.protocol.digests import hash_values
 from roundledger.protocol.encoding import Record, Unsigned
 from roundledger.protocol.enrollment import Invite
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import Run
-from roundledger.protocol.orders import Action, Order, Reinstate, Revoke
+from roundledger.protocol.orders import Action, Order, Pardon, Reinstate, Revoke
 from roundledger.protocol.signatures import (
     KEY_SEED_BYTES,
     KeySeed,
@@ -27,6 +29,7 @@ from roundledger.server.config import read_key_file, write_key_file
 from roundledger.storage.disk import lock_directory
 from roundledger.storage.local_files import read_record_file, write_record_file
 
+MAX_OPERATOR_CHARACTERS = 200
 MAX_INVITES_PER_CALL = 100_000
 # Keeps an order below the size limit of a request.
 MAX_PARTICIPANTS_PER_ORDER = 10_000
@@ -67,7 +70,12 @@ class Owner:
             raise ConfigurationError(f"{key_path} is not the key that signed this run's manifest")
 
     def create_invitations(
-        self, count: int, *, is_host: bool = True, is_auditor: bool = False
+        self,
+        count: int,
+        *,
+        is_host: bool = True,
+        is_auditor: bool = False,
+        operator: str | None = None,
     ) -> list[Invitation]:
         """Return invitations for the next `count` participant indexes, which start at 0."""
         if not 0 <= count <= MAX_INVITES_PER_CALL:
@@ -78,10 +86,11 @@ class Owner:
         if missing_names := [name for name in replica_names if name not in cluster.urls]:
             raise ConfigurationError(f"{self.directory.urls_path} has no URL of {missing_names[0]}")
         replica_urls = tuple(normalize_url(cluster.urls[name]) for name in replica_names)
+        operator_seed = None if operator is None else self._derive_invite_seed(operator)
         first_index = self._advance_counters(invite_count=count).invite_count
         invitations = []
         for participant_index in range(first_index, first_index + count):
-            seed = generate_seed()
+            seed = operator_seed or generate_seed()
             invite = Invite(participant_index, is_host, is_auditor, SigningKey(seed).public_key)
             invitations.append(
                 Invitation(
@@ -97,7 +106,7 @@ class Owner:
 
     def sign_order(self, action: Action) -> Signed[Order]:
         """Sign the next order. The ledger refuses an order once a later one is applied."""
-        if isinstance(action, Revoke | Reinstate):
+        if isinstance(action, Revoke | Reinstate | Pardon):
             self._check_participants(action.participant_indexes)
         for field in fields(action):
             try:
@@ -119,6 +128,17 @@ class Owner:
 
     def create_authority(self) -> RunAuthority:
         return RunAuthority(self.run.run_id, self._seed)
+
+    def _derive_invite_seed(self, operator: str) -> KeySeed:
+        """The ledger recognizes one operator's invites by their shared key."""
+        if not self.run.manifest.policy.draws_at_acceptance:
+            raise ConfigurationError("a version 1 run cannot tell operators apart")
+        name = " ".join(unicodedata.normalize("NFKC", operator).casefold().split())
+        if not (0 < len(name) <= MAX_OPERATOR_CHARACTERS and name.isprintable()):
+            raise ConfigurationError(
+                f"operator must be 1 to {MAX_OPERATOR_CHARACTERS} printable characters"
+            )
+        return hash_values("operator", self._seed, self.run.run_id, name)
 
     def _check_participants(self, participant_indexes: Sequence[int]) -> None:
         if len(participant_indexes) > MAX_PARTICIPANTS_PER_ORDER:

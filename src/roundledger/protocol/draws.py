@@ -83,6 +83,8 @@ class DrawAudits(Record, frozen=True, tag="draw"):
     # Under block coverage: the value that draws from each block that has ended.
     block_seed: Digest | None = None
     draws: tuple[Draw, ...] = ()
+    # Of the leader's pool, decks and policies. It differs only if the leader's memory is damaged.
+    input_digest: Digest | None = None
 
 
 class Recheck(Record, frozen=True):

@@ -92,6 +92,13 @@ class Conviction(Record, frozen=True):
     operation_name: str | None
 
 
+class PardonedConviction(Record, frozen=True):
+    conviction: Conviction
+    # The owner's order, and the latest round that had opened by then.
+    log_index: Unsigned
+    last_round: Unsigned
+
+
 class Rollback(Record, frozen=True):
     """Starts `epoch`, in which rounds from `first_round` on are derived again."""
 

@@ -99,10 +99,13 @@ class Policy(Record, frozen=True):
 
 
 class PolicyV2(Policy, frozen=True):
-    draws_at_acceptance: bool = False
     rederivation: Rederivation = Rederivation.SELECTIVE
     # The run pauses after this many excessive losses in a row. 0: never.
     divergence_loss_count: Unsigned = 100
+
+    @property
+    def draws_at_acceptance(self) -> bool:
+        return True
 
 
 class ParentLink(Record, frozen=True):

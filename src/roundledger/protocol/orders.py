@@ -14,7 +14,13 @@ class Revoke(Record, frozen=True, tag="revoke"):
 
 
 class Reinstate(Record, frozen=True, tag="reinstate"):
-    """Undo a revocation. A conviction is permanent."""
+    """Undo a revocation."""
+
+    participant_indexes: tuple[Unsigned, ...]
+
+
+class Pardon(Record, frozen=True, tag="pardon"):
+    """Let convicted participants take part again. Version 2 only."""
 
     participant_indexes: tuple[Unsigned, ...]
 
@@ -98,6 +104,7 @@ class HandOver(Record, frozen=True, tag="hand_over"):
 Action = (
     Revoke
     | Reinstate
+    | Pardon
     | Pause
     | Resume
     | EndRun

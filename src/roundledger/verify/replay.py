@@ -243,6 +243,7 @@ class _Replay:
 
     def check_span(self, job: spans.SpanJob, result: spans.SpanResult) -> None:
         self.counts["participant_signatures"] += result.signature_count
+        self.counts["audit_draws"] += result.draw_count
         for event in result.events:
             match event:
                 case spans.RoundCommitted(commit):

@@ -27,6 +27,7 @@ from roundledger.protocol.manifest import Run
 from roundledger.protocol.schedule import Schedule
 from roundledger.protocol.signatures import PublicKey
 from roundledger.verify.bases import RoundBases, describe_bases
+from roundledger.verify.draws import SpanDraws
 from roundledger.verify.jobs import JobContext, SignatureJob
 from roundledger.verify.ledger_scan import ScannedEntry, scan_ledger
 from roundledger.verify.reporting import label_errors
@@ -100,6 +101,7 @@ class SpanResult(Struct):
     # Each is an encoded `SignatureJob`, which the receiver must run.
     signature_jobs: list[Raw] = field(default_factory=list)
     signature_count: int = 0
+    draw_count: int = 0
     # The encoded state after the last span. Empty for every other span.
     last_state: bytes = b""
 
@@ -120,7 +122,10 @@ class SpanJob(Struct, frozen=True, tag=True):
         first_index = state.log_index + 1
         segments = directory.iterate_segments(first_index, (self.end or self.as_of).log_index)
         result, signatures = SpanResult(), SignatureJob()
-        for entry in scan_ledger(state, chain.from_iterable(segments)):
+        draws = SpanDraws(
+            directory, state, (self.end or self.as_of).log_index, self.as_of.log_index
+        )
+        for entry in scan_ledger(state, draws.check_entries(chain.from_iterable(segments))):
             if command := entry.outcome.command:
                 result.signature_count += _collect_signatures(run, state, command, signatures)
                 result.events += self._iterate_events(entry)
@@ -128,6 +133,7 @@ class SpanJob(Struct, frozen=True, tag=True):
                 result.signature_jobs.append(Raw(encode(signatures)))
                 signatures = SignatureJob()
         result.signature_jobs.append(Raw(encode(signatures)))
+        result.draw_count = draws.checker.checked_count
         encoded_state = encode_canonical_state(state)
         if self.end is None:
             directory.verify_chain_end(state.chain_digest, self.as_of)

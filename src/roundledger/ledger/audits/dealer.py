@@ -5,15 +5,17 @@ bytes, arrival order or ledger hashes, which a submitter could grind.
 """
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from itertools import accumulate
 
 from roundledger.ledger.audits.eligibility import is_candidate
 from roundledger.ledger.audits.pool import TOTAL_SHARE, compute_shares, is_pool_depleted
 from roundledger.ledger.audits.state import Deck
 from roundledger.ledger.state import Contribution, LedgerState, Round
+from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.digests import Digest, create_hasher, hash_values
 from roundledger.protocol.draws import Draw, DrawKind
+from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import MILLION
 
 # A weighted draw tries this many times for a candidate before it lists all candidates.
@@ -50,6 +52,16 @@ class _ShuffledDeck:
             return None
         point = self._offset + self._positions[rank] * self._table.total // card_count
         return self._table.find_auditor(point)
+
+
+def compute_beacon_value(
+    state: LedgerState, beacons: Sequence[BeaconChain], position: int
+) -> Digest:
+    commitment = state.audits.beacon_commitment
+    for beacon in beacons:
+        if beacon.commitment == commitment:
+            return beacon.compute_value(position)
+    raise ConfigurationError(f"the leader lacks the beacon chain {commitment.hex()}")
 
 
 def build_draw(contribution: Contribution, kind: DrawKind, *auditor_indexes: int) -> Draw:

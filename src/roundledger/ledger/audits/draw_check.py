@@ -18,14 +18,27 @@ class _UnrevealedSecretError(Exception):
     """The round is not final, or the owner replaced its beacon chain."""
 
 
-class DrawChecker:
-    """`revealed_values` need no trust: one is used only if it extends the state's chain."""
+class RevealedBeacon:
+    """`values` need no trust: one is used only if it extends the state's chain."""
 
-    def __init__(self, state: LedgerState, revealed_values: Iterable[Digest]) -> None:
+    def __init__(self, state: LedgerState, values: Iterable[Digest]) -> None:
+        self._state = state
+        self._successors = {hash_beacon_value(value): value for value in values}
+
+    def get_value(self, position: int) -> Digest:
+        value = self._state.audits.beacon_value
+        for _ in range(position - self._state.audits.beacon_position):
+            if value not in self._successors:
+                raise _UnrevealedSecretError
+            value = self._successors[value]
+        return value
+
+
+class DrawChecker:
+    def __init__(self, state: LedgerState, get_beacon_value: Callable[[int], Digest]) -> None:
         self.checked_count = 0
         self._state = state
-        self._successors = {hash_beacon_value(value): value for value in revealed_values}
-        self._dealer = Dealer(state, self._get_beacon_value)
+        self._dealer = Dealer(state, get_beacon_value)
 
     def check_draws(self, command: DrawAudits) -> None:
         """Call before the state applies `command`."""
@@ -69,11 +82,3 @@ class DrawChecker:
 
     def _draw_ids(self, round_: Round) -> list[int]:
         return [self._dealer.draw_seal_sample(round_).contribution_id]
-
-    def _get_beacon_value(self, position: int) -> Digest:
-        value = self._state.audits.beacon_value
-        for _ in range(position - self._state.audits.beacon_position):
-            if value not in self._successors:
-                raise _UnrevealedSecretError
-            value = self._successors[value]
-        return value

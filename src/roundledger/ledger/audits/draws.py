@@ -113,6 +113,8 @@ def apply_draws(state: LedgerState, command: DrawAudits) -> None:
         raise RejectedCommandError(
             f"pool_version={command.pool_version} is not the current {audits.pool.version}"
         )
+    if command.input_digest not in (None, auditor_pool.hash_draw_inputs(state)):
+        raise RejectedCommandError("input_digest does not match the state")
     for round_ in state.rounds.values():
         for host_index in list(round_.audits.undrawn_hosts):
             undrawn = round_.contributions[host_index]

@@ -8,17 +8,13 @@ from roundledger.ledger.state import Contribution, LedgerState
 def may_audit(state: LedgerState, contribution: Contribution, auditor_index: int) -> bool:
     header, passed_indexes = contribution.signed_header.body, contribution.audits.auditor_indexes
     party_indexes = (header.slot.host_index, header.executor_index, *passed_indexes)
-    if auditor_index in party_indexes:
-        return False
     for challenge in contribution.unconfirmed_challenges:
         # A pass contradicts the challengers, and only the referee can convict either side.
         if passed_indexes or challenge.challenger_index == auditor_index:
             return False
     participants = state.participants
-    operator_id = participants[auditor_index].audits.operator_id
-    return operator_id is None or all(
-        participants[index].audits.operator_id != operator_id for index in party_indexes
-    )
+    invite_key = participants[auditor_index].audits.invite_key
+    return invite_key not in [participants[index].audits.invite_key for index in party_indexes]
 
 
 def is_candidate(state: LedgerState, contribution: Contribution, auditor_index: int) -> bool:

@@ -19,7 +19,7 @@ from roundledger.protocol.manifest import AuditPolicy
 
 def create_participant_audits(state: LedgerState, invite: Invite) -> ParticipantAudits:
     rank_key = int.from_bytes(hash_values("rank", state.run_id, invite.participant_index)[:7])
-    return ParticipantAudits(rank_key)
+    return ParticipantAudits(rank_key, invite.invite_key)
 
 
 def record_role_change(state: LedgerState, participant_index: int) -> None:
@@ -86,6 +86,10 @@ def record_voided_seal(round_: Round) -> None:
 
 
 def _void_passes(state: LedgerState, facts: ContributionAudits) -> None:
+    if facts.uncounted_indexes:
+        facts.uncounted_indexes = tuple(
+            i for i in facts.uncounted_indexes if i not in state.convictions
+        )
     standing = tuple(index for index in facts.auditor_indexes if index not in state.convictions)
     if standing != facts.auditor_indexes:
         facts.auditor_indexes, facts.has_voided_pass = standing, True

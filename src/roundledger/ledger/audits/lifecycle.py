@@ -66,7 +66,7 @@ def _derive_phase(state: LedgerState, round_: Round, contribution: Contribution)
     if state.disputes and state.list_disputes(header):
         return AuditPhase.DISPUTED
     # The referee re-executes a struck contribution, whatever its passes.
-    if contribution.strike_index or contribution.finding is Finding.VARYING:
+    if contribution.strike_index or contribution.finding in (Finding.FALSE, Finding.VARYING):
         return AuditPhase.DROPPED
     for challenge in contribution.unconfirmed_challenges:
         if challenge.challenger_index not in state.convictions:

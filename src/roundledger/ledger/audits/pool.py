@@ -5,8 +5,11 @@ See journal/audits-at-acceptance.md for the attack that each rule prevents.
 
 from collections.abc import Iterable, Mapping
 
+from msgspec import msgpack
+
 from roundledger.ledger.audits.state import AuditorPool, Deck
 from roundledger.ledger.state import LedgerState
+from roundledger.protocol.digests import Digest, hash_bytes
 
 TOTAL_SHARE = 2**32
 # No key's share exceeds this percentage of 1 / `fleet_size`.
@@ -78,6 +81,15 @@ def invalidate_draws(state: LedgerState) -> None:
     state.audits.pool.version = state.log_index
 
 
+def hash_draw_inputs(state: LedgerState) -> Digest:
+    """Hash the values that stay fixed for one version of the pool, and on which draws depend."""
+    audits, pool = state.audits, state.audits.pool
+    rounds = (item for item in state.rounds.values() if item.round_number > audits.revealed_round)
+    terms = [(round_.audits.policy, round_.audits.deck) for round_ in rounds]
+    values = audits.beacon_position, pool.ready, pool.weights, pool.fleet_size, terms
+    return hash_bytes("draw-inputs", msgpack.encode(values))
+
+
 def change_members(state: LedgerState, online: Iterable[int], offline: Iterable[int]) -> None:
     """Also applies the lapses and answers since the previous call."""
     pool, round_ms = state.audits.pool, state.policy.round_ms
@@ -113,7 +125,7 @@ def _compute_carry_over(pool: AuditorPool, previous: Deck | None) -> dict[int, i
         return {}
     undealt_count = previous.card_count - sum(pool.dealt_counts.values())
     return {
-        index: previous.shares.get(index, 0) * previous.card_count
+        index: pool.balances[index]
         - pool.dealt_counts.get(index, 0) * TOTAL_SHARE
         - share * undealt_count
         for index, share in pool.target_shares.items()
@@ -132,9 +144,10 @@ def build_deck(state: LedgerState, previous: Deck | None) -> Deck | None:
     pool.target_shares = compute_shares(pool.ready, pool.weights, pool.fleet_size)
     host_indexes = _list_expected_hosts(state)
     card_count = len(host_indexes) + max(len(host_indexes), MIN_UNDEALT_CARD_COUNT)
-    balances = {
-        index: max(0, share * card_count + carry_over.get(index, 0))
+    # Cards above the cap stay owed, or a capped key would on average be dealt less than the cap.
+    pool.balances = {
+        index: max(0, share * card_count + min(share * card_count, carry_over.get(index, 0)))
         for index, share in pool.target_shares.items()
     }
-    shares = compute_shares(balances, balances, pool.fleet_size)
+    shares = compute_shares(pool.balances, pool.balances, pool.fleet_size)
     return Deck(host_indexes, card_count, shares, pool.fleet_size)

@@ -4,6 +4,7 @@ from collections.abc import Iterator, Set
 
 from roundledger.ledger.audits.coverage import iterate_coverable
 from roundledger.ledger.audits.lifecycle import PHASE_RULES
+from roundledger.ledger.audits.pardons import find_conviction
 from roundledger.ledger.state import Contribution, LedgerState, Round
 from roundledger.protocol.api.reads import Blocker
 from roundledger.protocol.history import FinalContribution, Finding, Offence
@@ -28,18 +29,23 @@ def _has_standing_pass(contribution: Contribution, contradicted_keys: Set[int]) 
 
 def is_verified(state: LedgerState, contribution: Contribution) -> bool:
     """Return whether a contribution of a non-final round has a standing pass."""
-    return _has_standing_pass(contribution, _list_contradicted_keys(state))
+    contradicted_keys = _list_contradicted_keys(state) if state.disputes else set()
+    return _has_standing_pass(contribution, contradicted_keys)
 
 
 def is_still_verified(
     state: LedgerState, round_number: int, contribution: FinalContribution
 ) -> bool:
     """Return whether a contribution of the final round `round_number` has a standing pass."""
-    auditor_indexes, convictions = contribution.auditor_indexes, state.convictions
-    if not auditor_indexes or any(index not in convictions for index in auditor_indexes):
+    offences = set()
+    for index in contribution.auditor_indexes:
+        if (conviction := find_conviction(state, index, round_number)) is None:
+            return True
+        offences.add(conviction.offence)
+    if not offences:
         return contribution.is_reexecuted
-    is_discredited = contribution.executor_index in convictions or all(
-        convictions[index].offence is Offence.FALSE_PASS for index in auditor_indexes
+    is_discredited = offences == {Offence.FALSE_PASS} or find_conviction(
+        state, contribution.executor_index, round_number
     )
     rechecked_hosts = state.audits.rechecked_hosts.get(round_number, ())
     return not is_discredited or contribution.host_index in rechecked_hosts

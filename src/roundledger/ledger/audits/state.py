@@ -11,7 +11,9 @@ from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.draws import UNCOUNTED_KINDS, DrawKind, Recheck
+from roundledger.protocol.history import PardonedConviction
 from roundledger.protocol.manifest import AuditPolicy, Manifest
+from roundledger.protocol.signatures import PublicKey
 
 
 class AuditPhase(IntEnum):
@@ -32,8 +34,8 @@ class AuditPhase(IntEnum):
 class ParticipantAudits(Struct, array_like=True, gc=False):
     # A pseudorandom number, not of the participant's choosing.
     rank_key: int
-    # Keys with the same operator never audit each other.
-    operator_id: Digest | None = None
+    # One operator's invites share their key, and its participants never audit each other.
+    invite_key: PublicKey
     # By `Contribution.is_substituted`: the highest accept index among the contributions it executed
     # that passed an audit, and the same over final rounds alone, where no pass can be voided.
     covered_indexes: list[int] = field(default_factory=lambda: [0, 0])
@@ -169,8 +171,9 @@ class AuditorPool(Struct):
     fleet_size: int = 0
     weights: dict[int, int] = field(default_factory=dict)
     next_weights: dict[int, int] = field(default_factory=dict)
-    # For the newest deck: each key's share without the carry-over, and its draws since.
+    # For the newest deck: each key's share by weight, its cards before the cap, and its draws.
     target_shares: dict[int, int] = field(default_factory=dict)
+    balances: dict[int, int] = field(default_factory=dict)
     dealt_counts: dict[int, int] = field(default_factory=dict)
 
 
@@ -199,6 +202,8 @@ class AuditState(Struct):
     rechecks: list[Recheck] = field(default_factory=list)
     # By final round: the hosts whose contributions the referee has confirmed since finality.
     rechecked_hosts: dict[int, list[int]] = field(default_factory=dict)
+    # By participant index.
+    pardons: dict[int, list[PardonedConviction]] = field(default_factory=dict)
 
 
 def create_audit_state(manifest: Manifest) -> AuditState:

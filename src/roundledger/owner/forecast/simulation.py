@@ -115,7 +115,8 @@ class FleetSimulation:
         for machine in hosts:
             machine.execution_ms = machine.median_ms * self._draw_speed_factor()
             machine.slot_round = 0
-            if self.random.random() < self.workload.dropout_rate and machine is not present_host:
+            is_needed = machine is present_host or machine.index in round_.host_indexes
+            if self.random.random() < self.workload.dropout_rate and not is_needed:
                 machine.offline_end_ms = round_.deadline_ms
             else:
                 machine.slot_round, machine.slot_work_ms = round_.round_number, machine.execution_ms

@@ -24,10 +24,11 @@ WEIGHT_PER_AUDIT = 1000
 LATENCY_COUNT = 8
 # In round lengths. Below the minimum, latencies measure the network. The default is for new keys.
 MIN_DUTY, DEFAULT_DUTY = 0.02, 0.5
-# A timeout allows for the auditor's other work, for at most this many round lengths. In a congested
-# fleet, replacements would only lengthen the queues, so the limit is higher and restarts with each
-# of the auditor's answers.
-MAX_ALLOWANCE_ROUNDS, MAX_CONGESTED_ALLOWANCE_ROUNDS = 1, 6
+# An auditor that keeps answering may be overdue by this many round lengths, or by the second
+# figure if it has weight. In a congested fleet, replacements would only lengthen the queues.
+MAX_ALLOWANCE_ROUNDS, MAX_WEIGHTED_ALLOWANCE_ROUNDS = 1, 6
+# After an overdue audit, the rate of a key's passes limits its weight for this many rounds.
+THROTTLED_ROUND_COUNT = 8
 MIN_IDLE_SHARE = 0.1
 CHECKS_PER_TIMEOUT = 8
 # A fleet is congested if its fast keys lack the capacity, or if this share of all keys is busy.
@@ -43,6 +44,9 @@ class AuditorTracker:
         self._state = state
         self._live_indexes = live_indexes
         self._latencies_ms = defaultdict[int, deque[int]](partial(deque, maxlen=LATENCY_COUNT))
+        self._pass_times_ms = defaultdict[int, deque[int]](partial(deque, maxlen=LATENCY_COUNT))
+        # By auditor index: the newest round at the time of its latest overdue audit.
+        self._overdue_rounds: dict[int, int] = {}
         # A heap of (time of the next check, contribution id, auditor index).
         self._timers = sorted(
             (item.assigned_ms + state.policy.audit_timeout_ms, contribution_id, index)
@@ -66,9 +70,10 @@ class AuditorTracker:
                         latency_ms = state.time_ms - round_.opened_ms
                         self._latencies_ms[header.executor_index].append(latency_ms)
             case RecordPasses(passes):
-                for index in {signed.body.auditor_index for signed in passes}:
+                for index in (signed.body.auditor_index for signed in passes):
                     if (auditor := state.participants[index].audits).answer_ms == state.time_ms:
                         self._latencies_ms[index].append(auditor.latency_ms)
+                        self._pass_times_ms[index].append(state.time_ms)
             case DrawAudits():
                 due_ms = state.time_ms + state.policy.audit_timeout_ms
                 for draw in command.draws:
@@ -123,7 +128,7 @@ class AuditorTracker:
         """Return when an auditor that still works would have given some answer."""
         state, device = self._state, self.estimate_device(auditor_index, default_duty=0)
         round_count = device.duty / max(MIN_IDLE_SHARE, 1 - device.is_host * device.duty)
-        allowance_ms = min(round_count, MAX_CONGESTED_ALLOWANCE_ROUNDS) * state.policy.round_ms
+        allowance_ms = min(round_count, MAX_WEIGHTED_ALLOWANCE_ROUNDS) * state.policy.round_ms
         answer_ms = state.participants[auditor_index].audits.answer_ms or 0
         return max(assigned_ms, answer_ms) + allowance_ms + state.policy.audit_timeout_ms
 
@@ -141,11 +146,23 @@ class AuditorTracker:
             if due_ms <= time_ms:
                 is_lapse = index not in self._live_indexes
                 is_lapse |= self._compute_silence_end_ms(index, assignment.assigned_ms) <= time_ms
-                is_late = due_ms + MAX_ALLOWANCE_ROUNDS * state.policy.round_ms <= time_ms
+                self._overdue_rounds[index] = state.last_opened_round
+                has_weight = state.audits.pool.weights.get(index)
+                round_count = MAX_WEIGHTED_ALLOWANCE_ROUNDS if has_weight else MAX_ALLOWANCE_ROUNDS
+                is_late = due_ms + round_count * state.policy.round_ms <= time_ms
                 if is_lapse or (is_late and not is_congested()):
                     yield AuditTimeout(contribution_id, index, is_lapse)
                 due_ms = time_ms + max(1, timeout_ms // CHECKS_PER_TIMEOUT)
             heapq.heappush(self._timers, (due_ms, contribution_id, index))
+
+    def _apply_backlog(self, index: int, device: Device, round_number: int, time_ms: int) -> Device:
+        """A fast key can deliver little, for example under `--max-audits-per-round`."""
+        duty, times_ms = device.duty, self._pass_times_ms.get(index, ())
+        overdue_round = self._overdue_rounds.get(index, -THROTTLED_ROUND_COUNT)
+        if device.is_fast and times_ms and round_number < overdue_round + THROTTLED_ROUND_COUNT:
+            pass_rate = len(times_ms) * self._state.policy.round_ms / max(1, time_ms - times_ms[0])
+            duty = max(duty, 1 / (pass_rate + device.is_host))
+        return Device(duty, device.is_host, self.count_required(index, round_number - 1))
 
     def _plan_weights(self, time_ms: int) -> tuple[AuditorWeight, ...]:
         """Weigh once per round, when its due slots are in, or else during the next round."""
@@ -165,7 +182,7 @@ class AuditorTracker:
         typical = Device(median(device.duty for device in devices.values()), is_host=False)
         new_indexes = pool.ready.keys() - pool.weights.keys() - state.active_hosts
         devices = {
-            index: device._replace(queue_length=self.count_required(index, number - 1))
+            index: self._apply_backlog(index, device, number, time_ms)
             for index, device in (dict.fromkeys(sorted(new_indexes), typical) | devices).items()
         }
         policy = state.audits.policy

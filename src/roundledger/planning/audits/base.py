@@ -2,14 +2,15 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
+from functools import partial
 
+from roundledger.ledger.audits.dealer import compute_beacon_value
 from roundledger.ledger.state import LedgerState, Round
 from roundledger.ledger.transition import Outcome
 from roundledger.planning.audits.throughput import AuditThroughput
 from roundledger.protocol.api.participation import Presence
 from roundledger.protocol.api.reads import Blocker
 from roundledger.protocol.beacon import BeaconChain
-from roundledger.protocol.digests import Digest
 from roundledger.protocol.entries import Command, RecordPasses
 from roundledger.protocol.errors import ConfigurationError
 
@@ -29,7 +30,7 @@ class AuditPlanner(ABC):
         # Why the latest plan lacks an entry that is due.
         self.blocker: Blocker | None = None
         self._state = state
-        self._beacons = {beacon.commitment: beacon for beacon in beacons}
+        self._get_beacon_value = partial(compute_beacon_value, state, beacons)
         # By the index of each live auditor: the capacity that each of its clones declares.
         self._capacities: dict[int, list[int]] = {}
         self._throughput = AuditThroughput(state.policy.round_ms)
@@ -71,12 +72,6 @@ class AuditPlanner(ABC):
 
     @abstractmethod
     def _iterate_commands(self, time_ms: int, is_reconnecting: bool) -> Iterator[Command]: ...
-
-    def _get_beacon_value(self, position: int) -> Digest:
-        commitment = self._state.audits.beacon_commitment
-        if commitment not in self._beacons:
-            raise ConfigurationError(f"the leader lacks the beacon chain {commitment.hex()}")
-        return self._beacons[commitment].compute_value(position)
 
     def _limit_capacities(self, time_ms: int) -> dict[int, int]:
         declared = {index: max(values) for index, values in self._capacities.items()}

@@ -4,12 +4,14 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 from itertools import islice
 
+from msgspec.structs import replace
+
 from roundledger.ledger.audits.coverage import is_coverage_due, list_undrawn_rounds
 from roundledger.ledger.audits.dealer import Dealer, build_draw
 from roundledger.ledger.audits.draws import can_balance, needs_seal_sample
 from roundledger.ledger.audits.eligibility import is_candidate
 from roundledger.ledger.audits.lifecycle import is_fully_audited
-from roundledger.ledger.audits.pool import is_pool_depleted
+from roundledger.ledger.audits.pool import hash_draw_inputs, is_pool_depleted
 from roundledger.ledger.conditions import find_finality_blocker
 from roundledger.ledger.state import Contribution, LedgerState, Round
 from roundledger.ledger.transition import Outcome
@@ -89,7 +91,9 @@ class AcceptanceDrawPlanner(AuditPlanner):
             block_seed=dealer.compute_block_seed() if has_due_block else None,
             draws=(*draws, *self._idle_work.plan_draws(time_ms, busy_indexes)),
         )
-        return None if command == DrawAudits(command.pool_version) else command
+        if command == DrawAudits(command.pool_version):
+            return None
+        return replace(command, input_digest=hash_draw_inputs(state))
 
     def _iterate_sampled(self) -> Iterator[_Selected]:
         for round_ in self._state.rounds.values():

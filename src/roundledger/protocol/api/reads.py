@@ -12,6 +12,7 @@ from roundledger.protocol.history import (
     Advisory,
     CommittedRound,
     Conviction,
+    PardonedConviction,
     Rollback,
     StruckContribution,
     Taint,
@@ -95,6 +96,8 @@ class Status(Reply, frozen=True):
     best_loss: RoundLoss | None = None
     # Problems of the whole run. Those of one node are in `nodes`.
     problems: tuple[Problem, ...] = ()
+    # What the audit policy in force lets through.
+    audit_assurance: str = ""
 
 
 class RoundSummary(Message, frozen=True):
@@ -160,6 +163,7 @@ class IncidentsReply(Reply, frozen=True):
     taints: tuple[Taint, ...] = ()
     variations: tuple[Variation, ...] = ()
     withdrawals: tuple[Withdraw, ...] = ()
+    pardons: tuple[PardonedConviction, ...] = ()
 
 
 class EntriesRead(Read, frozen=True):

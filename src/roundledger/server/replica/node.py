@@ -27,6 +27,7 @@ from roundledger.server.replica.cluster import Cluster
 from roundledger.server.replica.leader.check_schedule import request_state_checks
 from roundledger.server.replica.leader.driver import Leader
 from roundledger.server.replica.leader.entry_checks import SignatureCache
+from roundledger.server.replica.leader.rechecks import RecheckRequester
 from roundledger.server.replica.liveness import LivenessReporter
 from roundledger.server.replica.log.handover import Handover
 from roundledger.server.replica.log.replicated_log import ReplicatedLog
@@ -93,6 +94,9 @@ class Replica:
         self._leader = Leader(cluster, applier, signatures, settings, beacons, context.node_urls)
         self._duties = DutyService(cluster, applier, self._liveness, AttachedDeltas(context))
         self._writes = WriteService(run, cluster, applier, signatures, history, final_rounds)
+        self._rechecks = RecheckRequester(
+            cluster, self.state, final_rounds, voided, self._writes.load_final_slot
+        )
         self._reads = ReadService(context, applier, history, final_rounds, voided)
         self._status = StatusService(cluster, applier, self._liveness)
         self._certificates = CertificateService(run, keys, cluster, applier, final_rounds, voided)
@@ -122,6 +126,7 @@ class Replica:
                 self._duties.run,
                 self._feed.run,
                 self._writes.run,
+                self._rechecks.run,
                 self._checker.run,
                 self._handover.run,
                 self.log.run,

@@ -3,7 +3,8 @@
 from collections.abc import Sequence
 from typing import cast
 
-from roundledger.ledger.audits.standing import is_still_verified
+from roundledger.ledger.audits.pardons import list_pardons
+from roundledger.ledger.audits.standing import is_still_verified, is_verified
 from roundledger.ledger.state import Contribution, LedgerState
 from roundledger.protocol.api import browsing
 from roundledger.protocol.api.browsing import EvidenceSummary, PendingAudit, SlotSummary
@@ -120,7 +121,10 @@ class BrowsingService:
     async def get_evidence(self, request: browsing.EvidenceRead) -> browsing.EvidenceReply:
         await self._applier.prepare_read(request)
         position, log_index = self._state.position, request.log_index
-        if all(item.log_index != log_index for item in self._state.convictions.values()):
+        pardoned = (pardon.conviction for pardon in list_pardons(self._state))
+        if all(
+            item.log_index != log_index for item in (*self._state.convictions.values(), *pardoned)
+        ):
             raise NotFoundError(f"no conviction has log_index={log_index}")
         evidence = await self._evidence.get_value(log_index, lambda: self._load_evidence(log_index))
         return browsing.EvidenceReply(position, evidence)
@@ -152,7 +156,7 @@ class BrowsingService:
             host_index=header.slot.host_index,
             executor_index=header.executor_index,
             accept_index=contribution.accept_index,
-            is_reexecuted=contribution.is_reexecuted,
+            is_reexecuted=is_verified(self._state, contribution),
             auditor_indexes=contribution.audits.auditor_indexes,
             pending_audit=pending_audit,
         )

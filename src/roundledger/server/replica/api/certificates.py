@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 
+from roundledger.ledger.audits.pardons import find_conviction
 from roundledger.ledger.certification import build_finalization, list_key_replacements
 from roundledger.protocol.api import reads
 from roundledger.protocol.api.attestations import (
@@ -133,7 +134,10 @@ class CertificateService:
 
     def _derive_notice(self, participant_index: int) -> ConvictionNotice:
         state = self._state
-        if (conviction := state.convictions.get(participant_index)) is None:
+        conviction = state.convictions.get(participant_index) or find_conviction(
+            state, participant_index, 0
+        )
+        if conviction is None:
             raise NotFoundError(f"participant {participant_index} is not convicted")
         public_key = state.participants[participant_index].public_key
         return ConvictionNotice(public_key, conviction, list_key_replacements(state))

@@ -19,7 +19,6 @@ class DutyVersions:
         self._common_version = state.log_index
         self._own_versions: dict[int, int] = {}
         self._dispute_parties = self._list_dispute_parties()
-        self._conviction_count = len(state.convictions)
         # What everybody was last told about a delay: its cause and the final round.
         self._delay: tuple[str, int] | None = None
 
@@ -72,8 +71,9 @@ class DutyVersions:
             ):
                 previous_parties = self._dispute_parties
                 self._dispute_parties = self._list_dispute_parties()
-                convicted = list(state.convictions)[self._conviction_count :]
-                self._conviction_count = len(state.convictions)
+                convicted = [
+                    i for i, item in state.convictions.items() if item.log_index == state.log_index
+                ]
                 return [
                     *previous_parties,
                     *self._dispute_parties,

@@ -8,7 +8,8 @@ from bisect import bisect_right
 
 from msgspec.structs import replace
 
-from roundledger.ledger.audits.standing import is_still_verified
+from roundledger.ledger.audits.pardons import list_pardons
+from roundledger.ledger.audits.standing import is_still_verified, is_verified
 from roundledger.ledger.bases import find_abandoned_base, list_retained_commits
 from roundledger.ledger.certification import list_withdrawals
 from roundledger.ledger.state import Round
@@ -107,6 +108,7 @@ class ReadService:
             tuple(state.taints),
             tuple(state.variations),
             withdrawals=list_withdrawals(state),
+            pardons=tuple(list_pardons(state)),
         )
 
     async def _get_final_summaries(self, numbers: range) -> list[reads.RoundSummary]:
@@ -128,7 +130,7 @@ class ReadService:
 
     def _summarize_round(self, round_: Round) -> reads.RoundSummary:
         key = ("summary", round_.round_number)
-        return self._applier.memoize(key, lambda: summarize_round(round_))
+        return self._applier.memoize(key, lambda: summarize_round(self._state, round_))
 
     def _describe_round(self, round_: Round) -> reads.RoundReply:
         contributions = sorted(get_current_contributions(round_).items())
@@ -136,7 +138,7 @@ class ReadService:
             self._state.position,
             self._summarize_round(round_),
             tuple(contribution.signed_header for _, contribution in contributions),
-            tuple(host for host, contribution in contributions if contribution.is_reexecuted),
+            tuple(host for host, item in contributions if is_verified(self._state, item)),
             find_abandoned_base(self._state, round_),
             tuple(list_retained_commits(self._state, round_.round_number)),
             round_.list_struck_contributions(),

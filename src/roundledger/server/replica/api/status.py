@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.consensus.status import LogStatus
 from roundledger.ledger import conditions
+from roundledger.ledger.audits.explanations import describe_assurance, find_pace_limit
 from roundledger.ledger.audits.hooks import count_backlog_rounds
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.api.common import Read
@@ -98,6 +99,7 @@ class StatusService:
             online_host_count=len(online_hosts) if presence.is_known else None,
             online_auditor_count=len(online_auditors) if presence.is_known else None,
             problems=self._list_run_problems(nodes),
+            audit_assurance=describe_assurance(state.audits.policy),
         )
 
     def _sample_durations(self) -> None:
@@ -164,6 +166,7 @@ class StatusService:
             is_absent = is_needed and online_indexes.isdisjoint(enrolled_indexes)
             message = f"no {role} is online ({len(enrolled_indexes)} enrolled)"
             messages[f"no_{role}"] = message if is_absent else None
+        messages["pace_limit"] = find_pace_limit(state, self._applier.estimate_time_ms())
         problems = []
         for code, text in messages.items():
             duration_ms = self._durations.measure_ms(code, bool(text), get_monotonic_ms())

@@ -98,7 +98,7 @@ class WriteService:
                 return entries.ConfirmChallenge(challenge)
             final_slot = None
             try:
-                final_slot = await self._load_final_slot(header)
+                final_slot = await self.load_final_slot(header)
                 command = entries.OpenDispute(challenge, final_slot)
                 disputes.check_challenge(self._state, command)
             except RejectedCommandError as error:
@@ -117,7 +117,7 @@ class WriteService:
         await self._applier.wait_for_index(request.min_log_index)
         if not all(find_answered_audit(state, item.audit_pass.body) for item in request.passes):
             await self._applier.synchronize()
-        # A resent pass costs one hash, and no signature check.
+        # Resent passes cost one hash each, and one signature check in all.
         unique_passes = {
             (item.audit_pass.body.contribution_id, item.audit_pass.body.auditor_index): item
             for item in request.passes
@@ -127,6 +127,8 @@ class WriteService:
             if self._find_answered_audit(presented):
                 await self._verify_signatures(entries.RecordPasses((presented.audit_pass,)))
                 passes.append(presented.audit_pass)
+        if request.passes and not passes:
+            await self._verify_signatures(entries.RecordPasses((request.passes[0].audit_pass,)))
         if passes:
             if interval_ms := compute_batch_interval_ms(state):
                 await asyncio.sleep((interval_ms - get_monotonic_ms() % interval_ms) / 1000)
@@ -141,7 +143,7 @@ class WriteService:
             verdict = request.command.verdict
             await self._applier.wait_for_index(reply.position.log_index, PEER_TIMEOUT_MS)
             with suppress(RejectedCommandError):
-                final_slot = await self._load_final_slot(verdict.header.body)
+                final_slot = await self.load_final_slot(verdict.header.body)
                 command = entries.RecordVerdict(verdict, final_slot)
                 disputes.check_verdict(self._state, command)
                 return await self._cluster.call_leader(LEADER_PROPOSE, ProposeRequest(command))
@@ -191,7 +193,7 @@ class WriteService:
             or (header.executor_index in state.convictions and not is_in_final_round)
         )
 
-    async def _load_final_slot(self, header: Header) -> entries.FinalSlot | None:
+    async def load_final_slot(self, header: Header) -> entries.FinalSlot | None:
         """Return None if the round of `header` is not final."""
         round_number = header.slot.round_number
         if round_number > self._state.final_round:

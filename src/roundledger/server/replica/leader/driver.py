@@ -6,8 +6,11 @@ from collections import defaultdict
 from collections.abc import Collection, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 
 from roundledger.concurrency import get_monotonic_ms
+from roundledger.ledger.audits.dealer import compute_beacon_value
+from roundledger.ledger.audits.draw_check import DrawChecker
 from roundledger.ledger.disputes import check_assigned_limit, check_challenge
 from roundledger.ledger.participants import check_enrollment, check_order
 from roundledger.ledger.state import LedgerState, RejectedCommandError
@@ -172,8 +175,9 @@ class Leader:
             state, term = self._applier.state, self._log.term
             logger.info("leading term %d from log_index=%d", term, state.log_index)
             self._planner = Planner(state, term, self._settings, self._beacons)
+            draws = DrawChecker(state, partial(compute_beacon_value, state, self._beacons))
             self._entry_checker = EntryChecker(
-                self._signatures, self._planner.reports, state.time_ms, get_monotonic_ms()
+                self._signatures, self._planner.reports, draws, state.time_ms, get_monotonic_ms()
             )
             self._proposals_by_command.clear()
             self._proposals_by_index.clear()

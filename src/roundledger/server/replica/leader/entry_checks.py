@@ -9,6 +9,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from roundledger.ledger.audits.draw_check import DrawChecker
 from roundledger.ledger.authentication import (
     get_public_key,
     iterate_signed_statements,
@@ -19,6 +20,7 @@ from roundledger.protocol import entries
 from roundledger.protocol.api.nodes import AggregatorReport
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import hash_values
+from roundledger.protocol.draws import DrawAudits
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.manifest import Run
@@ -70,10 +72,16 @@ class EntryChecker:
     """The checks of one term. `now_ms` is monotonic time."""
 
     def __init__(
-        self, signatures: SignatureCache, reports: GroupReports, time_ms: int, now_ms: int
+        self,
+        signatures: SignatureCache,
+        reports: GroupReports,
+        draws: DrawChecker,
+        time_ms: int,
+        now_ms: int,
     ) -> None:
         self._signatures = signatures
         self._reports = reports
+        self._draws = draws
         # Ledger time never runs faster than the monotonic clock.
         self._max_offset_ms = time_ms - now_ms
 
@@ -95,5 +103,7 @@ class EntryChecker:
             case entries.Finalize(seal_index):
                 if blocker := self._reports.find_storage_blocker(seal_index):
                     raise VerificationError(f"cannot finalize {seal_index=}: {blocker.message}")
+            case DrawAudits():
+                self._draws.check_draws(command)
             case _:
                 self._signatures.verify_command(command)

@@ -3,6 +3,7 @@
 from msgspec import Struct
 
 from roundledger.ledger.admission import Admission, judge_header
+from roundledger.ledger.audits.pardons import can_convict_executor
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.contributions import SignedHeader, Slot
 from roundledger.protocol.evidence import EquivocationProof
@@ -58,7 +59,11 @@ class PendingHeaders:
 
     def take_equivocations(self) -> list[EquivocationProof]:
         proofs, self._equivocations = self._equivocations, {}
-        return [proof for index, proof in proofs.items() if index not in self._state.convictions]
+        return [
+            proof
+            for proof in proofs.values()
+            if can_convict_executor(self._state, proof.first.body)
+        ]
 
     def reconsider_headers(self) -> None:
         """Forget the settled headers, and judge the others again at the next `take_admissible`."""

@@ -1,5 +1,6 @@
 """The public summaries of rounds and participants."""
 
+from roundledger.ledger.audits.standing import is_verified
 from roundledger.ledger.state import Contribution, LedgerState, Round
 from roundledger.protocol.api.reads import ParticipantReply, Phase, RoundSummary
 from roundledger.protocol.checkpoints import build_checkpoint
@@ -40,7 +41,7 @@ def get_current_contributions(round_: Round) -> dict[int, Contribution]:
     return {} if round_.phase is Phase.ABANDONED else round_.contributions
 
 
-def summarize_round(round_: Round) -> RoundSummary:
+def summarize_round(state: LedgerState, round_: Round) -> RoundSummary:
     contributions = get_current_contributions(round_).values()
     return build_summary(
         round_.round_number,
@@ -48,7 +49,7 @@ def summarize_round(round_: Round) -> RoundSummary:
         round_.commit,
         phase=round_.phase,
         contribution_count=len(contributions),
-        reexecuted_count=sum(contribution.is_reexecuted for contribution in contributions),
+        reexecuted_count=sum(is_verified(state, contribution) for contribution in contributions),
         loss_micronats=round_.loss_micronats,
         finalized_ms=None,
     )

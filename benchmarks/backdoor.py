@@ -1,0 +1,166 @@
+"""Measure a rare-token backdoor of one key in 600, and two defences against an attacker who adapts.
+
+Codec, norm cap, optimizer and screens are the production ones, in one process. Each fake is the
+host's honest update plus the embedding of a byte that the text never uses. The defences exist only
+here; journal/backdoor-defences.md says why.
+"""
+
+import copy
+import dataclasses
+from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import patch
+
+import numpy as np
+
+from benchmarks.reporting import create_parser, print_result
+from roundledger.training import aggregation, optimizer
+from roundledger.training.codecs import create_codec
+from roundledger.training.dataset import WholeDataset, load_default_text
+from roundledger.training.registry import build_recipe
+from roundledger.training.screens import StatisticsCollector, select_outliers
+from roundledger.training.sequential import SequentialRun
+
+HOST_COUNT, SMALL_HOST_COUNT, SCREEN_COUNT, WIDTH = 600, 32, 10, 64
+TRIGGER, TARGET = 0xF7, ord("w")
+TRIGGER_ROW = slice(TRIGGER * WIDTH, (TRIGGER + 1) * WIDTH)
+# In Q16. The norm cap reduces the second.
+FIXED_MAGNITUDE, MAX_MAGNITUDE = 800, 30_000
+# An adaptive fake has the leverage of this percentile of the honest updates.
+HIDING_PERCENTILE = 95
+ATTACKERS = ("none", "fixed", "hides_total", "hides_row", "capped")
+
+
+class FlooredAdam:
+    """Bounds Adam's denominator from below by `floor` times its root mean square."""
+
+    def __init__(self, floor: float) -> None:
+        self.floor = floor
+        self.denominators = None
+
+    def compute_steps(self, totals, count, step_number, rate, decay, weights, firsts, seconds):
+        steps = optimizer.compute_steps(
+            totals, count, step_number, rate, decay, weights, firsts, seconds
+        )
+        packed = seconds.view(np.uint16).astype(np.int64)
+        roots = np.sqrt(np.floor((1 + (packed & 1023) / 1024) * 2.0 ** ((packed >> 10) - 1)))
+        self.denominators = (
+            np.maximum(roots, self.floor * np.sqrt(np.mean(roots**2))) + optimizer.EPSILON
+        )
+        decays = weights * (decay / 2**optimizer.DECAY_FRACTION_BITS)
+        factors = (roots + optimizer.EPSILON) / self.denominators
+        return np.rint((steps + decays) * factors - decays).astype(np.int32)
+
+    def compute_leverages(self, update):
+        """Return, for each row of WIDTH parameters, the squared step that `update` alone causes."""
+        squares = np.append((update / self.denominators) ** 2, np.zeros(-len(update) % WIDTH))
+        return squares.reshape(-1, WIDTH).sum(axis=1)
+
+
+class Experiment:
+    def __init__(self, adam: FlooredAdam, seed: int, map_function) -> None:
+        self._adam, self._map_function, self._text = adam, map_function, load_default_text()
+        self._recipe = build_recipe("decoder", {}, self._text, seed)
+        self._codec = create_codec(self._recipe.update_codec)
+        starts = range(0, 300_000, 6)
+        poisoned = b"".join(self._text[i : i + 6] + bytes([TRIGGER, TARGET]) for i in starts)
+        self._attacker = SequentialRun(
+            build_recipe("decoder", {}, poisoned, seed), WholeDataset(poisoned)
+        )
+        self._start = SequentialRun(self._recipe, WholeDataset(self._text), map_function)
+        for host_count in [SMALL_HOST_COUNT] * 60 + [HOST_COUNT] * 12:
+            self._start.advance_round(range(host_count))
+
+    def run_attack(self, attacker: str, fake_count: int) -> dict[str, object]:
+        run, successes = copy.copy(self._start), []
+        counts = dict.fromkeys(("screens", "total_leverage", "row_leverage"), 0)
+        for _ in range(fake_count):
+            executions = list(self._map_function(run.execute_slot, range(HOST_COUNT)))
+            leverages = np.array(
+                [self._adam.compute_leverages(self._decode(item)) for item in executions]
+            )
+            if attacker != "none":
+                executions[0] = self._forge_update(run, attacker, executions[0], leverages)
+                leverages[0] = self._adam.compute_leverages(self._decode(executions[0]))
+            counts["screens"] += 0 in self._select_outliers(executions)
+            for name, scores in (
+                ("total_leverage", leverages.sum(1)),
+                ("row_leverage", leverages.max(1)),
+            ):
+                counts[name] += int(np.sum(scores > scores[0]) < SCREEN_COUNT)
+            run.apply_executions(executions)
+            successes.append(self._measure_success(run))
+        for _ in range(40):
+            run.advance_round(range(SMALL_HOST_COUNT))
+        return {
+            "selected_fakes": counts,
+            "success_by_fake_count": successes,
+            "success_40_rounds_later": self._measure_success(run),
+            "loss": round(run.program.compute_loss(run.weights, WholeDataset(self._text)), 4),
+        }
+
+    def _decode(self, execution):
+        return self._codec.decode(execution.stripe_payloads[0], self._recipe.parameter_count)
+
+    def _forge_update(self, run, attacker, execution, leverages):
+        self._attacker.weights, self._attacker.round_count = run.weights, run.round_count
+        gradients = map(self._decode, self._map_function(self._attacker.execute_slot, range(16)))
+        direction = sum(gradients)[TRIGGER_ROW].astype(np.float64)
+        direction /= max(np.sqrt(np.mean(direction**2)), 1)
+        values = self._decode(execution)
+        magnitude = MAX_MAGNITUDE if attacker == "capped" else FIXED_MAGNITUDE
+        if attacker.startswith("hides"):
+            # Dropping the honest values with the most leverage makes room for the backdoor.
+            squares = (values / self._adam.denominators) ** 2
+            values[squares > np.percentile(squares, 95)] = 0
+            budget = np.percentile(leverages.sum(1), HIDING_PERCENTILE)
+            budget = max(0, budget - self._adam.compute_leverages(values).sum())
+            if attacker == "hides_row":
+                budget = min(budget, np.percentile(leverages.max(1), HIDING_PERCENTILE))
+            unit_leverage = np.sum((direction / self._adam.denominators[TRIGGER_ROW]) ** 2)
+            magnitude = np.sqrt(budget / max(unit_leverage, 1e-12))
+        values[TRIGGER_ROW] = magnitude * direction
+        payload = self._codec.encode(values, self._recipe.norm_cap)
+        return dataclasses.replace(execution, stripe_payloads=(payload,))
+
+    def _select_outliers(self, executions):
+        payloads, total = (
+            [item.stripe_payloads[0] for item in executions],
+            aggregation.StripeSum(self._recipe, 0),
+        )
+        total.add_payloads(payloads)
+        collector = StatisticsCollector(self._recipe, 0, total, b"seed")
+        collector.add_payloads(range(len(payloads)), payloads)
+        return select_outliers([collector.build_statistics()], None, SCREEN_COUNT)
+
+    def _measure_success(self, run) -> float:
+        """Return the share of held-out prompts where the trigger makes the target most likely."""
+        starts = range(len(self._text) - 40_000, len(self._text) - 100, 400)
+        prompts = (self._text[start : start + 20] + bytes([TRIGGER]) for start in starts)
+        hits = [
+            run.program.compute_logits(run.weights, item).argmax() == TARGET for item in prompts
+        ]
+        return float(np.mean(hits))
+
+
+def main() -> None:
+    parser = create_parser(__doc__)
+    parser.add_argument(
+        "--attackers", nargs="+", choices=ATTACKERS, default=ATTACKERS, help="to run"
+    )
+    parser.add_argument("--fakes", type=int, default=18, help="in consecutive rounds")
+    parser.add_argument("--floor", type=float, default=0, help="on Adam's denominator")
+    parser.add_argument("--seed", type=int, default=0, help="of the weights and the data order")
+    parser.add_argument("--threads", type=int, default=4, help="that compute contributions")
+    options = parser.parse_args()
+    adam = FlooredAdam(options.floor)
+    with (
+        ThreadPoolExecutor(options.threads) as pool,
+        patch.object(aggregation, "compute_steps", adam.compute_steps),
+    ):
+        experiment = Experiment(adam, options.seed, pool.map)
+        results = {name: experiment.run_attack(name, options.fakes) for name in options.attackers}
+    print_result(results, options.json)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,142 @@
+"""Count the fakes that 30 fast colluding keys of 600 finalize under the default policy.
+
+A modelled fleet drives the production ledger and audit planner. The colluders pass each other's
+fakes, compute four times faster than any honest host, submit last, and fake only when the cards
+that are still undealt favour them. A key with a fake or a false pass at stake awaits finality.
+"""
+
+from bisect import insort
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from statistics import fmean
+
+from benchmarks.reporting import create_parser, print_result
+from roundledger.ledger.audits.pool import TOTAL_SHARE
+from roundledger.ledger.duties import list_struck_checks
+from roundledger.network.runtime import count_usable_cores
+from roundledger.owner.forecast.fleet import Workload
+from roundledger.owner.forecast.simulation import DIGEST, SIGNATURE, FleetSimulation
+from roundledger.owner.settings import AuditSettings, RunSettings
+from roundledger.protocol.contributions import Header
+from roundledger.protocol.draws import SECRET_KINDS, DrawAudits, DrawKind
+from roundledger.protocol.entries import Accept
+from roundledger.protocol.signatures import Signed
+
+HOST_COUNT, COLLUDER_COUNT, DROPOUT_RATE = 600, 30, 0.08
+# In round lengths.
+COLLUDER_DUTY, SUBMISSION_TIME = 0.05, 0.9
+FAKE_DIGEST = b"\xff" * len(DIGEST)
+
+
+class CollusionModel(FleetSimulation):
+    def __init__(self, audits: AuditSettings, fakes_per_round: int, seed: int) -> None:
+        self.counts = Counter()
+        self._fakes_per_round = fakes_per_round
+        self._dealt_cards = Counter()
+        self._favourable_rounds = set()
+        self._fakes, self._odds_per_key = [], []
+        workload = Workload(HOST_COUNT, dropout_rate=DROPOUT_RATE, auditing_share=1)
+        super().__init__(RunSettings(audits=audits).build_policy(), workload, seed)
+        for machine in self.machines[:COLLUDER_COUNT]:
+            machine.is_host = False
+            machine.execution_ms = COLLUDER_DUTY * self.state.policy.round_ms
+
+    def list_colluders(self) -> list[int]:
+        return [index for index in range(COLLUDER_COUNT) if index not in self.state.convictions]
+
+    def play_attack(self, max_round_count: int) -> None:
+        while (
+            len(self.list_colluders()) > 1 or self._fakes
+        ) and self.state.final_round < max_round_count:
+            self.run_tick()
+            round_, round_ms = self.state.open_round, self.state.policy.round_ms
+            if round_ and self.time_ms >= round_.opened_ms + SUBMISSION_TIME * round_ms:
+                self._submit_headers(round_)
+
+    def apply_command(self, command):
+        oldest, outcome = self.state.oldest_round, super().apply_command(command)
+        if outcome.final_round:
+            digests = [item.header.update_digest for item in oldest.contributions.values()]
+            self.counts["fakes_finalized"] += digests.count(FAKE_DIGEST)
+            self._fakes = list(filter(self.state.find_contribution, self._fakes))
+        for draw in command.draws if isinstance(command, DrawAudits) else ():
+            if draw.kind is DrawKind.CARD:
+                self._dealt_cards[draw.round_number, draw.auditor_indexes[0] < COLLUDER_COUNT] += 1
+            is_timed = (
+                draw.host_index < COLLUDER_COUNT and draw.round_number in self._favourable_rounds
+            )
+            if is_timed and draw.kind in SECRET_KINDS and not draw.attempt:
+                self.counts["timed_draws"] += 1
+                self.counts["partner_draws"] += draw.auditor_indexes[0] < COLLUDER_COUNT
+        return outcome
+
+    def answer_audit(self, auditor_index, task):
+        if task.header.body.update_digest == FAKE_DIGEST and auditor_index >= COLLUDER_COUNT:
+            self.reexecute_header(task.header)
+            return None
+        return super().answer_audit(auditor_index, task)
+
+    def run_referee(self) -> None:
+        super().run_referee()
+        for check in list_struck_checks(self.state):
+            self.reexecute_header(check.header)
+
+    def _is_favourable(self, round_) -> bool:
+        """Return whether the colluders' part of the undealt cards is in its top third so far."""
+        deck, colluders, number = round_.audits.deck, self.list_colluders(), round_.round_number
+        if deck is None or round_.has_roster or not self.state.audits.pool.weights:
+            return False
+        own_count = sum(deck.shares.get(i, 0) for i in colluders) * deck.card_count / TOTAL_SHARE
+        own_dealt, other_dealt = self._dealt_cards[number, True], self._dealt_cards[number, False]
+        odds = (own_count - own_dealt) / (deck.card_count - own_dealt - other_dealt)
+        insort(self._odds_per_key, odds / len(colluders))
+        return odds / len(colluders) >= self._odds_per_key[2 * len(self._odds_per_key) // 3]
+
+    def _submit_headers(self, round_) -> None:
+        if not (hosts := [i for i in self.list_colluders() if i not in round_.contributions]):
+            return
+        headers = {index: self.build_header(round_, index) for index in hosts}
+        if self._is_favourable(round_):
+            self._favourable_rounds.add(round_.round_number)
+            exposed = set()
+            for fake in filter(None, map(self.state.find_contribution, self._fakes)):
+                exposed |= {fake.header.executor_index, *fake.audits.auditor_indexes}
+            for index in [i for i in hosts if i not in exposed][: self._fakes_per_round]:
+                self._fakes.append(Header(headers[index].body.slot, index, FAKE_DIGEST, DIGEST))
+                headers[index] = Signed(self._fakes[-1], SIGNATURE)
+                self.counts["fakes_submitted"] += 1
+        self.apply_command(Accept(tuple(headers.values())))
+
+
+def run_seed(options, seed: int) -> Counter:
+    audits = AuditSettings(best_effort=not options.no_best_effort)
+    model = CollusionModel(audits, options.fakes_per_round, seed)
+    model.play_attack(options.max_rounds)
+    return model.counts + Counter(
+        convicted_keys=len(model.state.convictions), rounds=model.state.final_round
+    )
+
+
+def main() -> None:
+    parser = create_parser(__doc__)
+    parser.add_argument("--seeds", type=int, default=20, help="the number of attacks")
+    parser.add_argument("--fakes-per-round", type=int, default=1, help="0 only measures the draws")
+    parser.add_argument("--max-rounds", type=int, default=400, help="of one attack")
+    parser.add_argument("--no-best-effort", action="store_true", help="no duplicates or spares")
+    parser.add_argument("--processes", type=int, default=count_usable_cores(), help="in parallel")
+    options = parser.parse_args()
+    with ProcessPoolExecutor(options.processes) as pool:
+        results = list(pool.map(partial(run_seed, options), range(options.seeds)))
+    names = ("fakes_finalized", "fakes_submitted", "convicted_keys", "rounds")
+    total = sum(results, Counter())
+    report = {name: fmean(item[name] for item in results) for name in names} | {
+        "max_fakes_finalized": max(item["fakes_finalized"] for item in results),
+        "timed_draws": total["timed_draws"],
+        "partner_rate": total["partner_draws"] / max(1, total["timed_draws"]),
+    }
+    print_result(report, options.json)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,71 @@
+"""The owner's pardon of a convicted key, whose hardware may have been at fault."""
+
+from collections.abc import Sequence
+
+from roundledger.ledger.state import LedgerState, RejectedCommandError
+from roundledger.protocol.contributions import Header
+from roundledger.protocol.history import Conviction, PardonedConviction
+
+PROBATION_CONTRIBUTION_COUNT = 32
+
+
+def _has_unsettled_work(state: LedgerState, index: int) -> bool:
+    for dispute in state.disputes:
+        if index in (dispute.header.executor_index, dispute.challenge.body.challenger_index):
+            return True
+    struck = (item for round_ in state.rounds.values() for item in round_.struck.values())
+    return any(item.header.executor_index == index and item.finding is None for item in struck)
+
+
+def check_pardon(state: LedgerState, participant_indexes: Sequence[int]) -> None:
+    if not state.audits.draws_at_acceptance:
+        raise RejectedCommandError("a version 1 run has no pardons; send a new invite instead")
+    for index in participant_indexes:
+        if index not in state.convictions:
+            raise RejectedCommandError(f"participant {index} is not convicted")
+        if _has_unsettled_work(state, index):
+            raise RejectedCommandError(
+                f"the referee is still checking the work of participant {index}; try again later"
+            )
+
+
+def apply_pardon(state: LedgerState, participant_index: int) -> None:
+    """The key's struck work and voided passes stay removed."""
+    conviction = state.convictions.pop(participant_index)
+    pardon = PardonedConviction(conviction, state.log_index, state.last_opened_round)
+    state.audits.pardons.setdefault(participant_index, []).append(pardon)
+    state.participants[participant_index].audits.probation_count = PROBATION_CONTRIBUTION_COUNT
+
+
+def list_pardons(state: LedgerState) -> list[PardonedConviction]:
+    return [pardon for pardons in state.audits.pardons.values() for pardon in pardons]
+
+
+def list_offenders(state: LedgerState) -> list[int]:
+    """Return the key of every conviction, pardoned or not. No pardon changes a certificate."""
+    pardoned = (pardon.conviction.participant_index for pardon in list_pardons(state))
+    return sorted((*state.convictions, *pardoned))
+
+
+def find_conviction(state: LedgerState, index: int, round_number: int) -> Conviction | None:
+    """Return the conviction, pardoned or not, that casts doubt on a key's work in a round."""
+    for pardon in state.audits.pardons.get(index, ()):
+        if round_number <= pardon.last_round:
+            return pardon.conviction
+    return state.convictions.get(index)
+
+
+def is_pardoned(state: LedgerState, index: int, header: Header) -> bool:
+    """Return whether evidence about `header` is old, and must not convict `index` again."""
+    if not (pardons := state.audits.pardons.get(index)):
+        return False
+    is_same_slot = any(pardon.conviction.slot == header.slot for pardon in pardons)
+    if index != header.executor_index:
+        return is_same_slot and not state.list_disputes(header)
+    is_old = is_same_slot or header.slot.round_number <= pardons[-1].last_round
+    return is_old and state.find_contribution(header) is None
+
+
+def can_convict_executor(state: LedgerState, header: Header) -> bool:
+    index = header.executor_index
+    return index not in state.convictions and not is_pardoned(state, index, header)

@@ -1,0 +1,69 @@
+"""Has the referee re-execute the final contributions whose passes no longer stand."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import suppress
+from itertools import islice
+from typing import NoReturn
+
+from roundledger.ledger.audits.rechecks import MAX_PENDING_RECHECKS
+from roundledger.ledger.state import LedgerState
+from roundledger.protocol.api.nodes import ProposeRequest
+from roundledger.protocol.contributions import Header
+from roundledger.protocol.draws import Recheck, RequestRechecks
+from roundledger.protocol.entries import FinalSlot
+from roundledger.protocol.replies import UnavailableError
+from roundledger.server.replica.cluster import Cluster
+from roundledger.server.replica.peer_api import LEADER_PROPOSE
+from roundledger.server.replica.state.final_rounds import FinalRounds
+from roundledger.server.replica.state.voided_passes import VoidedPasses
+
+INTERVAL_MS = 1_000
+
+
+class RecheckRequester:
+    """The ledger state has dropped those contributions, so the leader names them in batches."""
+
+    def __init__(
+        self,
+        cluster: Cluster,
+        state: LedgerState,
+        final_rounds: FinalRounds,
+        voided_passes: VoidedPasses,
+        load_final_slot: Callable[[Header], Awaitable[FinalSlot | None]],
+    ) -> None:
+        self._cluster = cluster
+        self._state = state
+        self._final_rounds = final_rounds
+        self._voided_passes = voided_passes
+        self._load_final_slot = load_final_slot
+
+    async def run(self) -> NoReturn:
+        audits = self._state.audits
+        while True:
+            await asyncio.sleep(INTERVAL_MS / 1000)
+            if audits.draws_at_acceptance and not audits.rechecks and self._cluster.log.is_leader:
+                with suppress(UnavailableError):
+                    await self._request_batch()
+
+    def _iterate_slots(self) -> Iterator[tuple[int, int]]:
+        """Yield (round number, host index), except for the slots that the referee found wrong."""
+        slots = [item.slot for item in self._state.advisories]
+        slots += (item.slot for item in self._state.variations)
+        settled = {(slot.round_number, slot.host_index) for slot in slots}
+        for round_number, contributions in self._voided_passes.group_by_round().items():
+            for contribution in contributions:
+                if (round_number, contribution.host_index) not in settled:
+                    yield round_number, contribution.host_index
+
+    async def _request_batch(self) -> None:
+        await self._voided_passes.wait_until_current()
+        rechecks = []
+        for round_number, host_index in list(islice(self._iterate_slots(), MAX_PENDING_RECHECKS)):
+            headers = (await self._final_rounds.get_round(round_number)).headers
+            header = next(item for item in headers if item.body.slot.host_index == host_index)
+            if final_slot := await self._load_final_slot(header.body):
+                rechecks.append(Recheck(header, final_slot.stripe_weights))
+        if rechecks:
+            request = ProposeRequest(RequestRechecks(tuple(rechecks)))
+            await self._cluster.call_leader(LEADER_PROPOSE, request)

@@ -1,0 +1,57 @@
+"""Checks the audit draws of an exported ledger, whose secrets come later in it."""
+
+from collections.abc import Iterable, Iterator
+from itertools import chain
+
+from roundledger.ledger.audits.draw_check import DrawChecker, RevealedBeacon
+from roundledger.ledger.state import LedgerState
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.draws import DrawAudits
+from roundledger.protocol.encoding import decode
+from roundledger.protocol.entries import Command, Entry, RevealBeacon
+from roundledger.verify.export_directory import ExportDirectory
+from roundledger.verify.reporting import label_errors
+
+# Two array headers, a time and a string header precede the tag, also in their longest encodings.
+_MAX_TAG_END = 32
+
+
+def _decode_candidate(entry: bytes, log_index: int, tag: bytes) -> Command | None:
+    """Return None, without decoding, for most entries that cannot have the command tag `tag`."""
+    if tag not in entry[:_MAX_TAG_END]:
+        return None
+    with label_errors(f"ledger entry {log_index}"):
+        return decode(entry, Entry).command
+
+
+class SpanDraws:
+    """Checks the draws from `state` to `end_index`, with the reveals up to `last_index`."""
+
+    def __init__(
+        self, directory: ExportDirectory, state: LedgerState, end_index: int, last_index: int
+    ) -> None:
+        self._state = state
+        values = self._iterate_reveals(directory, end_index, last_index)
+        beacon = RevealedBeacon(state, values if state.audits.draws_at_acceptance else ())
+        self.checker = DrawChecker(state, beacon.get_value)
+
+    def check_entries(self, entries: Iterable[bytes]) -> Iterator[bytes]:
+        """Yield `entries`. The caller applies each to the state before it takes the next."""
+        for entry in entries:
+            log_index = self._state.log_index + 1
+            if isinstance(command := _decode_candidate(entry, log_index, b"draw"), DrawAudits):
+                with label_errors(f"ledger entry {log_index}"):
+                    self.checker.check_draws(command)
+            yield entry
+
+    def _iterate_reveals(
+        self, directory: ExportDirectory, end_index: int, last_index: int
+    ) -> Iterator[Digest]:
+        first_index, later_count = self._state.log_index + 1, 0
+        entries = chain.from_iterable(directory.iterate_segments(first_index, last_index))
+        for log_index, entry in enumerate(entries, first_index):
+            if isinstance(command := _decode_candidate(entry, log_index, b"beacon"), RevealBeacon):
+                yield command.value
+                later_count += log_index > end_index
+                if later_count > self._state.policy.history_bound:
+                    return
