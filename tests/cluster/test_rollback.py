@@ -90,6 +90,7 @@ async def run_late_proof(path, first_round, kills_leader):
             training=DECODER_TRAINING,
             replica_count=3 if kills_leader else REPLICA_COUNT,
             last_round=LAST_ROUND,
+            rederivation="full",
             substitute_timeout_seconds=3 if IS_FULL_SIZE else 0.5,
         ) as test_run,
         TaskScope() as scope,

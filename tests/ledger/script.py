@@ -48,8 +48,10 @@ def build_header(slot, executor_index, variant="honest"):
 
 
 class LedgerScript:
-    def __init__(self, host_count=4, auditors=AUDITORS, audit=None, seed=0, **policy):
-        policy = replace(POLICY, audit=replace(SAMPLE_ONLY, **(audit or {})), **policy)
+    def __init__(
+        self, host_count=4, auditors=AUDITORS, audit=None, seed=0, defaults=POLICY, **policy
+    ):
+        policy = replace(defaults, audit=replace(SAMPLE_ONLY, **(audit or {})), **policy)
         self.keyed_run = build_cached_run(policy, seed=seed)
         self.state = create_state(self.keyed_run.run)
         self.substitutes = SubstitutePlanner(self.state)

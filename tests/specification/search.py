@@ -72,23 +72,28 @@ def search_states(model: Model) -> list[State]:
     return states
 
 
+def choose_entry(model: Model, state: State, generator: random.Random, weights: dict):
+    """Return (entry, next state). `weights` keeps the odds of each kind of entry for one run."""
+    choices, has_honest_entry = {}, False
+    for is_honest, entry in model.iterate_entries(state):
+        if (after := model.apply_entry(state, entry)) and after is not state:
+            kind = (entry[0], is_honest)
+            if entry[0] == "accept_header":
+                kind += (entry[1].fault, entry[1].host == entry[1].executor)
+            choices.setdefault(kind, []).append((entry, after))
+            scale = 0.01 if entry[0] == "record_equivocation" else 1
+            weights.setdefault(kind, scale * 100 ** -generator.random())
+            has_honest_entry |= is_honest
+    require_invariant("progress", has_honest_entry)
+    (kind,) = generator.choices(list(choices), [weights[kind] for kind in choices])
+    return generator.choice(choices[kind])
+
+
 def walk_randomly(model: Model, seed: int) -> Iterator[tuple[tuple, State]]:
     """Yield each (entry, next state) of one checked run, until all rounds are final."""
     generator, state, weights = random.Random(seed), State(), {}
     while state.final_count < model.round_count:
-        choices, has_honest_entry = {}, False
-        for is_honest, entry in model.iterate_entries(state):
-            if (after := model.apply_entry(state, entry)) and after is not state:
-                kind = (entry[0], is_honest)
-                if entry[0] == "accept_header":
-                    kind += (entry[1].fault, entry[1].host == entry[1].executor)
-                choices.setdefault(kind, []).append((entry, after))
-                scale = 0.01 if entry[0] == "record_equivocation" else 1
-                weights.setdefault(kind, scale * 100 ** -generator.random())
-                has_honest_entry |= is_honest
-        require_invariant("progress", has_honest_entry)
-        (kind,) = generator.choices(list(choices), [weights[kind] for kind in choices])
-        entry, after = generator.choice(choices[kind])
+        entry, after = choose_entry(model, state, generator, weights)
         yield entry, after
         model.check_transition(state, entry, after)
         model.check_state(state := after)

@@ -152,6 +152,7 @@ def count_backlog_rounds(state: LedgerState) -> int:
         if (contribution := state.find_contribution(dispute.header))
         and contribution.audits.reason in BACKLOG_REASONS
         and not contribution.is_reexecuted
+        and not (state.audits.draws_at_acceptance and contribution.audits.has_voided_pass)
     }
     return len(undrawn | pending | disputed)
 

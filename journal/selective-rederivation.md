@@ -1,0 +1,51 @@
+# Recomputing only what a fake influenced
+
+## Problem
+
+The first release recomputed every round after the offender's earliest non-final slot. A host takes
+part in every round, so that was every non-final round, whichever held the fake, and also after a false
+accusation. With hosts that compute for three quarters of a round, one conviction cost the fleet 9 to
+10 round lengths with 75 auditors and about 20 with 30. `scenarios/fleet.toml` scored 0.60.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Only subtract the fake from its sum | Later updates were computed on top of it and compensate for it (`reexecution-against-resumming.md`) |
+| Recompute everything (`"full"`) | Kept as a setting, and for version 1 manifests. It is the only rule whose result equals a run without the offender |
+| Taint along the graph of parents and bases | Saves work only where an empty round stops a taint, and needs the graph in the state |
+| Taint the first base that summed the fake, and all later ones (chosen) | Two log indexes per contribution and one per base |
+
+A base is set when all earlier rounds are committed, so it summed exactly the contributions with
+`accept_index < base.log_index < strike_index`. Digests cannot serve here: a header with a true update
+and a false trace is struck, its slot is filled again, and the same digest returns.
+
+## Choices that the specification did not make
+
+- **An untainted round reopens in the conviction's own entry.** At first the specification voided it and
+  reopened it when the head arrived, which is three log round trips and one derivation per round, in
+  sequence. Now all seals go in one batch, aggregators derive them in a row, and all commits go in a
+  second batch. The invariants hold with this change in the profiles `lone`, `pair`, `traces`,
+  `repeats`, `varying`, `rollback` and `triple`, 6.2 million states.
+- **A conviction that strikes nothing starts no epoch**, as in the first release. No read could differ.
+- **A contribution that the referee has already re-executed is not checked again** when it is struck.
+- **The commit record keeps its layout.** Its second field was both parent and base. It is now the
+  parent, because clients use it to chain deltas; the base is in every header.
+- **A participant's duties name one open round**, the one with a deadline first. Clients then need no
+  notion of several open rounds.
+
+## Checking the production ledger
+
+`python -m tests.specification.comparison 0 2000` applies the same random entries to the specification
+and to the ledger, and compares phases, bases, rosters, headers, audits, unchecked contributions and
+what each refuses: 174,702 entries, no difference. Twenty deviations planted in the production code are
+all caught, 15 within ten seeds. The rarest is a taint that follows the digest, at seed 922, because
+digests seldom recur. The comparison found one fault: a challenge of a contribution whose pass had been
+voided counted toward the backlog bound.
+
+## A failure
+
+A struck contribution was at first held in two dictionaries of its round. A snapshot decodes a shared
+object as two, so a replica that restarted from one diverged at the next verdict. The comparison with
+the specification could not see that, since it never restored a snapshot; the replicas' comparison of
+their state digests found it.
