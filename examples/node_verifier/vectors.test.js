@@ -28,6 +28,12 @@ test("manifest", () => {
   assert.equal(toHex(digest), vectors.manifest.checkpoint_digest);
 });
 
+test("version 2", () => {
+  const { manifest, certificate: { file } } = vectors.version_2;
+  const { id, isSelective } = verifyCertificate(fromHex(file), ownerKey).run;
+  assert.deepEqual([toHex(id), isSelective], [manifest.run_id, true]);
+});
+
 test("ledger", () => {
   for (const [index, link] of vectors.ledger.links.entries()) {
     assert.equal(toHex(computeChainDigest(run.id, entries.slice(0, index))), link);

@@ -13,10 +13,12 @@ _EXPORTS = {
     "client.events": ("ParticipantEvent",),
     "client.invitation": ("Invitation", "parse_invitation"),
     "client.participant": ("Departure", "Participant"),
+    "client.succession": ("follow_successor",),
     "client.volunteer": ("ResourceLimits", "join_run"),
-    "protocol.errors": ("ConfigurationError", "RoundledgerError", "VerificationError"),
+    "protocol.errors": ("ConfigurationError", "ForkError", "RoundledgerError", "VerificationError"),
     "protocol.replies": ("EpochSupersededError", "RequestError", "UnavailableError"),
     "training.program": ("Program",),
+    "verify.ancestry": ("AncestorSources",),
     "verify.certificates": ("verify_certificate", "verify_inclusion_proof"),
     "verify.checkpoint_files": ("load_checkpoint",),
     "verify.export": ("export_run",),
@@ -33,15 +35,18 @@ if TYPE_CHECKING:
     from roundledger.client.invitation import parse_invitation as parse_invitation
     from roundledger.client.participant import Departure as Departure
     from roundledger.client.participant import Participant as Participant
+    from roundledger.client.succession import follow_successor as follow_successor
     from roundledger.client.volunteer import ResourceLimits as ResourceLimits
     from roundledger.client.volunteer import join_run as join_run
     from roundledger.protocol.errors import ConfigurationError as ConfigurationError
+    from roundledger.protocol.errors import ForkError as ForkError
     from roundledger.protocol.errors import RoundledgerError as RoundledgerError
     from roundledger.protocol.errors import VerificationError as VerificationError
     from roundledger.protocol.replies import EpochSupersededError as EpochSupersededError
     from roundledger.protocol.replies import RequestError as RequestError
     from roundledger.protocol.replies import UnavailableError as UnavailableError
     from roundledger.training.program import Program as Program
+    from roundledger.verify.ancestry import AncestorSources as AncestorSources
     from roundledger.verify.certificates import verify_certificate as verify_certificate
     from roundledger.verify.certificates import verify_inclusion_proof as verify_inclusion_proof
     from roundledger.verify.checkpoint_files import load_checkpoint as load_checkpoint

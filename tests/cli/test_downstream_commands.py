@@ -77,6 +77,10 @@ def test_download_everything_and_check_it_offline(tmp_path):
         output = run_command("verify", model, *key, "--url", url).stdout
         assert "Checked: advisories" in output and "Not checked: advisories" not in output
         run_json("proof", url, *key, "--participant", 0, "--output", proof)
+        for kind, *options in (("credit", "--credit"), ("absence", "--absent", "--round", 1)):
+            run_json("proof", url, *key, "--participant", 0, *options, "--output", tmp_path / kind)
+            assert run_json("verify", tmp_path / kind, *key)["kind"] == kind
+        assert run_json("export", export, "--url", url, *key, "--round", 1)["final_rounds"] == 1
         run_json("export", export, "--url", url, *key)
         return fetched["checkpoint_digest"]
 
@@ -84,7 +88,7 @@ def test_download_everything_and_check_it_offline(tmp_path):
     findings = run_command("verify", proof, *key).stdout
     assert "false result of operation load_weights" in findings
     assert "Checked: the ledger convicted" in findings
-    replay = run_json("replay", export, *key, "--reexecute")
+    replay = run_json("replay", export, *key, "--reexecute", "--checkpoint", model)
     assert (replay["final_rounds"], replay["final_checkpoint_digest"]) == (2, checkpoint_digest)
     text = run_json("generate", model, "--prompt", "line", "--length", 8)["text"]
     assert text.startswith("line") and len(text) > len("line")

@@ -49,3 +49,15 @@ def test_interrupted_init_can_be_repeated(tmp_path, name):
 def test_rejected_value_lists_the_valid_ones(tmp_path):
     (tmp_path / "run.toml").write_text(RUN_FILE + '[training.delta_codec]\nname = "int4"\n')
     assert "valid values: int8, ternary, top_k" in run_failing("init", tmp_path)
+
+
+@pytest.mark.parametrize(
+    "edit",
+    ["copy_count = 1", "[rounds]\nhistory_bound = 3", "[training.program_settings]\nwidth = 16"],
+)
+def test_plan_refuses_an_edit_that_the_signed_run_ignores(tmp_path, edit):
+    run_file = RUN_FILE.replace("replica_count = 1", "replica_count = 2")
+    (tmp_path / "run.toml").write_text(run_file)
+    run_json("init", tmp_path)
+    (tmp_path / "run.toml").write_text(run_file + edit)
+    assert "ignores the edit" in run_failing("plan", tmp_path)

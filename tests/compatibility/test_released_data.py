@@ -14,6 +14,7 @@ from roundledger.concurrency import TaskScope
 from roundledger.harness.local_run import start_local_run
 from roundledger.harness.scripted import ParticipantSpec
 from roundledger.owner.directory import RunDirectory
+from roundledger.owner.fixed_settings import check_fixed_settings
 from roundledger.owner.requests import submit_orders
 from roundledger.owner.settings import RunSettings
 from roundledger.owner.signing import Owner, read_order_file
@@ -22,7 +23,7 @@ from roundledger.storage.disk import FileDisk
 from roundledger.storage.settings_files import read_settings
 from tests.cluster.support import ProcessRun
 from tests.compatibility.generate import ACCUSED, DISPUTED_ROUND, EQUIVOCATOR, FORGER, VOLUNTEER
-from tests.support.commands import run_json
+from tests.support.commands import run_failing, run_json
 
 
 def restore_weights(root):
@@ -62,6 +63,7 @@ def test_proof_without_a_conviction_notice_accuses_no_participant(root, key_opti
 def test_run_file_describes_the_same_run(root):
     directory = RunDirectory(root / "run")
     settings = read_settings(directory.run_file_path, RunSettings)
+    check_fixed_settings(directory.run_file_path, settings)
     manifest = directory.read_run().manifest
     text = (root / "export/dataset.bin").read_bytes()
     for built, signed in (
@@ -70,6 +72,16 @@ def test_run_file_describes_the_same_run(root):
     ):
         for name in signed.__struct_fields__:
             assert getattr(built, name) == getattr(signed, name)
+
+
+def test_handwritten_parent_table_does_not_repeat_the_data_order(root, key_option):
+    (root / "run.toml").write_text(
+        (root / "run/run.toml")
+        .read_text()
+        .replace("#text_file =", 'text_file = "export/dataset.bin"')
+        + f'[parent]\ncheckpoint = "checkpoint"\nowner_key = "{key_option[1]}"\n'
+    )
+    assert "set seed = 1" in run_failing("init", root)
 
 
 def test_volunteer_restores_its_weights(root):

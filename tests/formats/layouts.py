@@ -5,9 +5,11 @@ from typing import get_args, get_origin
 
 from msgspec import inspect
 
-from roundledger.client.invitation import _Payload
+from roundledger.client.invitation import Invitation, _Payload
 from roundledger.owner.signing import _Counters, _OrderFile
+from roundledger.protocol.api.ownership import InheritedInvite, InviteClaim
 from roundledger.protocol.beacon import BeaconChain
+from roundledger.protocol.certificates import Cosigned
 from roundledger.protocol.enrollment import Redemption
 from roundledger.protocol.entries import Command, Entry
 from roundledger.protocol.manifest import UnsupportedManifest
@@ -28,7 +30,16 @@ ROOTS_BY_TITLE = {
     "Manifest records": (_ManifestFile,),
     "Ledger records": (_LedgerSegment, ExportIndex, Entry, Redemption),
     "Proof records": (ProofFile, CheckpointMetadata, OperationWitness, TileWitness),
-    "Owner records": (_OrderFile, _KeyFile, BeaconChain, _Counters, _Payload),
+    "Owner records": (
+        _OrderFile,
+        _KeyFile,
+        BeaconChain,
+        _Counters,
+        _Payload,
+        Invitation,
+        InheritedInvite,
+        InviteClaim,
+    ),
 }
 UNION_NAMES = {
     frozenset(get_args(union)): name
@@ -46,8 +57,8 @@ SCALAR_NAMES = {
 def format_type(field_type, rows):
     """Return the page's notation for `field_type`, and add a row for each record in it."""
     match field_type:
-        case inspect.StructType(cls=cls, fields=fields) if get_origin(cls) is Signed:
-            return f"Signed({format_type(fields[0].type, rows)})"
+        case inspect.StructType(cls=cls, fields=fields) if get_origin(cls) in (Signed, Cosigned):
+            return f"{get_origin(cls).__name__}({format_type(fields[0].type, rows)})"
         case inspect.StructType():
             return add_row(field_type, rows)
         case inspect.UnionType(types=types):

@@ -13,6 +13,7 @@ from roundledger.protocol.contributions import Header, Slot, build_contribution_
 from roundledger.protocol.digests import hash_bytes
 from roundledger.protocol.encoding import MAX_INTEGER, convert_to_json, encode
 from roundledger.protocol.history import ChainLink
+from roundledger.protocol.manifest import Policy, PolicyV2
 from roundledger.protocol.merkle import MerkleTree
 from roundledger.protocol.orders import Order, ReplaceReplicaKey
 from roundledger.protocol.recipe import CodecName, CodecSpec
@@ -77,8 +78,8 @@ def build_certificate_vector(keyed_run, header, as_of):
         return {"file": path.read_bytes(), "finalization": finalization}
 
 
-def build_run_vectors():
-    keyed_run = build_test_run()
+def build_run_vectors(policy):
+    keyed_run = build_test_run(policy)
     run_id, manifest = keyed_run.run.run_id, keyed_run.run.manifest
     weights_digest = manifest.initial_checkpoint.compute_weights_digest()
     header = Header(Slot(1, weights_digest, 300), 300, b"\x11" * 32, b"\x22" * 32)
@@ -133,7 +134,12 @@ def build_vectors():
             for domain, data in digest_inputs
         ],
         "merkle_trees": [build_merkle_vector(leaf_count) for leaf_count in (0, 1, 2, 5)],
-        **build_run_vectors(),
+        **build_run_vectors(Policy()),
+        "version_2": {
+            name: value
+            for name, value in build_run_vectors(PolicyV2()).items()
+            if name in ("manifest", "certificate")
+        },
         "payloads": [
             build_codec_vector(spec)
             for spec in (

@@ -10,7 +10,9 @@ from roundledger.harness.behaviors import CorruptOperation, Equivocate
 from roundledger.harness.local_run import start_local_run
 from roundledger.harness.scripted import ParticipantSpec
 from roundledger.owner.creation import create_run
+from roundledger.owner.requests import issue_orders
 from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
+from roundledger.protocol.orders import Withdraw
 from tests.client.scenarios import SMALL_DECODER
 from tests.support.runs import TEST_TEXT
 
@@ -107,6 +109,13 @@ async def check_round_and_participant_pages(page, state):
     await expect(get_section(page, "Participants").locator(".convicted")).to_have_count(2)
 
 
+async def check_withdrawal(page, owner, url):
+    await issue_orders(owner, [Withdraw(2, None, "<b>bad</b> data", 1, None)])
+    for fragment in ("#/rounds/2", "#/"):
+        await page.goto(f"{url}/{fragment}")
+        await expect(get_section(page, "Withdrawn")).to_contain_text("2 on<b>bad</b> data")
+
+
 async def check_failure_reports(page, cluster):
     await page.get_by_role("link", name="Overview").click()
     cluster.kill_nodes("aggregator-1")
@@ -141,6 +150,7 @@ async def browse_run(owner):
         await check_overview(page, state)
         await check_dispute_pages(page, state)
         await check_round_and_participant_pages(page, state)
+        await check_withdrawal(page, owner, url)
         await check_failure_reports(page, local_run.cluster)
 
         assert {item.startswith(f"{url}/") for item in requested_urls} == {True}

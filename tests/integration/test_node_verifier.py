@@ -95,7 +95,7 @@ def get_rejection(run_node, finished_run, forger):
 def test_vectors(run_node):
     result = run_node("--test", "--test-reporter=tap", "vectors.test.js")
     assert result.returncode == 0, result.stdout
-    assert "# pass 4" in result.stdout
+    assert "# pass 5" in result.stdout
 
 
 def test_released_data(run_node, root):

@@ -1,9 +1,5 @@
 """Orders replace the only referee of a running cluster, over TLS and without a restart."""
 
-import socket
-from contextlib import ExitStack, suppress
-from random import SystemRandom
-
 from tests.support.commands import (
     create_small_run,
     run_command,
@@ -12,18 +8,7 @@ from tests.support.commands import (
     start_command,
     wait_for_status,
 )
-
-PORT_COUNT = 8
-
-
-def find_free_ports():
-    """Return the first of `PORT_COUNT` free ports below the kernel's ephemeral range."""
-    while True:
-        first_port = SystemRandom().randrange(10_000, 30_000)
-        with suppress(OSError), ExitStack() as stack:
-            for port in range(first_port, first_port + PORT_COUNT):
-                stack.enter_context(socket.create_server(("127.0.0.1", port)))
-            return first_port
+from tests.support.ports import find_free_ports
 
 
 def list_referees(status):

@@ -1,4 +1,6 @@
+from contextlib import suppress
 from functools import cache
+from itertools import product
 
 import pytest
 from hypothesis import given, settings
@@ -18,6 +20,7 @@ from roundledger.protocol.manifest import PolicyV2, sign_manifest
 from roundledger.protocol.orders import Order, Pause, ReplaceReplicaKey
 from roundledger.protocol.replies import NotFoundError
 from roundledger.verify import downloads
+from roundledger.verify.absence import fetch_absence_evidence
 from roundledger.verify.certificates import verify_certificate
 from roundledger.verify.findings import verify_evidence, verify_file
 from roundledger.verify.proof_files import ProofFile, read_proof_file, write_proof_file
@@ -30,6 +33,7 @@ from tests.verify.conftest import CHEATER, EQUIVOCATOR, FAKE_ROUND, HONEST_HOST,
 STATEMENTS = {
     "certificate": "is final in round 5",
     "inclusion": "fills the slot of host 3 in round 2",
+    "credit": "has credit for 4 of the first 5 rounds, and is convicted",
     "fraud": "signed a false result of operation step0/tokens",
     "equivocation": "signed two different headers",
 }
@@ -43,6 +47,7 @@ def evidence_by_kind(finished_run):
         "inclusion": query_cluster(
             lambda session, _: downloads.fetch_inclusion_evidence(session, 2, HONEST_HOST)
         ),
+        "credit": query_cluster(downloads.fetch_credit_evidence, LATE_CHEATER),
         "fraud": query_cluster(downloads.fetch_conviction_evidence, CHEATER),
         "equivocation": query_cluster(downloads.fetch_conviction_evidence, EQUIVOCATOR),
     }
@@ -65,7 +70,7 @@ def normalize_evidence(evidence):
     tree = msgpack.decode(encode(evidence))
     if tree[0] in ("certificate", "inclusion"):
         (tree[1] if tree[0] == "certificate" else tree[2][0]).pop()
-    if tree[0] == "conviction":
+    if tree[0] in ("conviction", "credit"):
         tree[2].pop()
         if tree[1][0] == "equivocation":
             tree[1][3].sort()  # The two signed headers prove the same in either order.
@@ -237,3 +242,22 @@ def test_certificate_of_another_run_of_the_same_owner_is_refused(finished_run):
         finished_run.query_cluster(
             lambda session, _: downloads.fetch_verified_certificate(session, other)
         )
+
+
+def test_absence_is_proved_for_exactly_the_absent_hosts(finished_run):
+    present = {
+        item.host_index for item in finished_run.cluster.observer.final_rounds[2].contributions
+    }
+    proofs = [finished_run.query_cluster(fetch_absence_evidence, 3, host) for host in range(8)]
+    neighbors, proved_hosts = [None, *(item.lower for item in proofs)], set()
+    for host, lower, higher in product(range(8), set(neighbors), set(neighbors)):
+        with suppress(VerificationError):
+            verify_evidence(
+                replace(proofs[host], lower=lower, higher=higher), finished_run.owner_key
+            )
+            proved_hosts.add(host)
+    assert proved_hosts == set(range(8)) - present == {0, 1, 7}
+    assert "holds no slot of host 7" in verify_evidence(proofs[7], finished_run.owner_key).statement
+    forged = replace(proofs[2], higher=replace(proofs[2].higher, header=proofs[3].higher.header))
+    with pytest.raises(VerificationError, match="Merkle proof"):
+        verify_evidence(forged, finished_run.owner_key)

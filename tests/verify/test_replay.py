@@ -1,7 +1,7 @@
 import os
 import re
 import shutil
-from functools import reduce
+from functools import partial, reduce
 from random import Random
 
 import pytest
@@ -26,6 +26,7 @@ from roundledger.verify import export_ledger
 from roundledger.verify.export import export_run
 from roundledger.verify.export_directory import ExportDirectory, open_export
 from roundledger.verify.export_index import write_index
+from roundledger.verify.fetch import Selection, fetch_checkpoint
 from roundledger.verify.proof_files import CertificateEvidence, write_proof_file
 from roundledger.verify.replay import ReexecutionMismatchError, replay_export
 from tests.support.commands import run_command
@@ -344,3 +345,15 @@ def test_fifo_in_an_export_is_refused(split_export):
             replay_export(split_export)
         path.unlink()
         path.write_bytes(original)
+
+
+def test_replay_ties_a_fetched_checkpoint_to_its_history(finished_run, tmp_path):
+    root, second, third = (tmp_path / name for name in ("export", "second", "third"))
+    finished_run.query_cluster(fetch_checkpoint, second, Selection(2))
+    finished_run.query_cluster(fetch_checkpoint, third, Selection(3))
+    finished_run.query_cluster(partial(export_run, round_number=2), root)
+    assert replay_export(root, checkpoint=second).checkpoint_round == 2
+    with pytest.raises(VerificationError, match="the export ends with round 2"):
+        replay_export(root, checkpoint=third)
+    with pytest.raises(ConfigurationError, match="already holds 2 rounds"):
+        finished_run.query_cluster(partial(export_run, round_number=1), root)

@@ -142,7 +142,7 @@ def initialize_run(
         message = f"Wrote {run_file_path}. Edit it, then run: {command}"
         print_report({"run_file": str(run_file_path)}, message, as_json=as_json)
     else:
-        _report_run(create_run(directory, settings), as_json)
+        report_run(create_run(directory, settings), as_json)
 
 
 def _resolve_source(name: str | None) -> str | None:
@@ -176,7 +176,7 @@ def _apply_overrides(defaults: RunSettings, overrides: dict[str, object]) -> Run
     return convert_settings(document, type(defaults), "options")
 
 
-def _report_run(owner: Owner, as_json: bool) -> None:
+def report_run(owner: Owner, as_json: bool) -> None:
     from roundledger.ledger.audits.explanations import describe_assurance, describe_demand
 
     manifest, urls = owner.run.manifest, owner.directory.read_urls().urls

@@ -28,13 +28,18 @@ def download_export(
     directory: ExportArgument,
     url: Annotated[str, typer.Option(help="The URL of any replica.")],
     owner_key: OwnerKeyOption,
+    round_number: Annotated[
+        int | None, typer.Option("--round", min=1, help="Default: the latest final round.")
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Download all that `replay` needs. Run it again to resume, repair or extend the export."""
     from roundledger.verify.export import export_run
 
     with show_progress("Exporting rounds") as report_progress:
-        export = partial(export_run, root=directory, report_progress=report_progress)
+        export = partial(
+            export_run, root=directory, round_number=round_number, report_progress=report_progress
+        )
         finalization = query_run(url, owner_key, export).finalization
     report = {
         "directory": str(directory),
@@ -51,6 +56,9 @@ def replay_directory(
         bool, typer.Option("--reexecute", help="Also recompute every final contribution.")
     ] = False,
     owner_key: OptionalOwnerKeyOption = None,
+    checkpoint: Annotated[
+        Path | None, typer.Option(help="A checkpoint from `fetch` that the history must give.")
+    ] = None,
     threads: Annotated[
         int | None, typer.Option(min=1, max=1024, help="Default: one per core.")
     ] = None,
@@ -67,10 +75,15 @@ def replay_directory(
             directory,
             None if owner_key is None else parse_owner_key(owner_key),
             reexecute=reexecute,
+            checkpoint=checkpoint,
             thread_count=threads or count_usable_cores(),
             report_progress=report_progress,
         )
     lines = _format_report(report)
+    if checkpoint:
+        lines.append(
+            f"{checkpoint} holds the reproduced weights of round {report.checkpoint_round}."
+        )
     if not reexecute:
         lines.append("Not checked: that each contribution is correct (pass --reexecute).")
     if owner_key is None:

@@ -36,6 +36,7 @@ _SECTIONS = {
         "pause": ("orders:pause_run", "Stop opening rounds."),
         "resume": ("orders:resume_run", "Open rounds again."),
         "end": ("orders:end_run", "Make the current round the last one."),
+        "hand-over": ("handover:hand_over_run", "Continue in a new run, with the same volunteers."),
         "withdraw": ("orders:withdraw_rounds", "Tell users not to use some checkpoints."),
         "amend": ("amendments:app", "Change audits, timing, the schedule, referees or keys."),
         "submit": ("orders:submit_order_file", "Submit orders that were signed offline."),

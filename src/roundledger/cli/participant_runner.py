@@ -16,6 +16,7 @@ from roundledger.client.context import ParticipantSettings
 from roundledger.client.invitation import parse_invitation
 from roundledger.client.participant import Departure
 from roundledger.client.state_directory import find_state_directory, get_key_path
+from roundledger.client.succession import find_latest_invitation, follow_successor
 from roundledger.client.weights_cache import DEFAULT_CACHE_BYTES
 from roundledger.protocol.api.participation import MAX_AUDIT_CAPACITY
 from roundledger.protocol.encoding import MAX_INTEGER, MEBIBYTE
@@ -98,18 +99,27 @@ class ParticipantRunner:
         # Windows has no such handlers, and `asyncio.run` cancels the task at Ctrl-C.
         for signal_number in (signal.SIGINT, signal.SIGTERM) if os.name == "posix" else ():
             asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
-        async with volunteer.join_run(
-            invitation,
-            directory,
-            settings=settings,
-            limits=self._limits,
-            device=self._device,
-            on_event=view.show_event,
-        ) as participant:
-            view.show_start(participant.manifest, get_key_path(directory, invitation), self._limits)
-            if invitation.invite.body.is_auditor and not settings.is_auditor:
-                view.show_unused_auditor_role()
-            return await participant.run()
+        while True:
+            invitation = find_latest_invitation(directory, invitation)
+            async with volunteer.join_run(
+                invitation,
+                directory,
+                settings=settings,
+                limits=self._limits,
+                device=self._device,
+                on_event=view.show_event,
+            ) as participant:
+                view.show_start(
+                    participant.manifest, get_key_path(directory, invitation), self._limits
+                )
+                if invitation.invite.body.is_auditor and not settings.is_auditor:
+                    view.show_unused_auditor_role()
+                departure = await participant.run()
+            if participant.handover is None:
+                return departure
+            view.show_handover(participant.handover.replica_urls[0])
+            if not await follow_successor(invitation, directory, participant.handover):
+                return departure
 
     async def _run_audit(self, round_number: int, host_index: int) -> bool:
         async with volunteer.join_run(

@@ -79,6 +79,9 @@ class ParticipantView:
         self._print_line(f"Connected to {manifest.name!r}. The self-test passed.")
         self._print_line(f"Your key is {key_path}; the invite works with this key only.")
 
+    def show_handover(self, url: str) -> None:
+        self._print_line(f"The run is complete. Waiting for its successor at {url}.")
+
     def show_unused_auditor_role(self) -> None:
         self._print_line(
             "With --no-audit, other volunteers audit in your stead, and rounds may slow down.",

@@ -58,6 +58,7 @@ def plan_run(
 
     from roundledger.ledger.audits.explanations import describe_assurance
     from roundledger.owner.directory import RunDirectory
+    from roundledger.owner.fixed_settings import check_fixed_settings
     from roundledger.owner.forecast.audits import forecast_audits
     from roundledger.owner.forecast.disks import forecast_disks
     from roundledger.owner.forecast.fleet import MIXED_DUTIES, Workload
@@ -70,6 +71,7 @@ def plan_run(
     if source is not None:
         path = RunDirectory(source).run_file_path if source.is_dir() else source
         settings = read_settings(path, RunSettings)
+        check_fixed_settings(path, settings)
         if model := prepare_model(path.parent, settings):
             recipe = model.draft
     if audit_rate is not None:

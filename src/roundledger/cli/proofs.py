@@ -17,7 +17,7 @@ from roundledger.cli.downstream import (
 )
 from roundledger.cli.options import JsonOption, check_new_file, parse_owner_key
 from roundledger.cli.output import ExitStatus, print_error, print_report
-from roundledger.protocol.errors import ForkError, RoundledgerError
+from roundledger.protocol.errors import ConfigurationError, ForkError, RoundledgerError
 
 if TYPE_CHECKING:
     from roundledger.client.session import Session
@@ -49,6 +49,8 @@ def check_file(
     findings, failure = verify_file(file, parse_owner_key(owner_key)), None
     sources = parse_ancestor_sources(ancestor_urls, ancestor_keys)
     if url is not None:
+        if not (findings.certificate or findings.unattributed):
+            raise ConfigurationError(f"--url does not apply to a proof of {findings.kind}")
         findings, failure = _ask_replicas(findings, url)
     if (url is not None or ancestor_urls) and not skip_ancestors:
         findings, ancestor_failure = _ask_ancestors(findings, sources)
@@ -121,18 +123,29 @@ def download_proof(
     round_number: Annotated[
         int | None, typer.Option("--round", min=1, help="A final round with the host's work.")
     ] = None,
+    is_absent: Annotated[
+        bool, typer.Option("--absent", help="With --round: prove that it has no work of the host.")
+    ] = False,
+    is_credit: Annotated[bool, typer.Option("--credit", help="Prove the total credit.")] = False,
     as_json: JsonOption = False,
 ) -> None:
-    """Download the proof that convicted a participant or, with --round, an inclusion proof."""
+    """Download the proof that convicted a participant, or one of its work."""
     from roundledger.verify import downloads
+    from roundledger.verify.absence import fetch_absence_evidence
     from roundledger.verify.findings import verify_evidence
     from roundledger.verify.proof_files import write_proof_file
 
     async def fetch_evidence(session: Session, run: Run) -> Evidence:
+        if is_credit:
+            return await downloads.fetch_credit_evidence(session, run, participant)
         if round_number is None:
             return await downloads.fetch_conviction_evidence(session, run, participant)
+        if is_absent:
+            return await fetch_absence_evidence(session, run, round_number, participant)
         return await downloads.fetch_inclusion_evidence(session, round_number, participant)
 
+    if (is_absent and round_number is None) or (is_credit and round_number):
+        raise ConfigurationError("--absent needs --round, and --credit excludes it")
     check_new_file(output)
     evidence = query_run(url, owner_key, fetch_evidence)
     findings = verify_evidence(evidence, parse_owner_key(owner_key))

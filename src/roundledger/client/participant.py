@@ -34,6 +34,7 @@ from roundledger.protocol.api.participation import ENROLL, Duties, EnrollRequest
 from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.enrollment import Enrollment
+from roundledger.protocol.orders import HandOver
 from roundledger.protocol.rpc import Transport
 from roundledger.protocol.signatures import SigningKey
 from roundledger.training.execution import Execution
@@ -89,6 +90,8 @@ class Participant:
             resources, settings, index, signing_key, session, downloader, engine, runner, on_event
         )
         self.manifest = manifest
+        # Set when `run` returns, if the run has a successor.
+        self.handover: HandOver | None = None
         self._enrollment = enrollment
         self._is_auditor = settings.is_auditor and enrollment.invite.body.is_auditor
         self._progress: ProgressChanged | None = None
@@ -149,6 +152,7 @@ class Participant:
                 await self._await_recomputations()
                 return Departure.CONVICTED
             if duties.is_run_complete and not duties.disputes:
+                self.handover = duties.handover
                 return Departure.RUN_COMPLETE
             if duties.round_ms:
                 context.resources.round_ms = duties.round_ms

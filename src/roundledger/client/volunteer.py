@@ -22,6 +22,7 @@ from roundledger.client.state_directory import (
     lock_state_directory,
     read_key,
 )
+from roundledger.client.succession import find_latest_invitation
 from roundledger.client.weights_cache import DEFAULT_CACHE_BYTES, WeightsCache
 from roundledger.client.weights_files import WeightsFiles
 from roundledger.concurrency import TaskScope
@@ -71,6 +72,7 @@ async def join_run(
     invitation = parse_invitation(invitation) if isinstance(invitation, str) else invitation
     state_directory = Path(state_directory)
     limits = limits or ResourceLimits()
+    invitation = await asyncio.to_thread(find_latest_invitation, state_directory, invitation)
     key_path = get_key_path(state_directory, invitation)
     urls_path = key_path.with_suffix(".urls")
     with lock_state_directory(state_directory):

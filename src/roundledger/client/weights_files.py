@@ -49,6 +49,10 @@ class _Range(Record, frozen=True):
     data: memoryview
 
 
+def format_directory_name(run_id: bytes) -> str:
+    return f"weights-{run_id.hex()[:16]}"
+
+
 class WeightsFiles:
     """The files can be recomputed, so one that is missing or damaged is ignored."""
 
@@ -150,7 +154,7 @@ class WeightsFiles:
         return None
 
     def _format_name(self, stripe_index: int, kind: str = "stripe") -> str:
-        return f"weights-{self._resources.run.run_id.hex()[:16]}/{stripe_index}.{kind}"
+        return f"{format_directory_name(self._resources.run.run_id)}/{stripe_index}.{kind}"
 
     def _write_stripe(self, label: _Label, values: Int32Array) -> None:
         with replace_segment(self._disk, self._format_name(label.stripe_index)) as segment:

@@ -4,8 +4,9 @@ from collections.abc import Iterable, Mapping, Sequence
 
 from roundledger.ledger.audits.pardons import list_offenders
 from roundledger.ledger.audits.standing import is_still_verified
+from roundledger.ledger.authentication import get_public_key
 from roundledger.ledger.state import LedgerState
-from roundledger.protocol.certificates import Finalization
+from roundledger.protocol.certificates import CreditNotice, Finalization
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.entries import FinalSlot
 from roundledger.protocol.history import CommittedRound, FinalContribution, FinalRound
@@ -79,6 +80,19 @@ def build_finalization(
                 and item.body.action.includes_round(commit.round_number)
             ),
         ),
+    )
+
+
+def build_credit_notice(state: LedgerState, participant_index: int) -> CreditNotice:
+    public_key = get_public_key(state, participant_index)
+    fake_count = sum(item.slot.host_index == participant_index for item in state.advisories)
+    return CreditNotice(
+        participant_index,
+        public_key,
+        state.final_round,
+        state.participants[participant_index].credited_round_count - fake_count,
+        participant_index in state.convictions,
+        list_key_replacements(state),
     )
 
 

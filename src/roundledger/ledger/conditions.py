@@ -22,7 +22,7 @@ def find_open_blocker(state: LedgerState) -> Blocker | None:
         return None  # Re-derivation continues at the bounds.
     if state.head_round == state.last_round:
         return Blocker("last_round", f"the run ends with round {state.last_round}")
-    if state.is_diverged:
+    if state.losses.is_diverged:
         return Blocker("diverged", state.losses.describe_divergence())
     if state.is_paused:
         return Blocker("paused", "the owner has paused the run")

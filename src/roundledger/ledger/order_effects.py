@@ -25,6 +25,7 @@ def _undoes_action(later: orders.Action, earlier: orders.Action) -> bool:
         case (
             orders.AmendAuditPolicy()
             | orders.AmendTiming()
+            | orders.AmendSchedule()
             | orders.ReplaceBeacon()
             | orders.HandOver(),
             _,

@@ -126,7 +126,8 @@ def apply_order(state: LedgerState, signed_order: Signed[Order]) -> None:
             audit_hooks.amend_policy(state, policy)
         case AmendSchedule(schedule):
             # Step n never precedes round n, so no round that has opened is affected.
-            first_step = max(schedule.first_step, state.last_opened_round + 1)
+            next_step = state.manifest.initial_step_count + state.last_opened_round + 1
+            first_step = max(schedule.first_step, next_step)
             state.amended_schedules.append(replace(schedule, first_step=first_step))
         case ReplaceReplicaKey(replica_index, public_key):
             state.replica_keys[replica_index] = public_key

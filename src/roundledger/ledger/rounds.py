@@ -152,8 +152,7 @@ def finalize_round(state: LedgerState, seal_index: int) -> FinalRound:
     base_commit = find_abandoned_base(state, round_)
     state.final_commit = round_.commit
     if round_.loss_micronats is not None:
-        state.losses.add_loss(RoundLoss(round_.round_number, round_.loss_micronats))
-        state.is_paused |= state.is_diverged
+        state.add_final_loss(RoundLoss(round_.round_number, round_.loss_micronats))
     del state.rounds[round_.round_number]
     return FinalRound(
         commit=round_.commit,

@@ -36,7 +36,7 @@ from roundledger.protocol.history import (
     Taint,
     Variation,
 )
-from roundledger.protocol.losses import LossHistory
+from roundledger.protocol.losses import LossHistory, RoundLoss
 from roundledger.protocol.manifest import AnyManifest, AuditPolicy, Manifest, Policy, PolicyV2, Run
 from roundledger.protocol.orders import Order
 from roundledger.protocol.replies import Position
@@ -267,10 +267,6 @@ class LedgerState(Struct):
         return self.amended_policy or self.manifest.policy
 
     @property
-    def is_diverged(self) -> bool:
-        return 0 < self.policy.divergence_loss_count <= self.losses.excess_count
-
-    @property
     def position(self) -> Position:
         return Position(self.epoch, self.log_index)
 
@@ -323,6 +319,11 @@ class LedgerState(Struct):
     @property
     def is_run_complete(self) -> bool:
         return self.final_round == self.last_round
+
+    def add_final_loss(self, loss: RoundLoss) -> None:
+        self.losses.add_loss(loss)
+        if 0 < self.policy.divergence_loss_count <= self.losses.excess_count:
+            self.is_paused = self.losses.is_diverged = True
 
     def build_checkpoint(self, commit: CommittedRound | None) -> Checkpoint:
         return build_commit_checkpoint(self.manifest, commit)

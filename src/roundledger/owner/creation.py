@@ -3,25 +3,26 @@
 import codecs
 import os
 import shutil
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from functools import partial
 from pathlib import Path
 
 import msgspec
-import numpy as np
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
 from roundledger.network.certificates import RunAuthority
 from roundledger.owner.credentials import issue_peer_identities, issue_server_identities
 from roundledger.owner.directory import ClusterUrls, RunDirectory
+from roundledger.owner.handover import Predecessor
 from roundledger.owner.models import prepare_model
-from roundledger.owner.parent import ParentCheckpoint, load_parent_checkpoint
+from roundledger.owner.parent import ParentCheckpoint, ParentRun, load_parent_checkpoint
 from roundledger.owner.placement import Placement, plan_placement
 from roundledger.owner.program_trial import verify_plugin
 from roundledger.owner.settings import RunSettings
 from roundledger.owner.signing import Owner, create_owner_directory, generate_seed
+from roundledger.protocol.api.ownership import InheritedInvite
 from roundledger.protocol.beacon import SEGMENT_LENGTH, BeaconChain, build_beacon_chain
+from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import Manifest, ManifestV2, Run, sign_manifest
 from roundledger.protocol.recipe import Recipe, RecipeV2
@@ -31,7 +32,11 @@ from roundledger.server.config import NodeConfig, TlsSettings, write_manifest
 from roundledger.storage.local_files import read_file, write_file
 from roundledger.storage.settings_files import convert_settings, format_settings
 from roundledger.storage.staging import STAGING_NAME, stage_files
-from roundledger.training.aggregation import compute_initial_checkpoint, serialize_weights
+from roundledger.training.aggregation import (
+    InitialStripeSource,
+    build_initial_state,
+    compute_initial_checkpoint,
+)
 from roundledger.training.dataset import load_default_text
 from roundledger.training.program import create_initial_stripe
 from roundledger.training.registry import find_program_class, load_program
@@ -39,8 +44,6 @@ from roundledger.training.self_test import compute_program_digest
 
 # Every aggregator keeps the text in memory.
 MAX_TEXT_BYTES = 1024**3
-
-_StripeSource = Callable[[int], NDArray[np.int32]]
 
 
 def read_text(path: Path) -> bytes:
@@ -83,10 +86,17 @@ def format_run_file(settings: RunSettings) -> str:
     )
 
 
-def create_run(path: Path, settings: RunSettings, *, text: bytes | None = None) -> Owner:
+def create_run(
+    path: Path,
+    settings: RunSettings,
+    *,
+    text: bytes | None = None,
+    predecessor: Predecessor | None = None,
+) -> Owner:
     """Create a run in the directory `path`. `text` overrides `training.text_file`.
 
     Nothing is written unless all settings are valid, and no file of an existing run is replaced.
+    Only then is `predecessor` ended.
     """
     directory = RunDirectory(path)
     directory.check_unused()
@@ -97,6 +107,9 @@ def create_run(path: Path, settings: RunSettings, *, text: bytes | None = None) 
         parent = load_parent_checkpoint(
             path / settings.parent.checkpoint, parent_key, settings.parent.urls
         )
+    parent_run = ParentRun(predecessor.owner.run.manifest) if predecessor else parent
+    if predecessor and parent:
+        raise ConfigurationError("a run that takes over from another has no [parent] table")
     model, shards_path = (
         prepare_model(path, settings),
         path / STAGING_NAME / directory.shards_path.name,
@@ -106,17 +119,22 @@ def create_run(path: Path, settings: RunSettings, *, text: bytes | None = None) 
         shutil.rmtree(shards_path, ignore_errors=True)
         recipe, text = model.write_dataset(shards_path), b""
     else:
-        recipe, text = _load_text(path, settings, text, parent)
-    if parent:
-        recipe = replace(recipe, base_model=parent.recipe.base_model)
+        recipe, text = _load_text(path, settings, text, parent_run)
+    if parent_run:
+        recipe = replace(recipe, base_model=parent_run.recipe.base_model)
+        parent_run.check_shapes(recipe)
+        parent_run.check_seed(recipe)
     placement = plan_placement(settings.cluster, recipe.stripe_count)
-    pretrained = model.select_weights(recipe) if model and not parent else None
-    get_stripe = pretrained or _select_initial_weights(recipe, parent)
-    owner_seed = generate_seed()
+    owner_seed = predecessor.owner.get_seed() if predecessor else generate_seed()
     owner_key = SigningKey(owner_seed)
     replica_seeds = [generate_seed() for _ in range(settings.cluster.replica_count)]
     segment_count = -(-settings.cluster.beacon_length // SEGMENT_LENGTH)
     beacon = build_beacon_chain(generate_seed(), segment_count)
+    program_digest = compute_program_digest(load_program(recipe))
+    if predecessor:
+        parent = predecessor.end_run(placement, settings.cluster.own_certificates)
+    pretrained = model.select_weights(recipe) if model and not parent else None
+    get_stripe = pretrained or _select_initial_weights(recipe, parent)
     manifest = ManifestV2(
         name=settings.name,
         owner_key=owner_key.public_key,
@@ -127,9 +145,10 @@ def create_run(path: Path, settings: RunSettings, *, text: bytes | None = None) 
         beacon_commitment=beacon.commitment,
         policy=settings.build_policy(),
         parent=parent.link if parent else None,
-        program_digest=compute_program_digest(load_program(recipe)),
+        program_digest=program_digest,
         parent_owner_key=parent.manifest.owner_key if parent else None,
         parent_urls=parent.urls if parent else (),
+        initial_step_count=parent.step_count if parent else 0,
     )
     verify_plugin(manifest)
     run = sign_manifest(manifest, owner_key)
@@ -140,7 +159,8 @@ def create_run(path: Path, settings: RunSettings, *, text: bytes | None = None) 
         staged = RunDirectory(staging_path)
         urls = ClusterUrls(1, settings.cluster.own_certificates, placement.build_urls())
         urls.write(staged.urls_path)
-        create_owner_directory(staged.owner_path, owner_seed)
+        invite_count = predecessor.owner.count_invites() if predecessor else 0
+        create_owner_directory(staged.owner_path, owner_seed, invite_count)
         if recipe.shards:
             shards_path.rename(staged.shards_path)
         _write_nodes(staged, run, settings, placement, text, replica_seeds, beacon)
@@ -149,12 +169,14 @@ def create_run(path: Path, settings: RunSettings, *, text: bytes | None = None) 
         issue_server_identities(staged, RunAuthority(run.run_id, owner_seed), hosts)
         if manifest.has_stored_weights:
             _write_initial_weights(staged, manifest, get_stripe)
+        if parent and parent.enrollments:
+            _write_inherited_invites(staged, run, owner_key, parent.enrollments)
         write_manifest(staging_path, run)
     return Owner(path)
 
 
 def _load_text(
-    path: Path, settings: RunSettings, text: bytes | None, parent: ParentCheckpoint | None
+    path: Path, settings: RunSettings, text: bytes | None, parent: ParentRun | None
 ) -> tuple[RecipeV2, bytes]:
     text_file = settings.training.text_file
     is_default_text = text is None and text_file is None
@@ -169,13 +191,21 @@ def _load_text(
     return recipe, text
 
 
-def _select_initial_weights(recipe: Recipe, parent: ParentCheckpoint | None) -> _StripeSource:
+def _select_initial_weights(recipe: Recipe, parent: ParentCheckpoint | None) -> InitialStripeSource:
     if parent is None:
         return partial(create_initial_stripe, load_program(recipe))
-    parent.check_shapes(recipe)
-    parent.check_seed(recipe)
-    bounds = recipe.stripe_bounds
-    return lambda stripe_index: parent.weights[bounds[stripe_index] : bounds[stripe_index + 1]]
+    return partial(parent.build_stripe, recipe)
+
+
+def _write_inherited_invites(
+    directory: RunDirectory, run: Run, owner_key: SigningKey, enrollments: Sequence[Enrollment]
+) -> None:
+    invites = [
+        InheritedInvite(owner_key.sign(run.run_id, item.invite.body), item.public_key)
+        for item in enrollments
+    ]
+    for name in run.manifest.list_replica_names():
+        directory.get_node_directory(name).write_inherited_invites(invites)
 
 
 def _write_nodes(
@@ -211,11 +241,12 @@ def _write_nodes(
 
 
 def _write_initial_weights(
-    directory: RunDirectory, manifest: Manifest, get_stripe: _StripeSource
+    directory: RunDirectory, manifest: Manifest, get_stripe: InitialStripeSource
 ) -> None:
     for stripe_index in range(manifest.recipe.stripe_count):
-        data = serialize_weights(get_stripe(stripe_index))
-        for name in manifest.list_group_names(stripe_index):
-            write_file(
-                directory.get_node_directory(name).get_initial_weights_path(stripe_index), data
-            )
+        state = build_initial_state(manifest.recipe, get_stripe(stripe_index))
+        weights, optimizer = state.to_buffers()
+        for node in map(directory.get_node_directory, manifest.list_group_names(stripe_index)):
+            write_file(node.get_initial_weights_path(stripe_index), weights)
+            if manifest.initial_step_count:
+                write_file(node.get_initial_optimizer_path(stripe_index), optimizer)

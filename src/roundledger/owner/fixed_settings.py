@@ -3,13 +3,13 @@
 from collections.abc import Iterator
 from pathlib import Path
 
-from msgspec.structs import asdict, replace
+from msgspec.structs import asdict
 
 from roundledger.owner.directory import RunDirectory
 from roundledger.owner.placement import plan_placement
 from roundledger.owner.settings import RunSettings
 from roundledger.protocol.errors import ConfigurationError
-from roundledger.protocol.manifest import Manifest, Policy
+from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.orders import AmendTiming
 from roundledger.server.config import MANIFEST_FILE
 
@@ -25,23 +25,25 @@ def _iterate_fixed_values(
     for name, value in asdict(manifest.policy).items():
         if name not in amendable:
             yield name, getattr(policy, name), value
-    yield "program", training.program, recipe.program.name
+    if settings.model is None:
+        yield "program", training.program, recipe.program.name
+    if settings.model is None or training.stripe_count > 1:
+        yield "stripe_count", training.stripe_count, recipe.stripe_count
     for name, value in training.program_settings.items():
         yield name, value, recipe.program.settings.get(name)
     for name in ("update_codec", "delta_codec"):
         if codec := getattr(training, name):
             yield name, codec.build_spec(), getattr(recipe, name)
     yield "replica_count", settings.cluster.replica_count, len(manifest.replica_keys)
-    yield "stripe_count", training.stripe_count or recipe.stripe_count, recipe.stripe_count
     groups = plan_placement(settings.cluster, recipe.stripe_count).stripe_groups
     yield "the aggregators of each stripe", groups, manifest.stripe_groups
 
 
-def load_effective_policy(run_file_path: Path, settings: RunSettings) -> Policy:
-    """Return the policy that a run can have with `settings`. Raise if it is signed with others."""
-    directory, policy = RunDirectory(run_file_path.parent), settings.build_policy()
+def check_fixed_settings(run_file_path: Path, settings: RunSettings) -> None:
+    """Raise if the file belongs to a run that is signed with other values than `settings`."""
+    directory = RunDirectory(run_file_path.parent)
     if run_file_path != directory.run_file_path or not (directory.path / MANIFEST_FILE).exists():
-        return policy
+        return
     manifest = directory.read_run().manifest
     for name, value, signed_value in _iterate_fixed_values(settings, manifest):
         if value != signed_value:
@@ -49,4 +51,3 @@ def load_effective_policy(run_file_path: Path, settings: RunSettings) -> Policy:
                 f"{run_file_path} gives {name} the value {value}, but the run is signed with "
                 f"{signed_value} and ignores the edit; undo it, or plan from a copy of the file"
             )
-    return replace(manifest.policy, **{name: getattr(policy, name) for name in _AMENDABLE_FIELDS})

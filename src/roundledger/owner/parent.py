@@ -12,10 +12,12 @@ from numpy.typing import NDArray
 from roundledger.client.connection import connect_run
 from roundledger.network.tls import normalize_url
 from roundledger.owner.settings import CodecSettings, TrainingSettings
+from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import MILLION, Manifest, ParentLink
 from roundledger.protocol.recipe import DEFAULT_WEIGHT_DECAY_PPM, Recipe
 from roundledger.protocol.signatures import PublicKey
+from roundledger.training.aggregation import StripeState
 from roundledger.training.registry import find_program_class
 from roundledger.verify.ancestry import AncestorSources, Ancestry, fetch_ancestry
 from roundledger.verify.certificates import VerifiedCertificate
@@ -25,13 +27,8 @@ from roundledger.verify.model_card import describe_first_fake, describe_withdraw
 
 
 @dataclass(frozen=True)
-class ParentCheckpoint:
-    """A verified final checkpoint. The new run takes its weights and starts a new optimizer."""
-
-    link: ParentLink
+class ParentRun:
     manifest: Manifest
-    weights: NDArray[np.int32]
-    urls: tuple[str, ...]
 
     @property
     def recipe(self) -> Recipe:
@@ -80,6 +77,26 @@ class ParentCheckpoint:
             )
 
 
+@dataclass(frozen=True)
+class ParentCheckpoint(ParentRun):
+    """A verified final checkpoint."""
+
+    link: ParentLink
+    weights: NDArray[np.int32]
+    urls: tuple[str, ...]
+    # The remaining fields are set only when the owner hands a run over.
+    optimizer_rows: NDArray[np.int16] | None = None
+    step_count: int = 0
+    enrollments: Sequence[Enrollment] = ()
+
+    def build_stripe(self, recipe: Recipe, stripe_index: int) -> NDArray[np.int32] | StripeState:
+        bounds = slice(*recipe.stripe_bounds[stripe_index : stripe_index + 2])
+        if self.optimizer_rows is None or not self.step_count:
+            return self.weights[bounds]
+        rows = self.optimizer_rows[:, bounds]
+        return StripeState.from_rows(recipe, self.weights[bounds], rows, self.step_count)
+
+
 async def _refresh_certificates(
     known: VerifiedCertificate, urls: Sequence[str]
 ) -> tuple[VerifiedCertificate, Ancestry]:
@@ -118,4 +135,4 @@ def load_parent_checkpoint(
     if urls:
         certificate, ancestry = asyncio.run(_refresh_certificates(certificate, urls))
     weights = np.concatenate(list(loaded.weights.get_stripes()))
-    return ParentCheckpoint(build_parent_link(certificate, ancestry), manifest, weights, urls)
+    return ParentCheckpoint(manifest, build_parent_link(certificate, ancestry), weights, urls)

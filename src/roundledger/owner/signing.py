@@ -50,10 +50,10 @@ def generate_seed() -> KeySeed:
     return secrets.token_bytes(KEY_SEED_BYTES)
 
 
-def create_owner_directory(path: Path, seed: KeySeed) -> None:
+def create_owner_directory(path: Path, seed: KeySeed, invite_count: int) -> None:
     path.mkdir(mode=0o700)
     write_key_file(path / _KEY_FILE, seed)
-    write_record_file(path / _COUNTERS_FILE, "counters", _Counters(0, 0))
+    write_record_file(path / _COUNTERS_FILE, "counters", _Counters(invite_count, 0))
 
 
 class Owner:
@@ -125,6 +125,12 @@ class Owner:
             invite_count=max(0, invite_count - old.invite_count),
             order_count=max(0, order_count - old.order_count),
         )
+
+    def get_seed(self) -> KeySeed:
+        return self._seed
+
+    def count_invites(self) -> int:
+        return self._read_counters().invite_count
 
     def create_authority(self) -> RunAuthority:
         return RunAuthority(self.run.run_id, self._seed)

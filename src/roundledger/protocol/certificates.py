@@ -103,3 +103,15 @@ class ConvictionNotice(Statement, frozen=True):
     public_key: PublicKey
     conviction: Conviction
     key_replacements: tuple[Signed[Order], ...]
+
+
+class CreditNotice(Statement, frozen=True):
+    DOMAIN = "credit"
+
+    participant_index: Unsigned
+    public_key: PublicKey
+    final_round: Unsigned
+    # The rounds up to `final_round` that hold a slot of the participant which is no proved fake.
+    credited_round_count: Unsigned
+    is_convicted: bool
+    key_replacements: tuple[Signed[Order], ...]

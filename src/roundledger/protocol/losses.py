@@ -42,6 +42,7 @@ class LossHistory(Struct):
     # The best since the owner last resumed the run, and how many losses in a row exceed it.
     reference: RoundLoss | None = None
     excess_count: int = 0
+    is_diverged: bool = False
 
     def add_loss(self, loss: RoundLoss) -> None:
         self.latest, self.best = loss, _select_lower(self.best, loss)
@@ -49,11 +50,11 @@ class LossHistory(Struct):
         self.excess_count = self.excess_count + 1 if loss.exceeds_best(self.reference) else 0
 
     def reset_reference(self) -> None:
-        self.reference, self.excess_count = None, 0
+        self.reference, self.excess_count, self.is_diverged = None, 0, False
 
     def describe_divergence(self) -> str:
         message = (
-            f"the run is paused: {self.excess_count} losses in a row were not finite or over "
+            "the run is paused: too many losses in a row were not finite or over "
             f"{DIVERGENCE_PERCENT}% above the best. `roundledger resume` trains on"
         )
         if self.best is None:

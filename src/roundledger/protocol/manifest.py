@@ -158,6 +158,10 @@ class Manifest(Statement, frozen=True, tag_field="format_version", tag=1):
         return None
 
     @property
+    def initial_step_count(self) -> int:
+        return 0
+
+    @property
     def parent_urls(self) -> tuple[str, ...]:
         return ()
 
@@ -185,6 +189,8 @@ class ManifestV2(Manifest, frozen=True, tag=2):
     # Where readers ask for the parent run's later advisories.
     parent_owner_key: PublicKey | None = None
     parent_urls: Annotated[tuple[str, ...], msgspec.Meta(max_length=MAX_REPLICA_COUNT)] = ()
+    # The steps of the optimizer state that the run inherits. 0: it starts with an empty one.
+    initial_step_count: Unsigned = 0
 
 
 class UnsupportedManifest(

@@ -8,6 +8,7 @@ from msgspec import Struct
 from roundledger.network.certificates import decode_peer_certificates, decode_peer_key
 from roundledger.network.peer_handshake import PeerIdentity
 from roundledger.network.settings import HttpSettings, PeerSettings
+from roundledger.protocol.api.ownership import InheritedInvite
 from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.encoding import Record, Unsigned
 from roundledger.protocol.errors import ConfigurationError
@@ -28,6 +29,7 @@ from roundledger.storage.local_files import (
 from roundledger.storage.settings_files import format_settings, read_settings
 
 MANIFEST_FILE = "manifest.bin"
+INVITES_FILE = "keys/invites.bin"
 SERVER_IDENTITY_FILE = "keys/server.pem"
 
 
@@ -118,6 +120,18 @@ class NodeDirectory:
     def get_initial_weights_path(self, stripe_index: int) -> Path:
         """Return the file that holds a stripe of the parent checkpoint, if the run has one."""
         return self.path / "initial-weights" / f"{stripe_index}.int32"
+
+    def get_initial_optimizer_path(self, stripe_index: int) -> Path:
+        return self.get_initial_weights_path(stripe_index).with_suffix(".optimizer")
+
+    def write_inherited_invites(self, invites: list[InheritedInvite]) -> None:
+        write_record_file(self.path / INVITES_FILE, "invites", invites, is_secret=True)
+
+    def read_inherited_invites(self) -> dict[int, InheritedInvite]:
+        if not (path := self.path / INVITES_FILE).exists():
+            return {}
+        invites = read_record_file(path, "invites", list[InheritedInvite], is_secret=True)
+        return {item.invite.body.participant_index: item for item in invites}
 
     def read_peer_identity(self, run: Run, node_name: str) -> PeerIdentity:
         identity = read_file(self.peer_identity_path, MAX_RECORD_FILE_BYTES, is_secret=True)

@@ -1,10 +1,12 @@
 """What a node's logic receives from its process or from the simulator, and what it offers."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from random import Random
 from typing import Protocol
 
 from roundledger.ledger.state import LedgerState
+from roundledger.protocol.api.ownership import InheritedInvite
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.rpc import Service, Transport
 from roundledger.server.health.observations import NodeObservations
@@ -22,6 +24,8 @@ class NodeContext:
     disk: Disk
     random: Random
     problems: ProblemRegistry = field(default_factory=ProblemRegistry)
+    # By participant index. Only a replica of a successor run has any.
+    inherited_invites: Mapping[int, InheritedInvite] = field(default_factory=dict)
     # Equal for the nodes whose disks share their free space. Empty if no other node does.
     file_system_id: str = ""
     # Filled by the probes of the node's process.

@@ -3,6 +3,7 @@
 Each role imports its own modules, so that a replica never loads NumPy or Numba.
 """
 
+from dataclasses import replace
 from typing import TYPE_CHECKING
 
 from roundledger.protocol.digests import hash_object
@@ -24,6 +25,7 @@ def build_node(directory: NodeDirectory, config: NodeConfig, context: NodeContex
             from roundledger.server.replica.node import Replica
 
             keys, beacons = directory.read_replica_keys(), directory.read_beacons()
+            context = replace(context, inherited_invites=directory.read_inherited_invites())
             return Replica(context, config.settings.replica, keys, beacons)
         case NodeRole.AGGREGATOR:
             return _build_aggregator(directory, config, context)
@@ -36,18 +38,28 @@ def build_node(directory: NodeDirectory, config: NodeConfig, context: NodeContex
 
 
 def _build_aggregator(directory: NodeDirectory, config: NodeConfig, context: NodeContext) -> Node:
+    from roundledger.protocol.api.stripes import GET_OPTIMIZER
     from roundledger.server.aggregator.node import Aggregator
+    from roundledger.server.aggregator.serve.optimizer import OptimizerHandler
     from roundledger.storage.dataset_shards import ShardedDataset
-    from roundledger.training.aggregation import deserialize_weights
+    from roundledger.training.aggregation import (
+        StripeState,
+        count_optimizer_bytes,
+        deserialize_weights,
+    )
 
     manifest = context.run.manifest
 
-    def load_initial_weights(stripe_index: int) -> "NDArray[np.int32]":
+    def load_initial_weights(stripe_index: int) -> "NDArray[np.int32] | StripeState":
         path = directory.get_initial_weights_path(stripe_index)
         weight_count = len(manifest.recipe.get_stripe_range(stripe_index))
         data = read_file(path, weight_count * WEIGHT_BYTES)
         if hash_object(data) != manifest.initial_checkpoint.stripe_weights[stripe_index]:
             raise ConfigurationError(f"{path} does not match the manifest's initial checkpoint")
+        if manifest.initial_step_count:
+            path = directory.get_initial_optimizer_path(stripe_index)
+            optimizer = read_file(path, count_optimizer_bytes(manifest.recipe, weight_count))
+            return StripeState.from_buffers(data, optimizer)
         return deserialize_weights(data)
 
     spec, shards = manifest.recipe.dataset, manifest.recipe.shards
@@ -62,4 +74,7 @@ def _build_aggregator(directory: NodeDirectory, config: NodeConfig, context: Nod
         from roundledger.server.aggregator.store.s3_archive import S3Archive
 
         archive = S3Archive(settings.archive, directory.path)
-    return Aggregator(context, settings, dataset, loader, archive)
+    aggregator = Aggregator(context, settings, dataset, loader, archive)
+    handler = OptimizerHandler(aggregator.members, directory.get_initial_optimizer_path)
+    aggregator.service.bind(GET_OPTIMIZER, handler.get_optimizer)
+    return aggregator

@@ -71,6 +71,21 @@ class StripeState:
         return cls(weights, _allocate_optimizer(recipe, len(weights)))
 
     @classmethod
+    def from_rows(
+        cls, recipe: Recipe, weights: Int32Array, rows: Int16Array, step_count: int
+    ) -> Self:
+        """Continue another run's optimizer. Residuals are dropped, or start at zero, as needed."""
+        optimizer, row_count = (
+            _allocate_optimizer(recipe, len(weights)),
+            _count_optimizer_rows(recipe),
+        )
+        _OPTIMIZER_HEADER.pack_into(
+            optimizer.data, 0, OPTIMIZER_FORMAT_VERSION, row_count, step_count
+        )
+        _view_optimizer_rows(optimizer, len(weights))[: len(rows)] = rows[:row_count]
+        return cls(weights, optimizer)
+
+    @classmethod
     def from_buffers(cls, weights_data: Buffer, optimizer_data: Buffer) -> Self:
         """Invert `to_buffers`. The caller compares the state's digests with the ledger."""
         weights = deserialize_weights(weights_data)
@@ -233,13 +248,21 @@ def apply_delta(recipe: Recipe, weights: Int32Array, payload: Buffer, sign: int 
     return next_weights
 
 
+# By stripe index: the weights, or the whole state if the run inherits an optimizer.
+InitialStripeSource = Callable[[int], Int32Array | StripeState]
+
+
+def build_initial_state(recipe: Recipe, stripe: Int32Array | StripeState) -> StripeState:
+    return stripe if isinstance(stripe, StripeState) else StripeState.from_weights(recipe, stripe)
+
+
 def compute_initial_checkpoint(
-    recipe: Recipe, create_stripe_weights: Callable[[int], Int32Array]
+    recipe: Recipe, create_stripe_weights: InitialStripeSource
 ) -> Checkpoint:
     """Hash `create_stripe_weights(stripe_index)` for every stripe, holding one at a time."""
     weights_digests, optimizer_digests = [], []
     for stripe_index in range(recipe.stripe_count):
-        state = StripeState.from_weights(recipe, create_stripe_weights(stripe_index))
+        state = build_initial_state(recipe, create_stripe_weights(stripe_index))
         weights_digests.append(state.weights_digest)
         optimizer_digests.append(state.optimizer_digest)
     return Checkpoint(tuple(weights_digests), tuple(optimizer_digests))

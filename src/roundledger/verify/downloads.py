@@ -5,21 +5,26 @@ import secrets
 from roundledger.client.connection import DEFAULT_RETRY_TIMEOUT_MS
 from roundledger.client.reader import Reader
 from roundledger.client.session import Session
+from roundledger.client.transfers import Download, Downloader
 from roundledger.protocol import entries
 from roundledger.protocol.api.attestations import (
     GET_ATTESTATION,
     GET_CONVICTION,
+    GET_CREDIT,
     AttestationRead,
     AttestationReply,
 )
-from roundledger.protocol.api.reads import ParticipantRead
+from roundledger.protocol.api.reads import READ_ENTRIES, EntriesRead, ParticipantRead
+from roundledger.protocol.api.stripes import GET_OPTIMIZER, ObjectRead
 from roundledger.protocol.certificates import NONCE_BYTES, Certificate, ConvictionNotice, Cosigned
-from roundledger.protocol.encoding import decode
+from roundledger.protocol.checkpoints import Checkpoint
+from roundledger.protocol.encoding import Buffer, decode
 from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.errors import ForkError, VerificationError
 from roundledger.protocol.history import Conviction
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.replies import NotFoundError, RequestError, UnavailableError
+from roundledger.training.aggregation import count_optimizer_bytes
 from roundledger.verify.certificates import (
     VerifiedCertificate,
     check_succession,
@@ -28,6 +33,7 @@ from roundledger.verify.certificates import (
 )
 from roundledger.verify.proof_files import (
     ConvictionEvidence,
+    CreditEvidence,
     EquivocationEvidence,
     FraudEvidence,
     InclusionEvidence,
@@ -103,8 +109,17 @@ async def fetch_inclusion_evidence(
     slot = proof.header.body.slot
     if (slot.round_number, slot.host_index) != (round_number, host_index):
         raise VerificationError("the server sent the inclusion proof of another slot")
-    enrollment = await _fetch_enrollment(reader, proof.header.body.executor_index)
+    enrollment = await fetch_enrollment(reader, proof.header.body.executor_index)
     return InclusionEvidence(enrollment, proof)
+
+
+async def fetch_credit_evidence(
+    session: Session, run: Run, participant_index: int
+) -> CreditEvidence:
+    notice = (await session.call_replica(GET_CREDIT, ParticipantRead(participant_index))).notice
+    if notice.body.participant_index != participant_index:
+        raise VerificationError("the server sent the credit of another participant")
+    return CreditEvidence(run.signed_manifest, notice)
 
 
 async def fetch_conviction_evidence(
@@ -128,7 +143,7 @@ async def _fetch_offence(
     reader: Reader, run: Run, conviction: Conviction
 ) -> FraudEvidence | EquivocationEvidence:
     participant_index = conviction.participant_index
-    enrollment = await _fetch_enrollment(reader, participant_index)
+    enrollment = await fetch_enrollment(reader, participant_index)
     match await _fetch_command(reader, conviction.log_index):
         case entries.RecordEquivocation(proof):
             return EquivocationEvidence(run.signed_manifest, enrollment, proof)
@@ -142,7 +157,7 @@ async def _fetch_offence(
     )
 
 
-async def _fetch_enrollment(reader: Reader, participant_index: int) -> Enrollment:
+async def fetch_enrollment(reader: Reader, participant_index: int) -> Enrollment:
     log_index = (await reader.fetch_participant(participant_index)).enroll_index
     command = await _fetch_command(reader, log_index)
     if not isinstance(command, entries.Enroll):
@@ -151,5 +166,15 @@ async def _fetch_enrollment(reader: Reader, participant_index: int) -> Enrollmen
 
 
 async def _fetch_command(reader: Reader, log_index: int) -> entries.Command:
-    [entry] = [entry async for entry in reader.follow_entries(log_index, log_index)]
+    request = EntriesRead(log_index, max_count=1, min_log_index=log_index)
+    entry = b"".join((await reader.session.call_replica(READ_ENTRIES, request)).entries[:1])
     return decode(entry, entries.Entry).command
+
+
+async def fetch_optimizer_state(
+    downloader: Downloader, stripe_index: int, round_number: int, checkpoint: Checkpoint
+) -> Buffer:
+    recipe = downloader.manifest.recipe
+    request = ObjectRead(stripe_index, round_number, checkpoint.stripe_optimizers[stripe_index])
+    total_bytes = count_optimizer_bytes(recipe, len(recipe.get_stripe_range(stripe_index)))
+    return await downloader.complete_download(Download(GET_OPTIMIZER, request, total_bytes))

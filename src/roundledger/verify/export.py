@@ -37,7 +37,7 @@ from roundledger.training.layout import get_update_bytes
 from roundledger.training.registry import load_program
 from roundledger.verify.bases import describe_bases
 from roundledger.verify.certificates import VerifiedCertificate, check_succession
-from roundledger.verify.downloads import fetch_verified_certificate
+from roundledger.verify.downloads import fetch_optimizer_state, fetch_verified_certificate
 from roundledger.verify.export_directory import (
     MANIFEST_NAME,
     ExportDirectory,
@@ -67,8 +67,9 @@ async def export_run(
     run: Run,
     root: Path | str,
     report_progress: ProgressCallback = ignore_progress,
+    round_number: int | None = None,
 ) -> VerifiedCertificate:
-    """Export up to the latest final round, and return its certificate. Progress counts rounds."""
+    """Export up to a final round, by default the latest, and return its certificate."""
     root = Path(root)
     directory = await asyncio.to_thread(_prepare_directory, root, run)
     held, index = None, None
@@ -77,7 +78,12 @@ async def export_run(
         # A replica that lags must not replace an earlier export's certificate with an older one.
         session.observe_position(Position(epoch=0, log_index=held.finalization.as_of.log_index))
         index = read_index(directory)
-    certificate = await fetch_verified_certificate(session, run)
+    if held and round_number and round_number < held.finalization.round_number:
+        raise ConfigurationError(
+            f"{root} already holds {held.finalization.round_number} rounds; "
+            f"`replay --checkpoint` checks round {round_number} in it"
+        )
+    certificate = await fetch_verified_certificate(session, run, round_number)
     intact_round = 0
     if held:
         check_succession(held.finalization, certificate.finalization)
@@ -150,6 +156,8 @@ class _Exporter:
             yield partial(
                 _ensure_file, directory.dataset_path, directory.read_dataset, self._fetch_dataset
             )
+        if self._manifest.initial_step_count:
+            yield from (partial(self._ensure_initial_optimizer, index) for index in stripe_indexes)
         if self._manifest.has_stored_weights:
             yield from (partial(self._ensure_initial_weights, index) for index in stripe_indexes)
         reads_weights = load_program(recipe).reads_weights
@@ -228,6 +236,14 @@ class _Exporter:
             self._directory.get_initial_weights_path(stripe_index),
             partial(self._directory.read_initial_weights, stripe_index),
             partial(self._downloader.complete_download, download),
+        )
+
+    async def _ensure_initial_optimizer(self, stripe_index: int) -> None:
+        checkpoint = self._manifest.initial_checkpoint
+        await _ensure_file(
+            self._directory.get_initial_optimizer_path(stripe_index),
+            partial(self._directory.read_initial_optimizer, stripe_index),
+            partial(fetch_optimizer_state, self._downloader, stripe_index, 0, checkpoint),
         )
 
     async def _ensure_delta(self, stripe_index: int, round_number: int, digest: Digest) -> None:

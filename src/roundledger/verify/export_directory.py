@@ -23,7 +23,7 @@ from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.signatures import PublicKey
 from roundledger.storage.dataset_shards import ShardedDataset
 from roundledger.storage.local_files import read_file, read_record_file, write_record_file
-from roundledger.training.aggregation import StripeSum, deserialize_weights
+from roundledger.training.aggregation import StripeSum, count_optimizer_bytes, deserialize_weights
 from roundledger.training.codecs import create_codec
 from roundledger.training.codecs.base import Int32Array
 from roundledger.training.dataset import Dataset, verify_text
@@ -137,6 +137,9 @@ class ExportDirectory:
     def get_initial_weights_path(self, stripe_index: int) -> Path:
         return self.root / "initial-weights" / f"{stripe_index:04}.bin"
 
+    def get_initial_optimizer_path(self, stripe_index: int) -> Path:
+        return self.root / "initial-optimizer" / f"{stripe_index:04}.bin"
+
     def write_manifest(self) -> None:
         record = _ManifestFile(self.run.signed_manifest)
         write_record_file(self.root / MANIFEST_NAME, "export", record)
@@ -186,6 +189,15 @@ class ExportDirectory:
         digest = manifest.initial_checkpoint.stripe_weights[stripe_index]
         byte_count = get_weights_bytes(manifest.recipe, stripe_index)
         return deserialize_weights(read_object(path, digest, byte_count))
+
+    def read_initial_optimizer(self, stripe_index: int) -> bytes:
+        manifest, path = self.run.manifest, self.get_initial_optimizer_path(stripe_index)
+        recipe, digest = (
+            manifest.recipe,
+            manifest.initial_checkpoint.stripe_optimizers[stripe_index],
+        )
+        byte_count = count_optimizer_bytes(recipe, len(recipe.get_stripe_range(stripe_index)))
+        return read_object(path, digest, byte_count)
 
     def iterate_segments(self, first_index: int, last_index: int) -> Iterator[Sequence[bytes]]:
         """The caller must extend the hash chain over these entries, and verify its end."""

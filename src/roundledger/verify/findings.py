@@ -11,6 +11,7 @@ from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.manifest import Run, verify_manifest
 from roundledger.protocol.signatures import PublicKey, verify_signature
 from roundledger.verify import proof_files
+from roundledger.verify.absence import verify_absence
 from roundledger.verify.ancestry import Ancestry
 from roundledger.verify.certificates import (
     VerifiedCertificate,
@@ -28,9 +29,11 @@ CHECK_DESCRIPTIONS = {
     "manifest": "the owner's key signed the manifest",
     "cosignatures": "a majority of the replicas certified the round as final",
     "weights": "the tensors match the certified digests",
+    "credit": "a majority of the replicas signed the participant's key and credit",
     "companion_files": "the model card and certificate.proof agree with the weights file",
     "other_files": "the directory's files that `fetch` does not write",
     "inclusion": "the header is in the certified contribution set",
+    "absence": "the adjacent headers of the certified contribution set exclude the host",
     "enrollment": "the signer's key redeemed an invite that the owner signed",
     "signatures": "that key signed the statements in the file",
     "operation": "executing the operation contradicts the signer's claims",
@@ -111,6 +114,13 @@ def verify_evidence(evidence: proof_files.Evidence, owner_key: PublicKey) -> Fin
             return _describe_certificate(verify_certificate(certificate, owner_key))
         case proof_files.InclusionEvidence():
             return _verify_inclusion(evidence, owner_key)
+        case proof_files.AbsenceEvidence():
+            findings = _describe_certificate(verify_absence(evidence, owner_key))
+            round_number = evidence.certificate.finalization.round_number
+            statement = f"Final round {round_number} holds no slot of host {evidence.host_index}."
+            return replace(findings.add_check("absence"), kind="absence", statement=statement)
+        case proof_files.CreditEvidence():
+            return _verify_credit(evidence, verify_manifest(evidence.manifest, owner_key))
         case proof_files.ConvictionEvidence():
             return _verify_conviction(evidence, owner_key)
         case proof_files.FraudEvidence() | proof_files.EquivocationEvidence():
@@ -122,6 +132,16 @@ def verify_evidence(evidence: proof_files.Evidence, owner_key: PublicKey) -> Fin
                 "a used invite can write one like it; add --url to learn whose key it is."
             )
             return replace(findings, statement=statement, unattributed=evidence)
+
+
+def _verify_credit(evidence: proof_files.CreditEvidence, run: Run) -> Findings:
+    notice = verify_cosignatures(run, evidence.notice, evidence.notice.body.key_replacements)
+    statement = (
+        f"Participant {notice.participant_index} (key {notice.public_key.hex()}) has credit for "
+        f"{notice.credited_round_count} of the first {notice.final_round} rounds"
+        f"{', and is convicted' if notice.is_convicted else ''}."
+    )
+    return Findings("credit", run, statement, ("manifest", "credit"), ("contributions",))
 
 
 def _verify_conviction(evidence: proof_files.ConvictionEvidence, owner_key: PublicKey) -> Findings:

@@ -6,12 +6,15 @@ from roundledger.protocol.certificates import (
     Certificate,
     ConvictionNotice,
     Cosigned,
+    CreditNotice,
     InclusionProof,
 )
-from roundledger.protocol.encoding import Record
+from roundledger.protocol.contributions import Header
+from roundledger.protocol.encoding import Record, Unsigned
 from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.evidence import EquivocationProof, FraudProof
 from roundledger.protocol.manifest import SignedManifest
+from roundledger.protocol.merkle import MerkleProof
 from roundledger.storage.local_files import read_record_file, write_record_file
 
 CERTIFICATE_NAME = "certificate.proof"
@@ -25,6 +28,26 @@ class InclusionEvidence(Record, frozen=True, tag="inclusion"):
     # That of the header's executor.
     enrollment: Enrollment
     proof: InclusionProof
+
+
+class Neighbor(Record, frozen=True):
+    header: Header
+    merkle_proof: MerkleProof
+
+
+class AbsenceEvidence(Record, frozen=True, tag="absence"):
+    """The contribution tree is sorted by host, so two adjacent leaves exclude the hosts between."""
+
+    certificate: Certificate
+    host_index: Unsigned
+    # None: the round has no lower host, or no higher one.
+    lower: Neighbor | None
+    higher: Neighbor | None
+
+
+class CreditEvidence(Record, frozen=True, tag="credit"):
+    manifest: SignedManifest
+    notice: Cosigned[CreditNotice]
 
 
 class FraudEvidence(Record, frozen=True, tag="fraud"):
@@ -52,6 +75,8 @@ Evidence = (
     | FraudEvidence
     | EquivocationEvidence
     | ConvictionEvidence
+    | AbsenceEvidence
+    | CreditEvidence
 )
 
 

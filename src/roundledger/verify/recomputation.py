@@ -158,7 +158,11 @@ class Recomputation:
             weights = self._directory.read_initial_weights(stripe_index)
         else:
             weights = create_initial_stripe(self._program, stripe_index)
-        state = StripeState.from_weights(manifest.recipe, weights)
+        if manifest.initial_step_count:
+            optimizer = self._directory.read_initial_optimizer(stripe_index)
+            state = StripeState.from_buffers(serialize_weights(weights), optimizer)
+        else:
+            state = StripeState.from_weights(manifest.recipe, weights)
         expected = manifest.initial_checkpoint
         if (
             state.weights_digest != expected.stripe_weights[stripe_index]

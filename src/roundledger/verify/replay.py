@@ -26,7 +26,7 @@ from roundledger.protocol.certificates import Finalization
 from roundledger.protocol.contributions import Header, build_contribution_tree
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import decode
-from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.errors import ForkError, VerificationError
 from roundledger.protocol.evidence import Verdict
 from roundledger.protocol.history import (
     Advisory,
@@ -40,6 +40,7 @@ from roundledger.protocol.orders import Withdraw
 from roundledger.protocol.signatures import PublicKey, parse_public_key
 from roundledger.verify import spans
 from roundledger.verify.bases import TaintCheck
+from roundledger.verify.checkpoint_files import load_checkpoint
 from roundledger.verify.export_directory import ExportDirectory, open_export
 from roundledger.verify.export_index import read_snapshot_index
 from roundledger.verify.job_runner import JobRunner, choose_process_count
@@ -75,6 +76,8 @@ class ReplayReport:
     final_checkpoint_digest: Digest
     # The final contributions without a standing pass.
     unaudited_count: int
+    # The round of the caller's `checkpoint`.
+    checkpoint_round: int | None
     epoch: int
     convictions: tuple[Conviction, ...]
     advisories: tuple[Advisory, ...]
@@ -88,17 +91,20 @@ def replay_export(
     owner_key: PublicKey | str | None = None,
     *,
     reexecute: bool = False,
+    checkpoint: Path | str | None = None,
     thread_count: int = 1,
     report_progress: ProgressCallback = ignore_progress,
 ) -> ReplayReport:
     """Raise an error that names any missing file or mismatch. Progress counts rounds.
 
     Without `owner_key`, the caller must compare the report's key with one that it trusts.
+    `checkpoint` is one from `fetch`, which must be that of its round in the export.
     """
     root = Path(root)
     owner_key = None if owner_key is None else parse_public_key(owner_key)
     directory = open_export(root, owner_key)
     certified = directory.read_certificate().finalization
+    fetched = None if checkpoint is None else _load_fetched(directory, checkpoint, certified)
     process_count = choose_process_count(
         directory.run.manifest.recipe, certified.lineage_contribution_count, reexecute, thread_count
     )
@@ -123,6 +129,12 @@ def replay_export(
     state = decode_state(result.last_state)
     with label_errors(directory.certificate_path):
         finalization = replay.verify_finalization(state)
+    if fetched and fetched.checkpoint != state.build_checkpoint(
+        replay.get_final_commit(fetched.round_number)
+    ):
+        raise ForkError(
+            f"{checkpoint} and {root} certify two checkpoints of round {fetched.round_number}"
+        )
     if replay.recomputation.mismatches:
         load_verified_program(state.manifest)
         raise ReexecutionMismatchError(replay.recomputation.mismatches)
@@ -132,6 +144,7 @@ def replay_export(
         final_rounds=state.final_round,
         final_checkpoint_digest=state.build_checkpoint(state.final_commit).compute_digest(),
         unaudited_count=finalization.unaudited_count,
+        checkpoint_round=fetched.round_number if fetched else None,
         epoch=state.epoch,
         convictions=tuple(state.convictions.values()),
         advisories=tuple(state.advisories),
@@ -140,6 +153,20 @@ def replay_export(
     )
     _check_uncertified_entries(directory, state)
     return report
+
+
+def _load_fetched(
+    directory: ExportDirectory, path: Path | str, certified: Finalization
+) -> Finalization:
+    loaded = load_checkpoint(path, directory.run.manifest.owner_key)
+    if loaded.run.run_id != directory.run.run_id:
+        raise VerificationError(f"{path} is a checkpoint of another run, {loaded.run.run_id.hex()}")
+    if loaded.round_number > certified.round_number:
+        raise VerificationError(
+            f"{path} is of round {loaded.round_number}, but the export ends with round "
+            f"{certified.round_number}; repeat `roundledger export`"
+        )
+    return loaded.get_certificate().finalization
 
 
 def _check_uncertified_entries(directory: ExportDirectory, state: LedgerState) -> None:
@@ -240,6 +267,9 @@ class _Replay:
     @property
     def final_round_count(self) -> int:
         return len(self._final_commits)
+
+    def get_final_commit(self, round_number: int) -> CommittedRound:
+        return self._final_commits[round_number]
 
     def check_span(self, job: spans.SpanJob, result: spans.SpanResult) -> None:
         self.counts["participant_signatures"] += result.signature_count

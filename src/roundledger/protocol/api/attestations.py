@@ -7,6 +7,7 @@ from roundledger.protocol.certificates import (
     Certificate,
     ConvictionNotice,
     Cosigned,
+    CreditNotice,
     Nonce,
 )
 from roundledger.protocol.rpc import Endpoint
@@ -25,6 +26,10 @@ class ConvictionReply(Reply, frozen=True):
     notice: Cosigned[ConvictionNotice]
 
 
+class CreditReply(Reply, frozen=True):
+    notice: Cosigned[CreditNotice]
+
+
 GET_ATTESTATION = Endpoint(
     "get_attestation",
     AttestationRead,
@@ -38,4 +43,11 @@ GET_CONVICTION = Endpoint(
     ConvictionReply,
     "The cosigned key and conviction of a participant.",
     build_read_route("/v1/participants/{participant_index}/conviction"),
+)
+GET_CREDIT = Endpoint(
+    "get_credit",
+    ParticipantRead,
+    CreditReply,
+    "The cosigned key and total credit of a participant.",
+    build_read_route("/v1/participants/{participant_index}/credit"),
 )

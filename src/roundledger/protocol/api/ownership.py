@@ -2,8 +2,10 @@
 
 from roundledger.protocol.api.common import Empty, Reply
 from roundledger.protocol.api.reads import build_read_route
-from roundledger.protocol.encoding import Unsigned
-from roundledger.protocol.rpc import Endpoint
+from roundledger.protocol.encoding import Message, Record, Unsigned
+from roundledger.protocol.enrollment import Invite
+from roundledger.protocol.rpc import Endpoint, NodeRole, Route
+from roundledger.protocol.signatures import PublicKey, Signed, Statement
 
 
 class UsedNumbers(Reply, frozen=True):
@@ -12,6 +14,34 @@ class UsedNumbers(Reply, frozen=True):
     order_count: Unsigned
 
 
+class InviteClaim(Statement, frozen=True):
+    DOMAIN = "invite-claim"
+
+    participant_index: Unsigned
+
+
+class InheritedInvite(Record, frozen=True):
+    """It has the `invite_key` of the parent run's invite, so only `public_key` may obtain it."""
+
+    invite: Signed[Invite]
+    public_key: PublicKey
+
+
+class ClaimRequest(Message, frozen=True):
+    claim: Signed[InviteClaim]
+
+
+class ClaimReply(Reply, frozen=True):
+    invite: Signed[Invite]
+
+
+CLAIM_INVITE = Endpoint(
+    "claim_invite",
+    ClaimRequest,
+    ClaimReply,
+    "Obtain the invite of a key that was enrolled in the parent run.",
+    Route(NodeRole.REPLICA, "POST", "/v1/inherited-invites"),
+)
 GET_USED_NUMBERS = Endpoint(
     "get_used_numbers",
     Empty,

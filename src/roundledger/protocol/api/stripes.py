@@ -112,6 +112,13 @@ GET_STRUCK_UPDATE = Endpoint(
     "One stripe of an update that was struck from a committed round, by its update digest.",
     _build_route("/v1/stripes/{stripe_index}/rounds/{round_number}/struck/{digest}"),
 )
+GET_OPTIMIZER = Endpoint(
+    "get_optimizer",
+    ObjectRead,
+    ByteRange,
+    "One stripe of the optimizer state that a run inherited, or with which it ended.",
+    _build_route("/v1/stripes/{stripe_index}/rounds/{round_number}/optimizer/{digest}"),
+)
 GET_DATASET_CHUNK = Endpoint(
     "get_dataset_chunk",
     DatasetRead,

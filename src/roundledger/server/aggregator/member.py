@@ -1,7 +1,6 @@
 """The components through which an aggregator is a member of one stripe's group."""
 
 import asyncio
-from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from roundledger.protocol.api.nodes import StripeReport
@@ -38,7 +37,7 @@ from roundledger.server.aggregator.store.weights_store import WeightsStore
 from roundledger.server.aggregator.stripe import Stripe
 from roundledger.server.aggregator.tasks import ChangeSignal
 from roundledger.server.node import NodeContext
-from roundledger.training.codecs.base import Int32Array
+from roundledger.training.aggregation import InitialStripeSource
 
 # These limits apply to the whole process, and leave worker threads free for the open round.
 MAX_CONCURRENT_READS = 3
@@ -58,7 +57,7 @@ class SharedComponents:
     pacer: BulkPacer
     space: DiskSpace
     archive: ArchiveClient | None
-    load_initial_weights: Callable[[int], Int32Array]
+    load_initial_weights: InitialStripeSource
     # Notified when there may be something new to report to the leader.
     reportable: ChangeSignal = field(default_factory=ChangeSignal)
     read_permits: asyncio.Semaphore = field(

@@ -36,7 +36,7 @@ from roundledger.server.aggregator.tasks import (
 )
 from roundledger.server.node import NodeContext
 from roundledger.storage.disk import StorageError
-from roundledger.training.codecs.base import Int32Array
+from roundledger.training.aggregation import InitialStripeSource
 from roundledger.training.dataset import Dataset, count_chunks, verify_text
 from roundledger.training.program import create_initial_stripe
 from roundledger.training.registry import load_program
@@ -54,7 +54,7 @@ class Aggregator:
         context: NodeContext,
         settings: AggregatorSettings,
         dataset: bytes | Dataset,
-        load_initial_weights: Callable[[int], Int32Array] | None = None,
+        load_initial_weights: InitialStripeSource | None = None,
         archive: Archive | None = None,
     ) -> None:
         """`load_initial_weights` takes a stripe index. None selects the program's own weights."""

@@ -66,6 +66,9 @@ class NodeObservations:
             result = f"another process answers there, as {result.node_name!r:.40}"
         node.url_failure = result
 
+    def remove_node(self, node_name: str) -> None:
+        self._nodes.pop(node_name, None)
+
     def list_node_names(self) -> list[str]:
         return sorted(self._nodes)
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import importlib
+from itertools import filterfalse
 from typing import NoReturn
 
 from roundledger.concurrency import TaskScope, get_monotonic_ms, run_concurrently
@@ -29,11 +30,17 @@ class Prober:
 
     async def run(self) -> None:
         async with TaskScope() as scope:
-            for name in self._list_targets():
-                scope.create_task(self._watch_peer(name))
             if self._role is NodeRole.REPLICA and self._settings.probes_urls:
                 scope.create_task(self._watch_urls())
-            await asyncio.Future()
+            watchers: dict[str, asyncio.Task[NoReturn]] = {}
+            while True:  # The owner can add and remove referees.
+                names = self._list_targets()
+                for name in watchers.keys() - names:
+                    watchers.pop(name).cancel()
+                    self._context.observations.remove_node(name)
+                for name in filterfalse(watchers.__contains__, names):
+                    watchers[name] = scope.create_task(self._watch_peer(name))
+                await asyncio.sleep(self._settings.peer_interval_ms / 1000)
 
     def _list_targets(self) -> list[str]:
         context = self._context
@@ -73,6 +80,7 @@ class Prober:
             await asyncio.to_thread(get_client_context, trust)
         while True:
             # New connections, because old ones outlive a certificate or a firewall's rule.
+            transport.add_node_urls(context.node_urls)
             async with transport:
                 await run_concurrently(map(probe_url, context.node_urls))
             await asyncio.sleep(interval_seconds)

@@ -198,7 +198,7 @@ class Replica:
         bind(reads.GET_INCIDENTS, self._reads.get_incidents)
         bind(reads.READ_ENTRIES, self._feed.read_entries)
         self._certificates.bind_endpoints(self.service)
-        OwnershipService(self.applier).bind_endpoints(self.service)
+        OwnershipService(self._context, self.applier).bind_endpoints(self.service)
         bind(browsing.LIST_PARTICIPANTS, self._browsing.list_participants)
         bind(browsing.LIST_ROUND_SLOTS, self._browsing.list_round_slots)
         bind(browsing.LIST_HOST_SLOTS, self._browsing.list_host_slots)

@@ -6,7 +6,6 @@ it. The other is of a non-final round, and replaces the first when that round be
 
 import asyncio
 import re
-from collections.abc import Callable
 from typing import NamedTuple
 
 from roundledger.protocol.digests import hash_object
@@ -20,8 +19,7 @@ from roundledger.server.aggregator.stripe import StripeCommit
 from roundledger.storage.disk import DamagedRecordError
 from roundledger.storage.segment import SegmentFile
 from roundledger.storage.snapshot import replace_segment
-from roundledger.training.aggregation import StripeState
-from roundledger.training.codecs.base import Int32Array
+from roundledger.training.aggregation import InitialStripeSource, StripeState, build_initial_state
 
 # A snapshot is due when replay would cover this many rounds, or read this multiple of its size.
 SNAPSHOT_INTERVAL_ROUNDS = 32
@@ -57,7 +55,7 @@ class StateStore:
         self,
         store: StripeStore,
         pacer: BulkPacer,
-        load_initial_weights: Callable[[int], Int32Array],
+        load_initial_weights: InitialStripeSource,
     ) -> None:
         self._store = store
         self._stripe = stripe = store.stripe
@@ -216,7 +214,7 @@ class StateStore:
 
     def _create_initial_state(self) -> HeldState:
         stripe = self._stripe
-        state = StripeState.from_weights(stripe.recipe, self._load_initial_weights(stripe.index))
+        state = build_initial_state(stripe.recipe, self._load_initial_weights(stripe.index))
         held = HeldState(stripe.extract_commit(None), state)
         if not held.matches_commit():
             raise ConfigurationError(

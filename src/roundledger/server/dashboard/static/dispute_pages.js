@@ -69,6 +69,22 @@ export function createAdvisorySection(advisories) {
   );
 }
 
+export function createWithdrawalSection(withdrawals) {
+  if (withdrawals.length === 0) return null;
+  const warning = "The owner says not to use the checkpoints of these rounds.";
+  return createSection(
+    "Withdrawn",
+    {},
+    createElement("div", { class: "reason convicted" }, warning),
+    createTable(withdrawals, "", {
+      Rounds: ({ first_round: first, last_round: last }) => `${first} ${last ? `to ${last}` : "on"}`,
+      Reason: (notice) => notice.reason,
+      "Use instead": ({ recommended_round: number, successor_run_id: runId }) =>
+        number ? createRoundLink(number) : runId && `run ${runId}`,
+    }),
+  );
+}
+
 export async function renderDisputes({ read, manifest, offset }) {
   const [{ disputes }, incidents] = await Promise.all([read("disputes"), read("incidents")]);
   const disputeTable = createTable(disputes, "No dispute is open.", {
@@ -79,6 +95,7 @@ export async function renderDisputes({ read, manifest, offset }) {
   });
   return [
     createAdvisorySection(incidents.advisories),
+    createWithdrawalSection(incidents.withdrawals),
     createSection("Open disputes", {}, disputeTable),
     createSection(
       "Convictions",

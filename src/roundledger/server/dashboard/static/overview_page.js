@@ -1,7 +1,11 @@
 // The overview: warnings, figures, loss, the latest checkpoint, rounds, nodes and convictions.
 
 import { fetchRounds, getLastOpenedRound } from "./api.js";
-import { createAdvisorySection, createConvictionTable } from "./dispute_pages.js";
+import {
+  createAdvisorySection,
+  createConvictionTable,
+  createWithdrawalSection,
+} from "./dispute_pages.js";
 import {
   createCode,
   createDetails,
@@ -102,6 +106,7 @@ export async function renderOverview({ read, status, manifest }) {
   return [
     createWarningSection(status),
     createAdvisorySection(incidents.advisories),
+    createWithdrawalSection(incidents.withdrawals),
     createFigures(status, measured),
     createSection(
       "Held-out loss",

@@ -23,6 +23,7 @@ import {
 } from "./elements.js";
 import {
   createAdvisorySection,
+  createWithdrawalSection,
   createConvictionTable,
   findRollbackRanges,
 } from "./dispute_pages.js";
@@ -140,6 +141,11 @@ export async function renderRound({ read, status, manifest, offset, number }) {
   return [
     createElement("h1", {}, `Round ${number}`, createBadge(round.phase)),
     createAdvisorySection(incidents.advisories.filter(({ slot }) => slot.round_number <= number)),
+    createWithdrawalSection(
+      incidents.withdrawals.filter(
+        ({ first_round: first, last_round: last }) => first <= number && number <= (last ?? number),
+      ),
+    ),
     createSection(
       "Summary",
       { aside: round.phase === "final" && createElement("a", certificate, "Certificate") },

@@ -3,14 +3,20 @@
 from collections.abc import Sequence
 
 from roundledger.ledger.audits.pardons import find_conviction
-from roundledger.ledger.certification import build_finalization, list_key_replacements
+from roundledger.ledger.certification import (
+    build_credit_notice,
+    build_finalization,
+    list_key_replacements,
+)
 from roundledger.protocol.api import reads
 from roundledger.protocol.api.attestations import (
     GET_ATTESTATION,
     GET_CONVICTION,
+    GET_CREDIT,
     AttestationRead,
     AttestationReply,
     ConvictionReply,
+    CreditReply,
 )
 from roundledger.protocol.certificates import (
     Attestation,
@@ -25,7 +31,12 @@ from roundledger.protocol.manifest import Run
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.protocol.rpc import Service
 from roundledger.protocol.signatures import SigningKey
-from roundledger.server.replica.api.cosigning import COSIGN_ATTESTATION, COSIGN_CONVICTION, Cosigner
+from roundledger.server.replica.api.cosigning import (
+    COSIGN_ATTESTATION,
+    COSIGN_CONVICTION,
+    COSIGN_CREDIT,
+    Cosigner,
+)
 from roundledger.server.replica.cluster import Cluster
 from roundledger.server.replica.peer_api import COSIGN_ROUND, CosignReply
 from roundledger.server.replica.state.applier import Applier
@@ -61,6 +72,8 @@ class CertificateService:
         service.bind(reads.GET_INCLUSION_PROOF, self.get_inclusion_proof)
         service.bind(GET_ATTESTATION, self.get_attestation)
         service.bind(GET_CONVICTION, self.get_conviction)
+        service.bind(GET_CREDIT, self.get_credit)
+        service.bind(COSIGN_CREDIT, self.cosign_credit)
         service.bind(COSIGN_ROUND, self.cosign_round)
         service.bind(COSIGN_ATTESTATION, self.cosign_attestation)
         service.bind(COSIGN_CONVICTION, self.cosign_conviction)
@@ -107,6 +120,21 @@ class CertificateService:
         )
         return ConvictionReply(position, notice)
 
+    async def get_credit(self, request: reads.ParticipantRead) -> CreditReply:
+        await self._applier.prepare_read(request)
+        position, index = self._state.position, request.participant_index
+        notice = await self._cosigner.collect_signatures(
+            build_credit_notice(self._state, index),
+            COSIGN_CREDIT,
+            reads.ParticipantRead(index, min_log_index=position.log_index),
+        )
+        return CreditReply(position, notice)
+
+    async def cosign_credit(self, request: reads.ParticipantRead) -> CosignReply:
+        await self._applier.prepare_read(request)
+        notice = build_credit_notice(self._state, request.participant_index)
+        return self._cosigner.sign_statement(notice)
+
     async def cosign_round(self, request: reads.RoundRead) -> CosignReply:
         await self._applier.prepare_read(request)
         return self._cosigner.sign_statement(await self._derive_finalization(request.round_number))
@@ -129,6 +157,7 @@ class CertificateService:
     ) -> Attestation:
         round_number = finalization.round_number
         micronats = (await self._final_rounds.get_round(round_number)).final_round.loss_micronats
+        micronats = self._state.late_losses.get(round_number, micronats)
         loss = None if micronats is None else RoundLoss(round_number, micronats)
         return Attestation(nonce, log_index, finalization, loss, self._state.losses.best)
 

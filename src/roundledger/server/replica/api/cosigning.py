@@ -27,6 +27,7 @@ COSIGN_ATTESTATION = Endpoint(
 COSIGN_CONVICTION = Endpoint(
     "cosign_conviction", ParticipantRead, CosignReply, "Sign a conviction notice."
 )
+COSIGN_CREDIT = Endpoint("cosign_credit", ParticipantRead, CosignReply, "Sign a credit notice.")
 
 
 class Cosigner:

@@ -2,17 +2,29 @@
 
 from roundledger.protocol.api import ownership
 from roundledger.protocol.api.common import Empty
+from roundledger.protocol.replies import NotFoundError
 from roundledger.protocol.rpc import Service
+from roundledger.protocol.signatures import verify_signature
+from roundledger.server.node import NodeContext
 from roundledger.server.replica.state.applier import Applier
 
 
 class OwnershipService:
-    def __init__(self, applier: Applier) -> None:
+    def __init__(self, context: NodeContext, applier: Applier) -> None:
+        self._invites = context.inherited_invites
         self._applier = applier
         self._state = applier.state
 
     def bind_endpoints(self, service: Service) -> None:
         service.bind(ownership.GET_USED_NUMBERS, self.get_used_numbers)
+        service.bind(ownership.CLAIM_INVITE, self.claim_invite)
+
+    async def claim_invite(self, request: ownership.ClaimRequest) -> ownership.ClaimReply:
+        index = request.claim.body.participant_index
+        if (inherited := self._invites.get(index)) is None:
+            raise NotFoundError(f"the run has inherited no participant {index}")
+        verify_signature(self._state.run_id, request.claim, inherited.public_key)
+        return ownership.ClaimReply(self._state.position, inherited.invite)
 
     async def get_used_numbers(self, _: Empty) -> ownership.UsedNumbers:
         await self._applier.synchronize()

@@ -15,6 +15,7 @@ from roundledger.ledger.certification import list_withdrawals
 from roundledger.ledger.state import Round
 from roundledger.protocol.api import reads
 from roundledger.protocol.api.common import Empty, Read
+from roundledger.protocol.losses import NON_FINITE_MICRONATS
 from roundledger.protocol.replies import NotFoundError
 from roundledger.server.node import NodeContext
 from roundledger.server.replica.state.applier import Applier
@@ -118,7 +119,9 @@ class ReadService:
         summaries = list(map(self._subtract_voided_passes, summaries))
         losses = self._state.late_losses
         return [
-            replace(summary, loss_micronats=losses[number]) if number in losses else summary
+            replace(summary, loss_micronats=losses[number])
+            if losses.get(number, NON_FINITE_MICRONATS) < NON_FINITE_MICRONATS
+            else summary
             for number, summary in zip(numbers, summaries, strict=True)
         ]
 

@@ -118,7 +118,8 @@ class StatusService:
         for name in self._context.observations.list_node_names():
             nodes.setdefault(name, NodeHealth(name, "active"))
         nodes |= {node.node_name: node for node in self._liveness.view.nodes}
-        return tuple(map(self._assess_node, nodes.values()))
+        members = (node for name, node in nodes.items() if name in self._context.node_urls)
+        return tuple(map(self._assess_node, members))
 
     def _assess_node(self, node: NodeHealth) -> NodeHealth:
         context, name, now_ms = self._context, node.node_name, get_monotonic_ms()

@@ -1,0 +1,48 @@
+"""`hand-over`."""
+
+import sys
+from functools import partial
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from roundledger.cli.creation import report_run
+from roundledger.cli.options import JsonOption, RunDirectoryArgument
+from roundledger.cli.orders import YesOption, confirm_end
+from roundledger.cli.output import print_report
+
+
+def hand_over_run(
+    directory: RunDirectoryArgument,
+    successor_directory: Annotated[Path, typer.Argument(help="The directory of the new run.")],
+    draft: Annotated[
+        bool, typer.Option("--draft", help="Only write the new run.toml, to edit it first.")
+    ] = False,
+    is_confirmed: YesOption = False,
+    as_json: JsonOption = False,
+) -> None:
+    """End a run, and create a successor with its owner key, participants and optimizer state.
+
+    Running volunteers join the successor as soon as its nodes are up.
+    """
+    from roundledger.owner.creation import create_run, format_run_file
+    from roundledger.owner.directory import RunDirectory
+    from roundledger.owner.handover import Predecessor, build_successor_settings
+    from roundledger.owner.settings import RunSettings
+    from roundledger.owner.signing import Owner
+    from roundledger.storage.local_files import write_file
+    from roundledger.storage.settings_files import read_settings
+
+    owner, successor = Owner(directory), RunDirectory(successor_directory)
+    successor.check_unused()
+    if not (path := successor.run_file_path).exists():
+        write_file(path, format_run_file(build_successor_settings(owner)).encode())
+    if draft:
+        message = f"Edit {path}, then repeat the command without --draft."
+        print_report({"run_file": str(path)}, message, as_json=as_json)
+        return
+    settings = read_settings(path, RunSettings)
+    confirm_end(directory, is_confirmed)
+    predecessor = Predecessor(owner, partial(print, file=sys.stderr))
+    report_run(create_run(successor_directory, settings, predecessor=predecessor), as_json)

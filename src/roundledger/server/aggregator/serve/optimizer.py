@@ -1,0 +1,46 @@
+"""Serves the two optimizer states that pass between runs: the inherited one and the last one."""
+
+import asyncio
+from collections.abc import Callable, Mapping
+from pathlib import Path
+
+from roundledger.protocol.api.stripes import ByteRange, ObjectRead
+from roundledger.protocol.replies import NotFoundError, UnavailableError
+from roundledger.server.aggregator.member import GroupMember
+from roundledger.server.aggregator.serve.downloads import resolve_range, select_range
+
+
+def _read_range(path: Path, request: ObjectRead) -> ByteRange:
+    start, stop = resolve_range(request, total_bytes := path.stat().st_size)
+    with path.open("rb") as file:
+        file.seek(start)
+        return ByteRange(memoryview(file.read(stop - start)), total_bytes)
+
+
+class OptimizerHandler:
+    def __init__(
+        self, members: Mapping[int, GroupMember], get_initial_path: Callable[[int], Path]
+    ) -> None:
+        self._members = members
+        self._get_initial_path = get_initial_path
+        self._read_lock = asyncio.Lock()
+
+    async def get_optimizer(self, request: ObjectRead) -> ByteRange:
+        index = request.stripe_index
+        if (member := self._members.get(index)) is None:
+            raise NotFoundError(f"this aggregator holds no stripe {index}")
+        await member.store.ledger.synchronize()
+        state = member.store.ledger.state
+        initial, final = (
+            state.manifest.initial_checkpoint,
+            state.build_checkpoint(state.final_commit),
+        )
+        if state.manifest.initial_step_count and request.digest == initial.stripe_optimizers[index]:
+            async with self._read_lock:
+                return await asyncio.to_thread(_read_range, self._get_initial_path(index), request)
+        if not state.is_run_complete or request.digest != final.stripe_optimizers[index]:
+            raise NotFoundError("the run neither inherited that optimizer state nor ended with it")
+        for held in member.states.list_cached():
+            if held.state.optimizer_digest == request.digest:
+                return select_range(request, held.state.to_buffers()[1])
+        raise UnavailableError(f"round {state.final_round} of stripe {index} is being rebuilt")

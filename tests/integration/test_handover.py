@@ -1,0 +1,86 @@
+"""A run of the first release moves to the current rules and another shape, with its volunteer."""
+
+import re
+import shutil
+
+import numpy as np
+from msgspec.structs import replace
+
+from roundledger.client.invitation import format_invitation, parse_invitation
+from roundledger.owner.signing import Owner
+from roundledger.training.aggregation import StripeState
+from roundledger.verify.export_directory import open_export
+from tests.compatibility.generate import RELEASES_DIRECTORY, VOLUNTEER
+from tests.support.commands import (
+    run_failing,
+    run_json,
+    start_cluster,
+    start_command,
+    wait_for_status,
+)
+from tests.support.ports import find_free_ports
+
+
+def edit_run_file(path, **values):
+    text = path.read_text()
+    for name, value in values.items():
+        text = re.sub(rf"^#?{name} =.*$", f"{name} = {value}", text, count=1, flags=re.MULTILINE)
+    path.write_text(text)
+
+
+def assert_same_optimizer(old_run, certificate, export):
+    """Split the successor's one stripe at the old bounds, and compare the digests."""
+    weights, recipe = export.read_initial_weights(0), old_run.manifest.recipe
+    state = StripeState.from_buffers(weights.tobytes(), export.read_initial_optimizer(0))
+    parts = (
+        np.split(item, recipe.stripe_bounds[1:-1], -1) for item in (weights, state.optimizer_rows)
+    )
+    states = [
+        StripeState.from_rows(recipe, *pair, state.step_count) for pair in zip(*parts, strict=True)
+    ]
+    assert certificate["checkpoint"] == {
+        "stripe_weights": [item.weights_digest.hex() for item in states],
+        "stripe_optimizers": [item.optimizer_digest.hex() for item in states],
+    }
+
+
+def test_volunteer_follows_a_released_run_to_its_successor(tmp_path):
+    shutil.unpack_archive(RELEASES_DIRECTORY / "0.1.0-interrupted.tar.xz", tmp_path)
+    old, new = tmp_path / "run", tmp_path / "next"
+    key = ("--owner-key", (tmp_path / "owner-key.txt").read_text())
+    with start_cluster(old) as old_cluster:
+        urls = tuple(old_cluster["node_urls"][f"replica-{index}"] for index in range(3))
+        invitation = replace(
+            parse_invitation((tmp_path / "volunteer.invite").read_text()), replica_urls=urls
+        )
+        join = ("join", format_invitation(invitation), "--state-directory", tmp_path / "volunteer")
+        run_json("submit", old, tmp_path / "resume.orders")
+        run_json("hand-over", old, new, "--draft")
+        assert "text_file" in run_failing("hand-over", old, new)
+        assert run_json("status", old)["last_order_number"] == 2
+        edit_run_file(
+            new / "run.toml",
+            text_file='"../export/dataset.bin"',
+            first_port=find_free_ports(),
+            replica_count=1,
+            stripe_count=1,
+            last_round=2,
+        )
+        with start_command(tmp_path / "volunteer.log", *join) as volunteer:
+            assert run_json("hand-over", old, new)["owner_key"] == key[1]
+            with start_command(tmp_path / "up.log", "up", new, "--json") as new_cluster:
+                new_cluster.stdout.readline()
+                wait_for_status(new, lambda status: status["is_run_complete"])
+                assert b"The run is complete. (credited rounds: 2" in volunteer.stdout.read()
+                assert run_json(*join)["final_round"] == 2
+                url = Owner(new).directory.read_urls().urls["replica-0"]
+                run_json("export", tmp_path / "next-export", "--url", url, *key)
+                run_json("fetch", url, *key, "--fully-verified", "--output", tmp_path / "model")
+                (parent,) = run_json("verify", tmp_path / "model", *key, "--url", url)[
+                    "ancestors"
+                ].values()
+    assert run_json("replay", tmp_path / "next-export", *key, "--reexecute")["final_rounds"] == 2
+    assert_same_optimizer(Owner(old).run, parent, open_export(tmp_path / "next-export", None))
+    invites = Owner(new).directory.get_node_directory("replica-0").read_inherited_invites()
+    assert list(invites) == [VOLUNTEER]
+    assert Owner(new).count_invites() == Owner(old).count_invites()
