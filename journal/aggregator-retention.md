@@ -30,6 +30,22 @@ needed: applying a delta is an exact integer addition, so it can be subtracted t
 from the nearest weights in memory or from the initial ones, and checks the digest at the end. The
 worst case is half of the run's deltas; it was not timed.
 
+That was a mistake: anybody could cause that walk with one `HEAD`, and its cost grew with the run. Weights are
+now stored whenever the deltas have grown by eight times their size, which adds an eighth to the deltas. Such
+rebuilds also have a duty cycle, and wait briefly before they evict weights that are being downloaded.
+Answering `HEAD` without a rebuild would not have helped, since a range of one byte does the same. With 10
+million parameters and 200 rounds, one run each at low priority on a busy machine:
+
+| Requests | Release 0.1.0: time and CPU, s | Now |
+|---|---|---|
+| One `HEAD` of round 100 | 0.92, 0.80 | 0.14, 0.15 |
+| 90 of nine rounds in turn | 21, 20 | 94, 24 |
+| 6 readers of 1 MiB ranges | 9.3, 1.9 | 17.7, 3.0 |
+| 12 such readers | 16.9, 15.8 | 17.6, 4.2 |
+
+The second row takes a quarter of a core instead of a whole one, but no less in total: its rounds were near each
+other already, and each delta is now hashed. The third row directly followed it, with the burst used up.
+
 ## Optimizer snapshots
 
 The optimizer state cannot be walked backwards, and a rollback can reach any non-final round. A
@@ -40,6 +56,8 @@ rollback replays stored updates from the older one. Small models also keep their
 memory and replay nothing.
 
 ## Archive
+
+The read-back described here has been [replaced](archive-durability.md).
 
 A round is archived as 4 MiB objects, not as one. Each has a digest in the local index, so any range
 can be verified, a takeover resumes where the last uploader stopped, and the `Archive` protocol needs
@@ -98,3 +116,14 @@ history checker, on 12 cores shared with other work. Each row is one run.
 | A wipe at the finalization of round 4, and another 9 s later at a rollback of six rounds | SeaweedFS | 30 s | 4 of 8,731 | 0 |
 | `scenarios/group-loss.toml`: a wipe with nine rounds committed and three final | SeaweedFS | 25 s | 2 of 6,578 | 0 |
 | The same | None | 44 s | 9 of 6,578 | 0 |
+
+## Deleting verified updates
+
+At full size, updates are 11 TB a day and deltas 19 GB. `retention_rounds` deletes the updates of old rounds whose
+every contribution was re-executed, since a replay can then compute them. It is off by default: that replay costs
+the whole fleet's computation, and a pass that is later disproved leaves a fake that nobody can reproduce.
+
+The archive keeps such a round's index, marked as pruned, and that mark is written before any block is deleted.
+Otherwise another member's scrubber would take the missing blocks for a loss and have them re-executed. A new member
+first restored every pruned round after its snapshot, which was all of them until it had written one. It now
+restores only the round that its replay is waiting for.
