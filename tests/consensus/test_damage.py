@@ -1,6 +1,7 @@
 """`ReplicatedLog` with an old state file, old damage, or a wrong value in memory."""
 
 import asyncio
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import force_setattr, replace
@@ -8,10 +9,12 @@ from msgspec.structs import force_setattr, replace
 from roundledger.consensus.messages import AppendRequest, LogPosition
 from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.errors import CorruptMemoryError
-from roundledger.server.replica.log.endpoints import MessageRequest
+from roundledger.protocol.replies import UnavailableError
+from roundledger.server.replica.log.endpoints import MessageRequest, OutlineRequest
 from roundledger.server.replica.log.store import STATE_FILE_NAME, LogStore
 from tests.consensus.cluster import Cluster, simulate
 from tests.consensus.test_replicated_log import FIRST_SEGMENT
+from tests.simulation.loop import wait_until
 
 
 @pytest.mark.parametrize("later_entry_count", [1, 2_100])
@@ -111,3 +114,26 @@ def test_wrong_value_in_memory_stops_the_replica_before_it_is_stored(replica_cou
     with pytest.raises(CorruptMemoryError):
         cluster.loop.run(scenario())
     assert [replica.disk.copy_image() for replica in cluster.replicas] == images
+
+
+@simulate(3, max_tail_bytes=1)
+async def test_replica_that_cannot_read_a_committed_entry_does_not_serve(cluster):
+    _, follower, _ = await cluster.wait_until_settled()
+    follower.log._reader.read_entries = AsyncMock(side_effect=UnavailableError("no copy"))
+    await cluster.commit(b"x")
+    await asyncio.sleep(0.1)
+    assert not follower.log.is_available() and follower.log.get_status().stall_reason == "no copy"
+
+
+@simulate(3)
+async def test_new_leader_is_not_ready_before_it_has_applied_earlier_terms(cluster):
+    leader, follower, _ = await cluster.wait_until_settled()
+    follower.process.call(follower.log.take_over, leader.log.term)
+    await wait_until(lambda: follower.log.is_leader, interval_ms=0.01)
+    for replica in cluster.replicas:
+        replica.process.thread_delay_ms = (500, 500)
+    await wait_until(follower.log.is_available)
+    assert not follower.log.is_ready_leader()
+    request = OutlineRequest(follower.log.last_index)
+    with pytest.raises(UnavailableError, match="is behind"):
+        await follower.log._handle_outline_request(request)

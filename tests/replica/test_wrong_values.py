@@ -152,6 +152,15 @@ def test_diverged_replica_stops_and_rebuilds(corrupt_state):
     cluster.run_scenario(scenario)
 
 
+@simulate(replica_count=2)
+async def test_of_two_replicas_that_differ_only_the_wrong_one_stops(cluster):
+    name, cluster.expected_errors = cluster.list_follower_names()[0], (CorruptMemoryError,)
+    await cluster.finalize_rounds(1)
+    corrupt_lineage_count(cluster.nodes[name].state)
+    await asyncio.sleep(5)
+    assert list(cluster.exit_errors) == [name]
+
+
 @simulate(last_round=1)
 async def test_wrong_state_is_found_while_the_ledger_is_idle(cluster):
     await cluster.finalize_rounds(1)

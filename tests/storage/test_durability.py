@@ -2,10 +2,11 @@
 
 import errno
 import os
+from unittest.mock import patch
 
 import pytest
 
-from roundledger.storage.disk import DamagedRecordError, FileDisk
+from roundledger.storage.disk import DamagedRecordError, FileDisk, StorageError
 from roundledger.storage.local_files import write_record_file
 from roundledger.storage.record_log import RecordLog
 from roundledger.storage.snapshot import write_snapshot
@@ -51,6 +52,28 @@ def test_move_and_deletion_sync_each_changed_directory(tmp_path, events):
     events.clear()
     disk.delete_file("b/file")
     assert events == [target_inode]
+
+
+@pytest.mark.parametrize(("size", "expected"), [(2, b"ab"), (6, b"abcd")])
+def test_failed_sync_after_a_truncation_keeps_only_synced_bytes(tmp_path, size, expected):
+    file = FileDisk(tmp_path).open_file("file", create=True)
+    file.append([b"abcd"])
+    file.sync()
+    file.append([b"efgh"])
+    file.truncate(size)
+    file.append([b"ij"])
+    with (
+        patch("os.fsync", side_effect=OSError(errno.EIO, "")),
+        pytest.raises(StorageError) as raised,
+    ):
+        file.sync()
+    assert raised.type is StorageError and (tmp_path / "file").read_bytes() == expected
+
+
+def test_only_an_unreadable_sector_counts_as_damage(tmp_path):
+    RecordLog(FileDisk(tmp_path), "log").append(PAYLOADS[:1])
+    with patch("os.pread", side_effect=OSError(errno.ENOMEM, "")), pytest.raises(StorageError):
+        RecordLog(FileDisk(tmp_path), "log")
 
 
 @pytest.mark.parametrize("segment_number", [0, 1])

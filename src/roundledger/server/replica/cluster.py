@@ -15,6 +15,7 @@ BRIEF_WAIT_MS = 250
 class Cluster:
     def __init__(self, context: NodeContext, log: ReplicatedLog, service: Service) -> None:
         self.context = context
+        self.context = context
         self.log = log
         self.node_name = NodeRole.REPLICA.format_name(context.node_index)
         self.replica_names = context.run.manifest.list_replica_names()

@@ -13,6 +13,7 @@ import msgspec
 from roundledger.concurrency import TaskScope
 from roundledger.consensus.log import LogDivergedError
 from roundledger.ledger.snapshots import hash_encoded_state
+from roundledger.ledger.transition import apply_entry
 from roundledger.protocol.api.nodes import RECHECK_INTERVAL_MS, SnapshotRequest, StateCheck
 from roundledger.protocol.checksums import is_intact
 from roundledger.protocol.errors import CorruptMemoryError
@@ -21,16 +22,19 @@ from roundledger.protocol.replies import RequestError, UnavailableError
 from roundledger.server.caching import LruCache
 from roundledger.server.replica import peer_api
 from roundledger.server.replica.cluster import BRIEF_WAIT_MS, Cluster
+from roundledger.server.replica.state.history_records import derive_records
 from roundledger.server.replica.state.snapshots import (
     SNAPSHOT_NAME,
     Snapshot,
     build_stored_snapshot,
+    load_snapshot,
 )
 from roundledger.server.waiting import ChangeNotifier
 from roundledger.storage.disk import Disk, StorageError
 
 RETAINED_CHECK_COUNT = 64
 RETRY_DELAY_MS = 200
+DERIVE_BATCH_BYTES = 256 * 1024
 
 logger = logging.getLogger(__name__)
 
@@ -51,12 +55,13 @@ class StateChecker:
         self.changes = ChangeNotifier()
         self._snapshot = snapshot
         self._cluster = cluster
+        self._run = cluster.context.run
         self._disk = disk
         self._confirmed: Capture | None = None
         self._checks: LruCache[int, StateCheck] = LruCache(RETAINED_CHECK_COUNT)
 
     def capture_state(self, log_index: int) -> None:
-        self.latest = self._build_capture(log_index)
+        self.latest = self._build_capture(self._snapshot, log_index)
         self._checks.put(log_index, self.latest.check)
         self.changes.notify()
 
@@ -74,7 +79,7 @@ class StateChecker:
             if capture is self._confirmed:
                 # A wrong value that stops the run would never reach another comparison.
                 is_idle = log_index == self._cluster.log.applied_index
-                if is_idle and self._build_capture(log_index) != capture:
+                if is_idle and self._build_capture(self._snapshot, log_index) != capture:
                     raise CorruptMemoryError(f"the state changed after log_index={log_index}")
             elif await self._compare_with_peers(capture.check):
                 self._confirmed, self.confirmed_index = capture, log_index
@@ -107,8 +112,8 @@ class StateChecker:
             return check
         raise UnavailableError(f"no state digest for log_index={request.log_index}")
 
-    def _build_capture(self, log_index: int) -> Capture:
-        stored = build_stored_snapshot(self._snapshot)
+    def _build_capture(self, snapshot: Snapshot, log_index: int) -> Capture:
+        stored = build_stored_snapshot(snapshot)
         payload = msgspec.msgpack.encode(stored)  # The canonical encoder has no integer keys.
         check = StateCheck(
             log_index,
@@ -118,7 +123,7 @@ class StateChecker:
             hash_encoded_state(stored.encoded_state),
             hash_encoded_state(payload),
         )
-        return Capture(check, payload, self._snapshot.state.final_round)
+        return Capture(check, payload, snapshot.state.final_round)
 
     async def _compare_with_peers(self, own: StateCheck) -> bool:
         """Return whether a majority of the unsuspended replicas of this release agrees."""
@@ -142,10 +147,26 @@ class StateChecker:
                     differing.append(check)
                 majority = compute_majority(voter_count)
                 if voter_count - len(differing) < majority:
+                    # In a tie, the replica that reproduces its state waits for the other.
+                    if len(differing) < majority and await self._derive_check(own.log_index) == own:
+                        return False
                     await self._stop_replica(own, differing)
                 if agreeing_count >= majority:
                     break
         return agreeing_count >= compute_majority(voter_count)
+
+    async def _derive_check(self, log_index: int) -> StateCheck | None:
+        """Apply the log again from the stored snapshot. Return None if it cannot be read."""
+        scratch = await asyncio.to_thread(load_snapshot, self._run, self._disk)
+        state, log = scratch.state, self._cluster.log
+        with suppress(UnavailableError):
+            while (entry_count := log_index - state.log_index) > 0:
+                payloads = await log.read_entries(state.log_index + 1, DERIVE_BATCH_BYTES)
+                for payload in payloads[:entry_count]:
+                    if final_round := apply_entry(state, payload).final_round:
+                        derive_records(final_round, scratch)
+            return self._build_capture(scratch, log_index).check
+        return None
 
     async def _fetch_check(
         self, name: str, log_index: int, replies: asyncio.Queue[StateCheck | None]

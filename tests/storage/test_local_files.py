@@ -1,0 +1,36 @@
+import pytest
+
+from roundledger.protocol.errors import ConfigurationError
+from roundledger.storage.local_files import read_file, read_record_file, write_record_file
+
+
+def test_secret_is_private_and_is_refused_otherwise(tmp_path):
+    for name in "secret", "public":
+        write_record_file(tmp_path / name, "key", 7, is_secret=name == "secret")
+        assert read_record_file(tmp_path / name, "key", int, is_secret=name == "secret") == 7
+    (tmp_path / "secret").chmod(0o640)
+    with pytest.raises(ConfigurationError, match="chmod 600"):
+        read_file(tmp_path / "secret", 100, is_secret=True)
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "message"),
+    [
+        (b"key", b"order", "not a roundledger key"),
+        (b" 1\n", b" 99\n", "version"),
+        (b"\n\x07", b"\n\x08", "damaged"),
+    ],
+)
+def test_changed_record_file_is_refused(tmp_path, old, new, message):
+    path = tmp_path / "file"
+    write_record_file(path, "key", 7)
+    path.write_bytes(path.read_bytes().replace(old, new, 1))
+    with pytest.raises(ConfigurationError, match=message):
+        read_record_file(path, "key", int)
+
+
+def test_size_limit_is_inclusive(tmp_path):
+    (tmp_path / "file").write_bytes(b"abc")
+    assert read_file(tmp_path / "file", 3) == b"abc"
+    with pytest.raises(ConfigurationError, match="exceeds the limit"):
+        read_file(tmp_path / "file", 2)
