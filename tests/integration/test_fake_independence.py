@@ -6,6 +6,7 @@ recomputation of round 3, and is convicted while round 5 is still being recomput
 
 import asyncio
 import copy
+import os
 from pathlib import Path
 
 import pytest
@@ -125,7 +126,7 @@ def compute_expected_checkpoints(recipe):
 @pytest.mark.timeout(2 * TIMEOUT_SECONDS)
 @pytest.mark.parametrize("crashes_leader", [False, True])
 def test_runs_with_different_fakes_end_in_one_lineage(tmp_path, monkeypatch, crashes_leader):
-    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]))
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=os.pathsep)
     faked_results = set()
     for index, forgery in enumerate([RandomizeUpdate(), ScaleUpdate(-1)]):
         owner = create_run(tmp_path / str(index), SETTINGS, text=TEST_TEXT)

@@ -42,7 +42,7 @@ LEDGER_RULES = {
     "full": {"rederivation": Rederivation.FULL},
     "selective": {"rederivation": Rederivation.SELECTIVE},
 }
-DEFAULT_RULES_NAMES = ("version_1",)
+DEFAULT_RULES_NAMES = ("version_1", "full", "selective", "selective")
 # With these values, a short run of a tiny model takes the paths of a long run of a large one.
 REDUCED_LIMITS = {
     "client.reader:ROUNDS_PER_PAGE": 2,

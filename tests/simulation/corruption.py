@@ -1,4 +1,4 @@
-"""The fault of P8: one wrong field in a message between nodes, or one wrong cached value.
+"""The fault of P8: one wrong field in a message between nodes, in a command or in a cache.
 
 A seed arms this fault many times, and only the first that finds its field takes effect.
 """
@@ -6,7 +6,13 @@ A seed arms this fault many times, and only the first that finds its field takes
 import math
 import re
 from collections import defaultdict
+from functools import partial
+from typing import get_args
 
+from msgspec.structs import replace
+
+from roundledger.protocol import entries
+from roundledger.protocol.api.nodes import REPORT_STRIPES, AggregatorReport
 from roundledger.protocol.encoding import decode, encode
 from tests.simulation.wrong_values import (
     draw_wrong_value,
@@ -15,6 +21,7 @@ from tests.simulation.wrong_values import (
 )
 
 ENDPOINTS_PER_FAULT = 3
+COMMAND_TYPES_PER_FAULT = 2
 # The probability that an armed fault takes a field of a message when it first sees that field.
 FIELD_PROBABILITY = 0.04
 
@@ -59,18 +66,49 @@ async def corrupt_message(injector):
         messages = [decode(data, message_type)]
         holder = f"{endpoint.name}:{type(messages[0]).__name__}"
         fields = iterate_message_fields(messages[0], holder, messages.append)
-        fields = _select_fields(injector, target, fields)
+        # An aggregator's report can be wrong before it has a checksum.
+        is_report = endpoint is REPORT_STRIPES and message_type is AggregatorReport
+        name = source if is_report and random.random() < 0.7 else target
+        fields = _select_fields(injector, name, fields)
         for field in random.sample(fields, len(fields)):
             if (holder, field.path) not in seen_paths:
                 seen_paths.add((holder, field.path))
-                if random.random() < probability and _can_corrupt(injector, target):
-                    _corrupt_field(injector, "wrong_message_field", target, field, source)
-                    return encode(messages[-1])
+                if random.random() < probability and _can_corrupt(injector, name):
+                    _corrupt_field(injector, "wrong_message_field", name, field, source)
+                    return encode(
+                        replace(messages[-1], checksum=0) if name == source else messages[-1]
+                    )
         return data
 
     simulation.network.message_editors.append(edit_message)
     await injector.healed.wait()
     simulation.network.message_editors.remove(edit_message)
+
+
+async def corrupt_command(injector):
+    """The leader's copy of a command is wrong by the time that it logs it."""
+    simulation, random = injector.simulation, injector.random
+    command_types = random.choices(get_args(entries.Command), k=COMMAND_TYPES_PER_FAULT)
+    if not (name := simulation.find_leader()):
+        return
+    leader = simulation.nodes[name]._leader
+    append_commands = leader._append_commands
+
+    def append_corrupted(planner, commands):
+        commands = list(commands)
+        for index, command in enumerate(commands):
+            if (
+                type(command) in command_types
+                and not injector.healed.is_set()
+                and _can_corrupt(injector, name)
+            ):
+                store_command = partial(commands.__setitem__, index)
+                fields = iterate_message_fields(command, type(command).__name__, store_command)
+                if fields := _select_fields(injector, name, fields):
+                    _corrupt_field(injector, "wrong_command_field", name, random.choice(fields))
+        return append_commands(planner, commands)
+
+    leader._append_commands = append_corrupted
 
 
 async def corrupt_cached_value(injector):

@@ -8,7 +8,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from tests.simulation.archive import SYNC_DELAY_MS, cut_archive_power, stop_archive
-from tests.simulation.corruption import corrupt_cached_value, corrupt_message
+from tests.simulation.corruption import corrupt_cached_value, corrupt_command, corrupt_message
 from tests.simulation.progress import add_unresponsive_keys, check_bounded_progress
 
 
@@ -44,6 +44,7 @@ FEATURES = {
     "none": Feature(5),
     "wrong_message": Feature(0, (corrupt_message,), _prepare_corruption),
     "wrong_cache": Feature(0, (corrupt_cached_value,), _prepare_corruption),
+    "wrong_command": Feature(0, (corrupt_command,), _prepare_corruption),
     "archive": Feature(0, (stop_archive, cut_archive_power), _add_archive),
     "unresponsive_keys": Feature(0, (), add_unresponsive_keys, check_bounded_progress),
 }

@@ -11,7 +11,7 @@ from roundledger.protocol import entries
 from roundledger.protocol.api import browsing, reads, stripes
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.orders import AmendAuditPolicy, Pause, Reinstate, Resume, Revoke
-from roundledger.protocol.replies import RequestError
+from roundledger.protocol.replies import InvalidRequestError, RequestError
 from roundledger.verify.export import export_run
 from roundledger.verify.replay import replay_export
 from tests.simulation.checkers import ViolationError, require_equal
@@ -163,7 +163,11 @@ async def revoke_participant(injector):
         injector.record_fault("revocation", indexes)
         await simulation.submit_order(Revoke(indexes))
         await injector.hold_fault()
-        await simulation.submit_order(Reinstate(indexes))
+        try:
+            await simulation.submit_order(Reinstate(indexes))
+        except InvalidRequestError:
+            if indexes[0] not in simulation.monitor.timeline.conviction_indexes:
+                raise
 
 
 async def amend_audit_policy(injector):

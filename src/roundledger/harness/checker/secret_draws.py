@@ -93,7 +93,10 @@ class SecretDraws(Draws):
             if accepted and accepted.awaits_repeat_draw:
                 accepted.needs_repeat, accepted.awaits_repeat_draw = repeat.is_repeated, False
         for draw in command.draws:
-            if draw.round_number <= self._revealed_round and draw.kind not in _STEERABLE_KINDS:
+            is_public = (
+                timeline.states[-1].final.round_number < draw.round_number <= self._revealed_round
+            )
+            if is_public and draw.kind not in _STEERABLE_KINDS:
                 message = f"{log_index=} draws an auditor from a secret that is already public"
                 self._log.add_violation(Check.BEACON_DRAWS, message)
             if accepted := timeline.find_contribution(draw.contribution_id):
