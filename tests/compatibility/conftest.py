@@ -5,7 +5,7 @@ import pytest
 from tests.compatibility.generate import RELEASES_DIRECTORY
 
 
-@pytest.fixture(params=sorted(RELEASES_DIRECTORY.iterdir()), ids=lambda path: path.name)
+@pytest.fixture(params=sorted(RELEASES_DIRECTORY.glob("*.tar.*")), ids=lambda path: path.name)
 def archive_path(request):
     return request.param
 

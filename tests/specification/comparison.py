@@ -56,7 +56,7 @@ class Comparison:
             len(indexes),
             indexes,
             audit={"sample_ppm": MILLION, "repeat_ppm": MILLION // 2},
-            defaults=PolicyV2(round_ms=1, draws_at_acceptance=True),
+            defaults=PolicyV2(round_ms=1),
             rederivation=Rederivation.FULL if self.is_full else Rederivation.SELECTIVE,
             window_ms=self.model.window_ticks * TICK_MS,
             history_bound=self.model.history_bound,
