@@ -217,8 +217,7 @@ def test_damaged_derived_files_are_repaired_and_never_served(fault_name, replica
         await cluster.restart_replica(name, DISK_FAULTS[fault_name])
         await cluster.finalize_rounds(1)
         assert await fetch_rounds() == expected
-        # With a peer's snapshot, the final rounds are copied too.
-        assert (count_repairs() > 0) == (fault_name != "snapshot" or replica_count > 1)
+        assert (count_repairs() > 0) == (fault_name != "snapshot")
         await asyncio.sleep(0.1)
         await cluster.restart_replica(name)
         assert await fetch_rounds() == expected

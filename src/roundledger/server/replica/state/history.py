@@ -25,6 +25,7 @@ from roundledger.server.replica.peer_api import (
 )
 from roundledger.server.replica.state.history_records import (
     DETAILS_DIRECTORY,
+    INCOMPLETE_MARKER,
     TOTALS_DIRECTORY,
     Records,
     RoundDetails,
@@ -38,7 +39,7 @@ from roundledger.server.replica.state.history_records import (
 from roundledger.server.replica.state.snapshots import Snapshot, create_snapshot
 from roundledger.server.replica.state.state_checks import StateChecker
 from roundledger.server.waiting import ChangeNotifier
-from roundledger.storage.disk import StorageError
+from roundledger.storage.disk import MissingFileError, StorageError
 from roundledger.storage.record_log import RecordLog
 
 RETRY_DELAY_MS = 200
@@ -54,6 +55,9 @@ class HistoryStore:
         self._run = context.run
         self._cluster = cluster
         self._checker = checker
+        with suppress(MissingFileError):
+            context.disk.get_size(INCOMPLETE_MARKER)
+            self.uncopied_round_count = checker.confirmed_final_round
         self._details = RecordLog(context.disk, DETAILS_DIRECTORY)
         self._totals = RecordLog(context.disk, TOTALS_DIRECTORY)
         # By round number: served from memory until they are durable.
@@ -67,7 +71,7 @@ class HistoryStore:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._save_rounds())
-            tasks.create_task(self._copy_skipped_rounds(self._checker.confirmed_final_round))
+            tasks.create_task(self._copy_skipped_rounds())
             tasks.create_task(self._rebuild_lost_rounds())
 
     def add_round(self, final_round: FinalRound, snapshot: Snapshot) -> None:
@@ -126,7 +130,6 @@ class HistoryStore:
         for node_name in list(node_names):
             with suppress(UnavailableError):
                 reply = await self._cluster.call_replica(node_name, GET_STORED_ROUND, request)
-                self.repair_count += 1
                 return encode_records(decode(reply.data, RoundDetails))
             node_names.append(node_names.pop(0))
         self._last_lost_round = max(self._last_lost_round, round_number)
@@ -138,21 +141,29 @@ class HistoryStore:
         node_names = [self._cluster.node_name, *self._cluster.peer_names]
         records = await self._fetch_records(round_number, node_names)
         if round_number > self.uncopied_round_count:
+            self.repair_count += 1
             logger.warning("repaired the record of round %d from %s", round_number, node_names[0])
-        self._queue_rounds({round_number: records})
+            self._queue_rounds({round_number: records})
         return records
 
-    async def _copy_skipped_rounds(self, last_round: int) -> None:
-        """Copy the rounds before a peer's snapshot. Round 1 comes last, and so marks the end."""
-        if not last_round or await self._read_details(1):
+    async def _copy_skipped_rounds(self) -> None:
+        """Copy the rounds before a peer's snapshot, the latest first."""
+        if not self.uncopied_round_count:
             return
-        self.uncopied_round_count, peer_names = last_round, list(self._cluster.peer_names)
-        with suppress(UnavailableError):  # The rebuild from the log supplies the rest.
-            while numbers := range(1, self.uncopied_round_count + 1)[-MAX_WRITE_BATCH_ROUNDS:]:
-                self._queue_rounds({n: await self._fetch_records(n, peer_names) for n in numbers})
-                await self.wait_until_saved(numbers[-1])
-                self.uncopied_round_count -= len(numbers)
-        self.uncopied_round_count = 0
+        peer_names = list(self._cluster.peer_names)
+        while numbers := range(1, self.uncopied_round_count + 1)[-MAX_WRITE_BATCH_ROUNDS:]:
+            await self._cluster.role_changes.wait_until(self._cluster.log.is_available, None)
+            try:
+                # A rebuild from the log may have supplied a round that no peer has.
+                names = [*peer_names, self._cluster.node_name]
+                self._queue_rounds({n: await self._fetch_records(n, names) for n in numbers})
+            except UnavailableError:
+                await self._changes.wait_until(lambda: not self._last_lost_round, PEER_TIMEOUT_MS)
+                continue
+            await self.wait_until_saved(numbers[-1])
+            self.uncopied_round_count -= len(numbers)
+        with suppress(StorageError):
+            await asyncio.to_thread(self._cluster.context.disk.delete_file, INCOMPLETE_MARKER)
 
     async def _save_rounds(self) -> None:
         while True:

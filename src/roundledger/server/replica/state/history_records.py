@@ -15,10 +15,13 @@ from roundledger.server.replica.state.snapshots import Snapshot
 from roundledger.server.replica.state.summaries import build_summary
 from roundledger.storage.disk import Disk, StorageError
 from roundledger.storage.record_log import RecordLog
+from roundledger.storage.snapshot import write_snapshot
 
 # The directory names carry the format version. A new version starts empty and is derived again.
 DETAILS_DIRECTORY = "history-2/details"
 TOTALS_DIRECTORY = "history-2/totals"
+# This empty file exists until the rounds before a peer's snapshot have been copied.
+INCOMPLETE_MARKER = "history-2/incomplete"
 COMPRESSION_LEVEL = 1
 
 
@@ -105,6 +108,7 @@ def write_records(log: RecordLog, first_round: int, records: Sequence[bytes]) ->
 
 
 def delete_history(disk: Disk) -> None:
+    write_snapshot(disk, INCOMPLETE_MARKER, b"")
     for directory in DETAILS_DIRECTORY, TOTALS_DIRECTORY:
         for name in disk.list_files(directory):
             disk.delete_file(f"{directory}/{name}")
