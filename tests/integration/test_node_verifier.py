@@ -15,11 +15,11 @@ from roundledger.protocol.manifest import Rederivation
 from roundledger.protocol.orders import Order, ReplaceReplicaKey
 from roundledger.verify.export_directory import open_export
 from roundledger.verify.proof_files import CertificateEvidence, write_proof_file
-from tests.compatibility.conftest import root
+from tests.compatibility.conftest import archive_path, root
 from tests.verify.conftest import finished_run
 from tests.verify.test_selective_replay import train_with_late_conviction
 
-__all__ = ["finished_run", "root"]  # Fixtures.
+__all__ = ["archive_path", "finished_run", "root"]  # Fixtures.
 
 
 @pytest.fixture(scope="module")
