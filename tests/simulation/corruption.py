@@ -94,7 +94,7 @@ async def corrupt_command(injector):
     leader = simulation.nodes[name]._leader
     append_commands = leader._append_commands
 
-    def append_corrupted(planner, commands):
+    def append_corrupted(planner, commands, *arguments):
         commands = list(commands)
         for index, command in enumerate(commands):
             if (
@@ -106,7 +106,7 @@ async def corrupt_command(injector):
                 fields = iterate_message_fields(command, type(command).__name__, store_command)
                 if fields := _select_fields(injector, name, fields):
                     _corrupt_field(injector, "wrong_command_field", name, random.choice(fields))
-        return append_commands(planner, commands)
+        return append_commands(planner, commands, *arguments)
 
     leader._append_commands = append_corrupted
 

@@ -21,6 +21,7 @@ REPAIR_TIMEOUT_MS = 60_000
 # A node must answer even if one of these is never undone.
 _SURVIVABLE_KINDS = {
     FaultKind.FLIP_BITS,
+    FaultKind.SLOW_CPU,
     FaultKind.SLOW_DISK,
     FaultKind.SLOW_NETWORK,
     FaultKind.CLOCK_JUMP,

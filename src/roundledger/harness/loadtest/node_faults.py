@@ -3,6 +3,9 @@
 import asyncio
 import itertools
 import os
+import signal
+import threading
+import time
 from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import suppress
@@ -31,6 +34,9 @@ MACHINE_KINDS = {
     FaultKind.SLOW_DISK,
     FaultKind.CLOCK_JUMP,
 }
+
+# A throttled node runs for this long between two stops.
+THROTTLED_RUN_SECONDS = 0.002
 
 Undo = Callable[[], None]
 
@@ -103,6 +109,11 @@ class NodeFaults:
             case FaultKind.PAUSE:
                 cluster.pause_nodes(*names)
                 return partial(cluster.resume_nodes, *names)
+            case FaultKind.SLOW_CPU:
+                is_undone = threading.Event()
+                arguments = (names, fault.slowdown_factor, is_undone)
+                threading.Thread(target=self._throttle_nodes, args=arguments, daemon=True).start()
+                return is_undone.set
             case FaultKind.ISOLATE:
                 return self._block_links([*outgoing, *incoming])
             case FaultKind.BLOCK_OUTGOING:
@@ -132,6 +143,16 @@ class NodeFaults:
         elif kind is FaultKind.POWER_LOSS:
             directory = self.cluster.nodes[name].data_directory
             await asyncio.to_thread(faulty_machine.discard_unsynced_writes, directory, self._random)
+
+    def _throttle_nodes(
+        self, names: Sequence[str], factor: float, is_undone: threading.Event
+    ) -> None:
+        while not is_undone.is_set():
+            for signal_number, share in (signal.SIGSTOP, factor - 1), (signal.SIGCONT, 1):
+                for node in map(self.cluster.nodes.__getitem__, names):
+                    if (process := node.process) and not node.is_paused:
+                        process.send_signal(signal_number)
+                time.sleep(share * THROTTLED_RUN_SECONDS)
 
     def _restart_nodes(self, names: Sequence[str]) -> None:
         self._kill_counts.subtract(names)

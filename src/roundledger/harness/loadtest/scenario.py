@@ -115,6 +115,7 @@ class FaultKind(StrEnum):
     FLIP_BITS = "flip_bits"
     FULL_DISK = "full_disk"
     SLOW_DISK = "slow_disk"
+    SLOW_CPU = "slow_cpu"
     CLOCK_JUMP = "clock_jump"
     REVOKE = "revoke"
     PAUSE_RUN = "pause_run"
@@ -149,6 +150,7 @@ class LedgerEvent(StrEnum):
 _KIND_SETTINGS = {
     FaultKind.SLOW_NETWORK: "latency_seconds",
     FaultKind.SLOW_DISK: "latency_seconds",
+    FaultKind.SLOW_CPU: "slowdown_factor",
     FaultKind.RESTORE: "copy_round",
     FaultKind.FLIP_BITS: "bit_count",
     FaultKind.CLOCK_JUMP: "offset_seconds",
@@ -170,6 +172,7 @@ class Fault(Struct, frozen=True, forbid_unknown_fields=True):
     until_round: Positive | None = None
 
     latency_seconds: Seconds | None = None
+    slowdown_factor: Annotated[float, Meta(gt=1, le=1_000)] | None = None
     copy_round: Positive | None = None
     bit_count: Annotated[int, Meta(ge=1, le=10_000)] | None = None
     offset_seconds: Annotated[float, Meta(ge=-1e9, le=1e9)] | None = None

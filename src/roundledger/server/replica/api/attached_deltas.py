@@ -10,7 +10,7 @@ from contextlib import suppress
 from roundledger.concurrency import TaskScope, run_concurrently
 from roundledger.protocol.api.participation import MAX_ATTACHED_PARAMETER_COUNT
 from roundledger.protocol.api.stripes import GET_DELTA, ByteRange, ObjectRead
-from roundledger.protocol.digests import Digest
+from roundledger.protocol.digests import Digest, hash_object
 from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.replies import Assignment, RequestError, UnavailableError
 from roundledger.server.node import NodeContext
@@ -20,8 +20,6 @@ FETCH_TIMEOUT_MS = 100
 
 
 class AttachedDeltas:
-    """Hosts verify the bytes, so this class does not."""
-
     def __init__(self, context: NodeContext) -> None:
         self._manifest = context.run.manifest
         self._transport = context.transport
@@ -64,6 +62,6 @@ class AttachedDeltas:
             for name in names:
                 scope.create_task(fetch_from_member(name))
             for _ in names:
-                if reply := await replies.get():
+                if (reply := await replies.get()) and hash_object(reply.data) == read.digest:
                     return reply.data
         raise UnavailableError(f"no aggregator served the delta of stripe {read.stripe_index}")

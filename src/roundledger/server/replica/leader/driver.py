@@ -110,7 +110,7 @@ class Leader:
         verify_checksum(request)
         if encoded_command not in self._proposals_by_command:
             try:
-                log_index = self._append_commands(planner, [request.command])
+                log_index = self._append_commands(planner, [request.command], encoded_command)
             except VerificationError as error:
                 # The wrong value may be this leader's copy of a key.
                 raise UnavailableError(f"the proposal fails a check: {error}") from error
@@ -189,9 +189,14 @@ class Leader:
             raise UnavailableError(f"{self._cluster.node_name} is not a leader with a quorum")
         return self._get_planner()
 
-    def _append_commands(self, planner: Planner, commands: Sequence[Command]) -> int:
+    def _append_commands(
+        self, planner: Planner, commands: Sequence[Command], encoded_proposal: bytes = b""
+    ) -> int:
+        """`encoded_proposal` is the one command as its request's checksum confirmed it."""
         payloads = [encode(Entry(planner.clock.time_ms, command)) for command in commands]
         try:
+            if not payloads[0].endswith(encoded_proposal):
+                raise VerificationError("the entry differs from the proposed command")
             self._entry_checker.verify_entries(payloads, get_monotonic_ms())
         except VerificationError as error:
             self.failed_check_count += 1
