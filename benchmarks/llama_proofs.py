@@ -34,13 +34,13 @@ RUN_ID, KEY = bytes(32), SigningKey(bytes(32))
 def prove_fault(
     program: Program, slot: Slot, interpreter: Interpreter, step_index: int, index: int
 ) -> FraudProof:
-    """Flip one bit of the operation that has just run, sign that claim, and disprove it."""
+    """Flip the lowest bits of one tile of the latest output, sign that claim, and disprove it."""
     graph, values = program.graph, interpreter.values
     operation: Operation = graph.get_operation(step_index, index)
     tree, output = ValueTree(operation.output_type), values[operation.name].copy()
     leaf_index = 2 * len(tree.root) // 3
     elements = select_region(output.view(f"u{output.itemsize}"), tree.get_leaf_region(leaf_index))
-    elements.flat[elements.size // 2] ^= 1
+    elements ^= 1
     false_digests = interpreter.digests | {
         operation.name: operation.output_type.compute_digest(output)
     }
