@@ -111,6 +111,8 @@ class Configuration:
     archive_sync_delay_ms: int = 0
     # A wrong value goes only into a field whose description matches this regular expression.
     corruption_pattern: str = ""
+    # The participants whose invites name one operator.
+    operator_indexes: tuple = ()
     # Keys of `REDUCED_LIMITS`.
     reduced_limits: tuple = ()
     replica_settings: ReplicaSettings = field(default_factory=ReplicaSettings)
@@ -144,6 +146,7 @@ def draw_configuration(random, rules_name):
             scrub_interval_ms=random.choice([1_000, 3_000]),
             archive_durability_ms=0,
         ),
+        operator_indexes=tuple(random.sample(range(6), random.choice([0, 0, 2, 4]))),
     )
 
 

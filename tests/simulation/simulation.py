@@ -8,6 +8,8 @@ from contextlib import ExitStack
 from functools import cache
 from unittest.mock import patch
 
+from msgspec.structs import replace
+
 from roundledger.client.reader import Reader
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.digests import hash_values
@@ -26,7 +28,7 @@ from tests.simulation.cluster import SimulatedCluster, format_participant_name
 from tests.simulation.configuration import REDUCED_LIMITS
 from tests.simulation.loop import SimulatedLoop
 from tests.simulation.patching import replace_attribute
-from tests.support.runs import TEST_TEXT, build_test_run
+from tests.support.runs import TEST_TEXT, build_test_run, derive_key, derive_seed
 
 # In virtual time. It covers a few of the clients' 20 s stall timeouts in sequence.
 PROGRESS_TIMEOUT_MS = 90_000
@@ -118,6 +120,14 @@ class Simulation(SimulatedCluster):
         images = [sorted(disk.copy_image().items()) for disk in self.disks.values()]
         totals = self.network.message_count, self.loop.get_true_time(), self.loop.random.random()
         return hash_values("trace", self.monitor.log, images, totals).hex()
+
+    def build_invitation(self, index, **roles):
+        invitation = super().build_invitation(index, **roles)
+        if index not in self.configuration.operator_indexes:
+            return invitation
+        invite = replace(invitation.invite.body, invite_key=derive_key("operator").public_key)
+        signed_invite = self.keyed_run.owner_key.sign(self.run.run_id, invite)
+        return replace(invitation, invite=signed_invite, invite_key_seed=derive_seed("operator"))
 
     def start_processes(self):
         for name in self.node_names:
@@ -232,7 +242,7 @@ class Simulation(SimulatedCluster):
             has_lost_data = monitor.durability.has_lost_data
             if sum(not all(map(has_lost_data, names)) for names in witnesses.values()) > 1:
                 await self.wait_for_ledger(
-                    lambda index=index: index in monitor.state.convictions,
+                    lambda index=index: index in monitor.timeline.conviction_indexes,
                     f"the conviction of {index} for two headers of {slot}",
                 )
         await self.wait_for_repair()

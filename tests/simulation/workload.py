@@ -10,7 +10,7 @@ from msgspec import structs
 from roundledger.protocol import entries
 from roundledger.protocol.api import browsing, reads, stripes
 from roundledger.protocol.api.common import Read
-from roundledger.protocol.orders import AmendAuditPolicy, Pause, Reinstate, Resume, Revoke
+from roundledger.protocol.orders import AmendAuditPolicy, Pardon, Pause, Reinstate, Resume, Revoke
 from roundledger.protocol.replies import InvalidRequestError, RequestError
 from roundledger.verify.export import export_run
 from roundledger.verify.replay import replay_export
@@ -170,6 +170,20 @@ async def revoke_participant(injector):
                 raise
 
 
+async def pardon_offender(injector):
+    """The key starts again with the same behaviours, so it may offend again."""
+    simulation = injector.simulation
+    if simulation.run.manifest.format_version > 1 and simulation.monitor.state.convictions:
+        index = injector.random.choice(sorted(simulation.monitor.state.convictions))
+        # The ledger refuses a pardon while the referee is checking the key's work.
+        with suppress(InvalidRequestError):
+            await simulation.submit_order(Pardon((index,)))
+            injector.record_fault("pardon", index)
+            names = [name for name, item in simulation.participant_indexes.items() if item == index]
+            injector.kill_processes(names, loses_power=False)
+            injector.start_processes(names)
+
+
 async def amend_audit_policy(injector):
     injector.record_fault("amendment")
     await injector.simulation.submit_order(AmendAuditPolicy(draw_audit_policy(injector.random)))
@@ -199,4 +213,10 @@ async def audit_unassigned(injector):
 
 
 # They have the signature of a fault, and are scheduled like one.
-INTERVENTIONS = (pause_run, revoke_participant, amend_audit_policy, audit_unassigned)
+INTERVENTIONS = (
+    pause_run,
+    revoke_participant,
+    pardon_offender,
+    amend_audit_policy,
+    audit_unassigned,
+)

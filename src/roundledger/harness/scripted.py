@@ -20,7 +20,7 @@ from roundledger.harness.behaviors.base import (
     ForgeryAnswered,
     TransportWrapper,
 )
-from roundledger.protocol.digests import hash_bytes
+from roundledger.protocol.digests import hash_values
 from roundledger.protocol.enrollment import build_enrollment
 from roundledger.protocol.rpc import Transport
 from roundledger.protocol.signatures import SigningKey
@@ -50,7 +50,9 @@ class ParticipantSpec(Struct, frozen=True):
         return self.invitation.invite.body.participant_index
 
     def derive_signing_key(self) -> SigningKey:
-        return SigningKey(hash_bytes("harness-key", self.invitation.invite_key_seed))
+        return SigningKey(
+            hash_values("harness-key", self.invitation.invite_key_seed, self.participant_index)
+        )
 
 
 class _PausableTransport(TransportWrapper):

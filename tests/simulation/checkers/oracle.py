@@ -27,9 +27,12 @@ class Oracle:
 
     def list_payloads(self, header):
         stripe_indexes = range(self._run.manifest.recipe.stripe_count)
-        uploads = [self.uploads.get((header, index)) for index in stripe_indexes]
-        require_condition(all(uploads), "P1", "a stripe of %s was never uploaded", header)
-        return tuple(bytes(upload.payload) for upload in uploads)
+        return tuple(self.get_payload(header, index) for index in stripe_indexes)
+
+    def get_payload(self, header, stripe_index):
+        upload = self.uploads.get((header, stripe_index))
+        require_condition(upload, "P1", "stripe %d of %s was never uploaded", stripe_index, header)
+        return bytes(upload.payload)
 
     def compute_result(self, slot):
         if slot not in self._results:

@@ -137,8 +137,8 @@ class ReplyChecker:
         )
         if status is ContributionStatus.STORED:
             group_names = self._manifest.list_group_names(upload.proof.leaf_index)
-            payload = (
-                bytes(upload.payload) or self._oracle.list_payloads(header)[upload.proof.leaf_index]
+            payload = bytes(upload.payload) or self._oracle.get_payload(
+                header, upload.proof.leaf_index
             )
             self._durability.check_stored("a stored stripe", payload, group_names)
 

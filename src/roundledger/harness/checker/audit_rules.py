@@ -78,11 +78,13 @@ class AuditRules:
         if len(pending) >= self._policy.history_bound:
             yield Violation(Check.HISTORY_BOUND, f"{len(pending)} rounds are not final")
         is_exempt = self._timeline.draws_at_acceptance
-        backlog_count = sum(
-            any(self._describe_backlog(item, counts_voided_passes=is_exempt)) for item in pending
-        )
-        if backlog_count >= self._policy.backlog_bound:
-            yield Violation(Check.BACKLOG_BOUND, f"{backlog_count} rounds have unfinished audits")
+        backlog = {
+            item.round_number: description
+            for item in pending
+            for description in self._describe_backlog(item, counts_voided_passes=is_exempt)
+        }
+        if len(backlog) >= self._policy.backlog_bound:
+            yield Violation(Check.BACKLOG_BOUND, f"these rounds have unfinished audits: {backlog}")
 
     def find_finality_violations(
         self, attempt: RoundAttempt, log_index: int, time_ms: int
@@ -161,6 +163,10 @@ class AuditRules:
         header = accepted.header
         if auditor_index in (header.slot.host_index, header.executor_index):
             return "it is of the auditor's own work"
+        keys = self._timeline.invite_keys
+        operator_keys = (keys.get(header.slot.host_index), keys.get(header.executor_index))
+        if self._timeline.draws_at_acceptance and keys.get(auditor_index) in operator_keys:
+            return "the auditor has the same operator"
         if auditor_index in accepted.auditors:
             return "it repeats the auditor's own pass"
         if self._timeline.is_barred(auditor_index, log_index):

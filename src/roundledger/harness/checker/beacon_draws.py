@@ -130,11 +130,12 @@ class BeaconDraws(Draws):
         is_overdue = time_ms >= state.last_deadline_ms + policy.round_ms
         if state.open_attempts:
             return is_overdue
-        if is_overdue and attempt.parent is state.final:
+        is_oldest = attempt.round_number == state.final.round_number + 1
+        if is_overdue and is_oldest:
             return True
         is_at_bound = state.last_opened_round - state.final.round_number >= policy.history_bound
         return last_sealed_round == state.last_opened_round and (
             state.terms.is_paused
             or last_sealed_round == state.terms.last_round
-            or (is_at_bound and attempt.parent is state.final)
+            or (is_at_bound and is_oldest)
         )

@@ -40,7 +40,8 @@ class Draws(ABC):
         for accepted in self._required[attempt.round_number]:
             executor_index, host = accepted.header.executor_index, accepted.header.slot.host_index
             is_judged = accepted.header in self._timeline.judged_headers
-            if is_judged or self._timeline.is_convicted(executor_index, log_index):
+            is_pardoned = self._timeline.find_pardon_index(executor_index) > accepted.accept_index
+            if is_judged or is_pardoned or self._timeline.is_convicted(executor_index, log_index):
                 continue
             if not accepted.auditors:
                 yield f"the selected slot of host {host} has no pass"

@@ -17,7 +17,7 @@ from roundledger.protocol import entries
 from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.history import CommittedRound
-from roundledger.protocol.orders import Order
+from roundledger.protocol.orders import Order, Pardon
 
 # A new round that opens within this share of its length after the last deadline keeps the cadence.
 CADENCE_TOLERANCE_PERCENT = 10
@@ -72,6 +72,7 @@ class LedgerInterpreter:
                 member = Member(log_index, enrollment.public_key, invite.is_host, invite.is_auditor)
                 if invite.participant_index not in self._terms.revocations:
                     timeline.members.setdefault(invite.participant_index, member)
+                    timeline.invite_keys.setdefault(invite.participant_index, invite.invite_key)
             case entries.ApplyOrder(order):
                 self._apply_order(order.body)
             case entries.OpenRound(round_number):
@@ -118,6 +119,11 @@ class LedgerInterpreter:
     def _apply_order(self, order: Order) -> None:
         if terms := apply_order(self._terms, order, len(self._timeline.attempts) - 1):
             self._terms = terms
+            for index in (
+                order.action.participant_indexes if isinstance(order.action, Pardon) else ()
+            ):
+                if self._timeline.is_convicted(index, self._log_index):
+                    self._timeline.conviction_indexes[index].append(self._log_index)
         else:
             self._report_stale_entry(Check.OWNER_ORDER, f"order {order.sequence_number} is void")
 

@@ -45,6 +45,8 @@ def apply_order(terms: RunTerms, order: orders.Order, last_opened_round: int) ->
         case orders.Reinstate(indexes):
             kept = terms.revocations.keys() - indexes
             return replace(terms, revocations={index: terms.revocations[index] for index in kept})
+        case orders.Pardon():
+            return terms
         case orders.Pause():
             return replace(terms, is_paused=True)
         case orders.Resume() if not terms.is_ended:

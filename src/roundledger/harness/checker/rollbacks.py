@@ -24,9 +24,8 @@ class RollbackRules:
 
     def strike_keys(self, offenders: Set[int], log_index: int) -> None:
         for attempt in self._timeline.list_pending_attempts():
-            attempt.barred_hosts.update(
-                dict.fromkeys(offenders - attempt.barred_hosts.keys(), log_index)
-            )
+            for host_index in offenders & (attempt.earlier_hosts | attempt.slots.keys()):
+                attempt.barred_hosts.setdefault(host_index, log_index)
             for host_index, accepted in attempt.slots.items():
                 if host_index in offenders or accepted.header.executor_index in offenders:
                     self._strike_slot(attempt, accepted, log_index)
@@ -77,6 +76,11 @@ class RollbackRules:
                     host_index = accepted.header.slot.host_index
                     message = f"no referee checked the struck slot of host {host_index}"
                     yield Violation(Check.CLEAN_LINEAGE, message)
+        for host_index, accepted in attempt.slots.items():
+            if accepted.header in timeline.judged_headers and self._truth.is_fake(accepted.header):
+                yield Violation(
+                    Check.CLEAN_LINEAGE, f"it holds the proved fake of host {host_index}"
+                )
         ancestors = [attempt]
         while ancestors:
             if (ancestor := ancestors.pop()) in self._final_ancestors:

@@ -1,5 +1,6 @@
 """Version 2 draws audits from a secret, and logs the results. Offline replay repeats the draws."""
 
+from collections import Counter
 from collections.abc import Iterator
 
 from roundledger.harness.checker.draws import Draws
@@ -12,6 +13,8 @@ from roundledger.protocol.draws import DrawAudits, DrawKind
 from roundledger.protocol.manifest import MILLION, Coverage
 from roundledger.protocol.orders import ReplaceBeacon
 
+# After a pardon, this many contributions are audited twice.
+PROBATION_CONTRIBUTION_COUNT = 32
 # An attacker attracts these by being idle.
 _STEERABLE_KINDS = frozenset({DrawKind.DUPLICATE, DrawKind.SPARE})
 
@@ -23,9 +26,18 @@ class SecretDraws(Draws):
         self._next_undrawn_id = 0
         # The secrets of this round and of all before it are public.
         self._revealed_round = 0
+        # By executor index and the log index of its latest pardon.
+        self._contribution_counts: Counter[tuple[int, int]] = Counter()
 
     def record_acceptance(self, accepted: AcceptedHeader, attempt: RoundAttempt) -> None:
-        if attempt.audit_policy.sample_ppm == MILLION:
+        pardon = (
+            accepted.header.executor_index,
+            self._timeline.find_pardon_index(accepted.header.executor_index),
+        )
+        self._contribution_counts[pardon] += 1
+        if pardon[1] and self._contribution_counts[pardon] <= PROBATION_CONTRIBUTION_COUNT:
+            accepted.needs_repeat = True
+        if accepted.needs_repeat or attempt.audit_policy.sample_ppm == MILLION:
             accepted.sample_index = accepted.accept_index
             self.require_audits(attempt, [accepted.header.slot.host_index])
 
@@ -52,7 +64,8 @@ class SecretDraws(Draws):
     def describe_missing_draws(self, attempt: RoundAttempt, passed_count: int) -> Iterator[str]:
         if attempt.audit_policy.sample_ppm == MILLION or not attempt.slots:
             return
-        if max(item.contribution_id for item in attempt.slots.values()) >= self._next_undrawn_id:
+        unselected = (item for item in attempt.slots.values() if item.sample_index == NEVER)
+        if any(item.contribution_id >= self._next_undrawn_id for item in unselected):
             yield "its sample is not drawn"
         contributions = self._timeline.iterate_round_contributions(attempt.round_number)
         if all(accepted.sample_index == NEVER for accepted in contributions):
@@ -96,8 +109,8 @@ class SecretDraws(Draws):
             is_public = (
                 timeline.states[-1].final.round_number < draw.round_number <= self._revealed_round
             )
-            if is_public and draw.kind not in _STEERABLE_KINDS:
-                message = f"{log_index=} draws an auditor from a secret that is already public"
+            if is_public and draw.kind is DrawKind.CARD:
+                message = f"{log_index=} deals a card from a deck that is already public"
                 self._log.add_violation(Check.BEACON_DRAWS, message)
             if accepted := timeline.find_contribution(draw.contribution_id):
                 accepted.draws += tuple((index, draw.kind) for index in draw.auditor_indexes)

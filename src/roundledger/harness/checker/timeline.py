@@ -3,6 +3,7 @@
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
+from functools import partial
 from typing import NamedTuple
 
 from roundledger.harness.checker.orders import RunTerms, build_initial_terms
@@ -56,6 +57,8 @@ class Timeline:
         # The attempts that are not rolled back, by round number.
         self.lineage = [initial]
         self.members: dict[int, Member] = {}
+        # By participant index. The invites of one operator share their key.
+        self.invite_keys: dict[int, PublicKey] = {}
         # By participant index: the log indexes of its convictions and pardons, which alternate.
         self.conviction_indexes: dict[int, list[int]] = {}
         # The participants that were convicted for a pass.
@@ -139,13 +142,18 @@ class Timeline:
 
     def is_still_verified(self, accepted: AcceptedHeader, log_index: int) -> bool:
         """Return whether a final contribution has a pass that later convictions left standing."""
-        auditors = accepted.auditors
-        if not auditors or not all(self.is_convicted(index, log_index) for index in auditors):
+        auditors, header = accepted.auditors, accepted.header
+        is_suspect = partial(self._is_suspect, header.slot.round_number, log_index)
+        if not auditors or not all(map(is_suspect, auditors)):
             return accepted.is_reexecuted
-        is_executor_convicted = self.is_convicted(accepted.header.executor_index, log_index)
+        is_executor_convicted = is_suspect(header.executor_index)
         return not (is_executor_convicted or auditors <= self.false_passers) or any(
             auditor is None and pass_index <= log_index for pass_index, auditor in accepted.passes
         )
+
+    def find_pardon_index(self, participant_index: int) -> int:
+        """Return the log index of the key's latest pardon, or 0."""
+        return max(self.conviction_indexes.get(participant_index, [])[1::2], default=0)
 
     def count_credit(self, host_index: int, log_index: int) -> int:
         return bisect_right(self.credit_indexes.get(host_index, ()), log_index)
@@ -185,4 +193,12 @@ class Timeline:
             attempt is not None
             and attempt.base_digest == slot.base_digest
             and self.can_fill_slot(attempt, slot.host_index, header.executor_index, log_index)
+        )
+
+    def _is_suspect(self, round_number: int, log_index: int, participant_index: int) -> bool:
+        """A conviction casts doubt on every round that opened before its pardon."""
+        open_index = self.attempts[round_number][0].open_index
+        log_indexes = self.conviction_indexes.get(participant_index, ())
+        return self.is_convicted(participant_index, log_index) or any(
+            open_index < item <= log_index for item in log_indexes
         )

@@ -46,7 +46,7 @@ class VerdictRules:
                 if not (decision.is_rejected and executor_index in timeline.conviction_indexes):
                     required.add(executor_index)
             case entries.RecordVerdict(verdict) if not decision.is_rejected:
-                required, disproved = self._apply_verdict(verdict, log_index)
+                required, disproved = self._apply_verdict(verdict, decision.offenders, log_index)
             case entries.RecordVerdict(verdict) if is_proved_false(verdict):
                 header = verdict.header.body
                 if (
@@ -57,6 +57,9 @@ class VerdictRules:
             case entries.RecordVariation(signed_header) if not decision.is_rejected:
                 self._settle_header(signed_header.body)
         required = {index for index in required if not timeline.is_convicted(index, log_index)}
+        # A pardon covers old evidence. A fake that stays in the lineage is a violation by itself.
+        disproved |= set(filter(timeline.find_pardon_index, required))
+        required = {index for index in required if not timeline.find_pardon_index(index)}
         for index in sorted(required - decision.offenders):
             message = f"the evidence at {log_index=} did not convict participant {index}"
             self._log.add_violation(Check.OFFENDER_CONVICTED, message)
@@ -86,12 +89,15 @@ class VerdictRules:
         ):
             del self._audits.unchecked_winners[header], self._challenges[header]
 
-    def _apply_verdict(self, verdict: Verdict, log_index: int) -> tuple[set[int], set[int]]:
+    def _apply_verdict(
+        self, verdict: Verdict, offenders: frozenset[int], log_index: int
+    ) -> tuple[set[int], set[int]]:
         """Return who must be convicted, and who may be, if the ledger kept their statement."""
         header, result = verdict.header.body, verdict.reexecution
         challenges, is_final = self._challenges[header], self._is_final(header)
         is_disputed = self._audits.held_rounds.pop(header, None) is not None
-        required = {proof.party_index for proof in verdict.fraud_proofs}
+        signers = {proof.party_index for proof in verdict.fraud_proofs}
+        required = set(signers)
         if is_proved_false(verdict) or self._truth.is_fake(header):
             required.add(header.executor_index)
         if result is None:
@@ -104,13 +110,11 @@ class VerdictRules:
             required |= disproved
         for accepted in self._timeline.list_acceptances(header):
             if is_proved_false(verdict):
-                disproved.update(auditor for _, auditor in accepted.passes if auditor is not None)
+                passers = {auditor for _, auditor in accepted.passes if auditor is not None}
+                disproved |= passers
+                self._timeline.false_passers |= (passers & offenders) - signers
                 if not is_final or accepted.removal_index == NEVER:
-                    passers = (
-                        accepted.auditors - required - set(self._timeline.list_convicted(log_index))
-                    )
-                    self._timeline.false_passers |= passers
-                    required |= passers
+                    required |= accepted.auditors
             else:
                 self._audits.record_referee_pass(accepted, log_index)
         if is_final and is_proved_false(verdict):
