@@ -134,6 +134,16 @@ async def test_new_leader_is_not_ready_before_it_has_applied_earlier_terms(clust
         replica.process.thread_delay_ms = (500, 500)
     await wait_until(follower.log.is_available)
     assert not follower.log.is_ready_leader()
+    assert await follower.log.read_entries(0, 1000) == []
     request = OutlineRequest(follower.log.last_index)
     with pytest.raises(UnavailableError, match="is behind"):
         await follower.log._handle_outline_request(request)
+
+
+@simulate(3)
+async def test_log_that_has_not_read_its_disk_takes_no_message(cluster):
+    _, follower, _ = await cluster.wait_until_settled()
+    follower.restart()
+    follower.process.thread_delay_ms = (500, 500)
+    await asyncio.sleep(0.3)
+    assert follower.log.term == 0

@@ -113,6 +113,10 @@ def test_replaced_entry_is_neither_served_nor_restored(is_written):
             loop.run(reader._read_disk(3, 3, 1000))
 
 
+def test_read_from_the_disk_ends_at_last_index():
+    assert read_entries(create_reader([])[0], 3, 3, 1000) == ENTRIES[2:3]
+
+
 def test_changed_entry_in_memory_is_not_served():
     reader, log, _ = create_reader([])
     log.append((replace(create_entry(1, 5), payload=b"x"),))
@@ -142,6 +146,8 @@ def test_skipped_prefix_keeps_the_vote_and_survives_a_restart(hard_state):
     reopened = LogStore(disk, is_only_copy=False)
     assert store.initial_state == reopened.initial_state == expected
     assert reopened.skipped_index == 1024
+    disk.delete_file("log/0000000001.segment")
+    assert LogStore(disk, is_only_copy=False).skipped_index == 0
 
 
 def test_store_keeps_the_vote_and_refuses_a_later_version():

@@ -43,6 +43,7 @@ def test_replica_serves_from_a_peers_snapshot_and_copies_history_behind_it(monke
             LogReader, "handle_copy_request", AsyncMock(side_effect=UnavailableError("busy"))
         )
         cluster.start_node(name)
+        assert cluster.nodes[name].log.uncopied_entry_count == 0
         early_request = nodes.FollowRequest("referee-0", None, 0, wait_ms=400)
         early_read = cluster.processes[name].create_task(
             cluster.nodes[name].service.dispatch(nodes.FOLLOW_LEDGER, early_request)
@@ -62,6 +63,8 @@ def test_replica_serves_from_a_peers_snapshot_and_copies_history_behind_it(monke
         for directory, count in ("log", log_index), (DETAILS_DIRECTORY, 5), (TOTALS_DIRECTORY, 5):
             expected = read_records(cluster.disks[peer_name], directory, count)
             assert read_records(disk, directory, count) == expected
+        assert cluster.nodes[name].log.uncopied_entry_count == 0
+        assert cluster.nodes[name].collect_metrics()["roundledger_replica_uncopied_rounds"] == 0
         cluster.kill_process(peer_name)
         await cluster.finalize_rounds(1)
 

@@ -9,6 +9,7 @@ import pytest
 from roundledger.storage.disk import DamagedRecordError, FileDisk, StorageError
 from roundledger.storage.local_files import write_record_file
 from roundledger.storage.record_log import RecordLog
+from roundledger.storage.segment import SegmentFile
 from roundledger.storage.snapshot import write_snapshot
 
 PAYLOADS = [b"entry %d" % number for number in range(1500)]
@@ -68,6 +69,19 @@ def test_failed_sync_after_a_truncation_keeps_only_synced_bytes(tmp_path, size, 
     ):
         file.sync()
     assert raised.type is StorageError and (tmp_path / "file").read_bytes() == expected
+
+
+def test_name_of_an_existing_root_is_synced(tmp_path, events):
+    FileDisk(tmp_path).open_file("file", create=True).sync()
+    assert tmp_path.parent.stat().st_ino in events
+
+
+def test_unreadable_records_of_a_batch_read_as_damaged(tmp_path):
+    segment = SegmentFile(FileDisk(tmp_path), "file", create=True)
+    segment.append([b"a", b"b"])
+    with patch("os.pread", side_effect=OSError(errno.EIO, "")):
+        assert segment.read_records([range(20), range(17, 34)]) == [None, None]
+    assert list(segment.recover(100)) == [] and segment.get_size() == 34
 
 
 def test_only_an_unreadable_sector_counts_as_damage(tmp_path):

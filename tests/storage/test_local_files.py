@@ -1,3 +1,6 @@
+import os
+from pathlib import Path
+
 import pytest
 
 from roundledger.protocol.errors import ConfigurationError
@@ -34,3 +37,11 @@ def test_size_limit_is_inclusive(tmp_path):
     assert read_file(tmp_path / "file", 3) == b"abc"
     with pytest.raises(ConfigurationError, match="exceeds the limit"):
         read_file(tmp_path / "file", 2)
+
+
+def test_size_limit_covers_a_pipe():
+    reader, writer = os.pipe()
+    os.write(writer, b"abc")
+    os.close(writer)
+    with os.fdopen(reader), pytest.raises(ConfigurationError, match="exceeds the limit"):
+        read_file(Path(f"/dev/fd/{reader}"), 2)
