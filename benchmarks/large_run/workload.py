@@ -46,8 +46,8 @@ MIN_COMPUTE_FRACTION = 5 / 6
 # The share of a round that each class of a mixed fleet computes for, and its log-normal spread.
 MIXED_COMPUTE_FRACTIONS = (0.1875, 0.26, 0.3575, 0.4925, 0.68)
 MIXED_COMPUTE_SPREAD = 0.1
-# Its class finishes in the middle of a round.
-EQUIVOCATOR_INDEX = 3
+# Its class finishes near the middle of a round.
+EQUIVOCATOR_INDEX = 2
 BYTES_PER_MEGABIT = 125_000
 _WORKLOAD_FILE = "workload.bin"
 
@@ -79,7 +79,10 @@ def read_workload(path: Path) -> Workload:
 
 
 def create_large_run(path: Path, options: argparse.Namespace) -> Owner:
-    group_count = len(options.servers) or max(1, round(options.parameters / PARAMETERS_PER_GROUP))
+    group_count = max(1, round(options.parameters / PARAMETERS_PER_GROUP))
+    if server_count := len(options.servers):
+        is_even = group_count < server_count and COPY_COUNT * group_count % server_count == 0
+        group_count = group_count if is_even else server_count
     codec = CodecSettings(**asdict(LARGE_MODEL_CODEC))
     settings = RunSettings(
         name="real size (synthetic payloads)",

@@ -129,6 +129,17 @@ async def test_two_remaining_members_that_disagree_recompute(monkeypatch):
     await cluster.close_round()
 
 
+@pytest.mark.parametrize("wrong_round", [2, 2**30])
+@run_simulated
+async def test_a_cached_state_with_a_wrong_round_number_is_replaced(wrong_round):
+    cluster = await Cluster(archive=create_archive()).start()
+    cached = cluster.nodes[0].members[0].states.list_cached()
+    cached[0] = cached[0]._replace(commit=replace(cached[0].commit, round_number=wrong_round))
+    await cluster.run_rounds(2, is_finalized=True)
+    await cluster.fill_round()
+    await cluster.close_round(vote_count=3)
+
+
 @run_simulated
 async def test_unreadable_sectors_are_repaired(monkeypatch):
     cluster = await Cluster(host_count=12).start()

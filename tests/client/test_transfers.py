@@ -211,3 +211,13 @@ def test_paged_read_fails_openly_across_a_rollback(scenario, monkeypatch):
     scenario.transport.delays_seconds["list_rounds"] = 2
     with pytest.raises(EpochSupersededError):
         scenario.run(reader.list_rounds())
+
+
+def test_the_first_delta_is_not_hedged_while_the_whole_fleet_fetches_it(scenario):
+    [digest] = scenario.wait_for_assignment(2).stripe_deltas
+    scenario.session.min_hedge_ms = ROUND_MS / 50
+    scenario.transport.delays_seconds["get_delta"] = ROUND_MS / 15 / 1000
+    sources = []
+    scenario.cluster.network.observe_call = lambda source, *_: sources.append(source)
+    scenario.run(scenario.downloader.fetch_delta(0, 1, digest))
+    assert sources.count("client") == 1

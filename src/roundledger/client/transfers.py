@@ -30,6 +30,7 @@ MIN_SNAPSHOT_RANGE_COUNT = 32
 MAX_PARALLEL_RANGES_PER_OBJECT = 3
 MAX_PARALLEL_REQUESTS = 8
 MAX_INTERRUPTED_DELTAS = 2 * MAX_PARALLEL_REQUESTS
+FIRST_HEDGE_ROUND_FRACTION = 1 / 10
 
 
 @dataclass
@@ -160,6 +161,16 @@ class Downloader:
         download.ranges = {}
         raise mismatch
 
+    def _compute_first_hedge_ms(self, session: Session, download: Download) -> float | None:
+        """All hosts fetch their first delta at once, and none has measured a latency yet.
+
+        Early hedges would double that load. Uploads have already shown which nodes are down.
+        """
+        is_delta = download.endpoint is stripes.GET_DELTA
+        if is_delta and not session.estimate_slow_latency_ms(download.endpoint.name):
+            return FIRST_HEDGE_ROUND_FRACTION * self.manifest.policy.round_ms
+        return None
+
     async def _download_from(
         self, session: Session, node_names: Sequence[str], download: Download
     ) -> Buffer:
@@ -176,6 +187,7 @@ class Downloader:
                 node_names,
                 download.endpoint,
                 request,
+                hedge_ms=self._compute_first_hedge_ms(session, download),
                 rotation=rotation,
                 verify_reply=partial(_verify_length, byte_count),
             )

@@ -113,8 +113,7 @@ class GroupMember:
         await self.states.recover()
         await self._weights_store.recover()
         headers = await self.store.rounds.recover()
-        recent_rounds = self.states.get_snapshot_round(), *self.store.rounds.list_rounds()[:1]
-        await self.guard.check_history(max(recent_rounds))
+        await self.guard.check_history(self.states.get_snapshot_round())
         await self._keeper.recover()
         for header in headers:
             self.pending.register(header, log_index=0)

@@ -38,6 +38,7 @@ class RoundSums:
         if digests and not self._store.holds_updates(round_):
             await self.add_arrivals(round_)
             return None
+        self.latest = None  # Its memory serves the next sum.
         stripe_sum = await (await self._obtain_running_sum(round_)).correct(digests)
         del self._running_sums[round_.round_number]
         return stripe_sum

@@ -17,6 +17,8 @@ from roundledger.training.aggregation import StripeState
 MAX_MISSING_ROUNDS = 64
 # A replay that waits for repair for this long, and as long as the last copy took, is given up.
 MIN_STALL_TIMEOUT_MS = 2_000
+# The sealed rounds may need this member for their majority, so its wait for them is bounded.
+MAX_COMMIT_WAIT_ROUND_FRACTION = 1 / 4
 
 
 class StateTransfer:
@@ -80,6 +82,12 @@ class StateTransfer:
 
     async def copy_head_state(self) -> HeldState:
         store, peers = self._store, self._peers
+        max_wait_ms = MAX_COMMIT_WAIT_ROUND_FRACTION * store.ledger.state.policy.round_ms
+        # A copy would slow the members that derive the sealed rounds, and be out of date at once.
+        await store.changes.wait_until(
+            lambda: all(map(store.holds_updates, store.ledger.state.sealed_rounds)),
+            int(max(0, store.ledger.round_closed_ms + max_wait_ms - get_monotonic_ms())),
+        )
         commit = store.stripe.extract_commit(store.ledger.state.head_commit)
         number, result, start_ms = commit.round_number, commit.result, get_monotonic_ms()
 

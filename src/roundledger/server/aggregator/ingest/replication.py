@@ -116,8 +116,11 @@ class Replicator:
             await pending.wait_while_in(Stage.REPLICATING)
 
     def _needs_write(self, header: Header) -> bool:
-        is_final = header.slot.round_number <= self._store.ledger.state.final_round
-        return not (is_final or self._is_stored(header))
+        state = self._store.ledger.state
+        # A member that is further behind than this leaves the round to repair.
+        last_round = state.last_opened_round + state.policy.history_bound
+        is_current = state.final_round < header.slot.round_number <= last_round
+        return is_current and not self._is_stored(header)
 
     def _is_stored(self, header: Header) -> bool:
         """Return whether the payload is on this disk, and the header there or in the ledger."""

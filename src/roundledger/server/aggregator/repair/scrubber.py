@@ -51,7 +51,8 @@ class Scrubber:
         store = self._store
         while True:
             await asyncio.sleep(self._stripe.settings.scrub_interval_ms / 1000)
-            await self._states.verify_cached_states()
+            with suppress(*RECOVERABLE_ERRORS):
+                await self._states.verify_cached_states()
             await self._weights.verify_cached_weights()
             for digest in store.deltas.list_keys():
                 await store.verify_cached_delta(digest)
@@ -63,7 +64,7 @@ class Scrubber:
             await asyncio.sleep(self._stripe.settings.scrub_interval_ms / 1000)
             for round_number in self._store.rounds.list_rounds():
                 await self._scrub_open_round(round_number)
-            with suppress(StorageError):
+            with suppress(*RECOVERABLE_ERRORS):
                 await self._scrub_snapshots()
             for round_number in iterate_complete_rounds(self._store, self._random):
                 with suppress(*RECOVERABLE_ERRORS):
@@ -89,7 +90,7 @@ class Scrubber:
             await self._wait_for_rate_limit(self._stripe.state_bytes)
         for round_number in list(self._states.sums.seal_indexes):
             async with self._memory_lock:
-                await self._states.sums.load_sum(round_number)
+                await self._states.sums.load_sum(round_number, checks_digest=True)
             await self._wait_for_rate_limit(self._stripe.weights_bytes)
 
     async def _scrub_final_round(self, round_number: int) -> None:

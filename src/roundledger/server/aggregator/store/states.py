@@ -6,11 +6,13 @@ it. The other is of a non-final round, and replaces the first when that round be
 
 import asyncio
 import re
+from contextlib import suppress
 from typing import NamedTuple
 
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.replies import NotFoundError
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.sizes import SNAPSHOT_COUNT
 from roundledger.server.aggregator.store.stripe_store import StripeStore
@@ -110,8 +112,8 @@ class StateStore:
 
     async def verify_cached_states(self) -> None:
         for held in self.list_cached():
-            if not (held.matches_commit() and await asyncio.to_thread(held.is_intact)):
-                self._store.wrong_value_count += 1
+            if not (await self._matches_ledger(held) and await asyncio.to_thread(held.is_intact)):
+                self._store.wrong_value_count += not self._store.ledger.is_abandoned(held.commit)
                 self._cached = [other for other in self._cached if other is not held]
                 self._store.changes.notify()
 
@@ -154,14 +156,15 @@ class StateStore:
 
     async def load_snapshot(self, key: SnapshotKey) -> HeldState | None:
         """Return a verified snapshot. A damaged one is deleted, and None is returned."""
-        try:
-            return await asyncio.to_thread(self._read_snapshot, key)
-        except DamagedRecordError:
-            if key in self._snapshots:
-                self._store.damage_count += 1
-                await self._delete_snapshot(key)
-                self._store.record_gap(key.round_number)
-            return None
+        with suppress(DamagedRecordError):
+            held = await asyncio.to_thread(self._read_snapshot, key)
+            if await self._matches_ledger(held):
+                return held
+        if key in self.list_snapshots():
+            self._store.damage_count += 1
+            await self._delete_snapshot(key)
+            self._store.record_gap(key.round_number)
+        return None
 
     async def reconcile_snapshots(self) -> None:
         current = self.list_snapshots()
@@ -172,9 +175,17 @@ class StateStore:
         if (newest := self.get_newest()) and self._is_snapshot_due(newest):
             key = SnapshotKey(newest.round_number, newest.commit.seal_index)
             await self._pacer.wait_for_distribution()
+            if not await self._matches_ledger(newest):
+                await self.verify_cached_states()
+                return
             await asyncio.to_thread(self._write_snapshot, key, newest)
             self._snapshots.add(key)
             self._store.changes.notify()
+
+    async def _matches_ledger(self, held: HeldState) -> bool:
+        with suppress(NotFoundError):
+            return held.commit == await self._store.load_commit(held.round_number)
+        return False
 
     def _is_snapshot_due(self, newest: HeldState) -> bool:
         stripe, snapshot_round = self._stripe, self.get_snapshot_round()

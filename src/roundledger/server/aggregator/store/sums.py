@@ -86,13 +86,16 @@ class SumStore:
         self.seal_indexes[commit.round_number] = commit.seal_index
         store.changes.notify()
 
-    async def load_sum(self, round_number: int) -> RoundSum | None:
-        """Return a round's verified sum. A damaged one is deleted, and None is returned."""
+    async def load_sum(self, round_number: int, *, checks_digest: bool = False) -> RoundSum | None:
+        """Return a round's sum. A damaged one is deleted, and None is returned.
+
+        A derivation needs no `checks_digest`, because its result is compared with the group's.
+        """
         if (seal_index := self.seal_indexes.get(round_number)) is None:
             return None
         with suppress(StorageError):
             name = self._format_name(round_number, seal_index)
-            return await asyncio.to_thread(self._read_file, name)
+            return await asyncio.to_thread(self._read_file, name, checks_digest)
         if self.seal_indexes.get(round_number) == seal_index:
             self._store.damage_count += 1
             self._store.record_gap(round_number)
@@ -107,7 +110,7 @@ class SumStore:
     def _format_name(self, round_number: int, seal_index: int) -> str:
         return f"{self._directory}/{round_number:010}-{seal_index}.sum"
 
-    def _read_file(self, name: str) -> RoundSum:
+    def _read_file(self, name: str, checks_digest: bool) -> RoundSum:
         stripe = self._store.stripe
         with SegmentFile(self._store.disk, name) as segment:
             match [record.payload for record in segment.scan()]:
@@ -115,6 +118,7 @@ class SumStore:
                     label = decode(encoded_label, _SumLabel)
                     stripe_sum = StripeSum(stripe.recipe, stripe.index)
                     _restore_totals(stripe_sum, totals, label.commit.update_count)
-                    if stripe_sum.compute_digest() == label.commit.result.aggregate:
+                    expected_digest = label.commit.result.aggregate
+                    if not checks_digest or stripe_sum.compute_digest() == expected_digest:
                         return RoundSum(label.commit, Counter(label.update_digests), stripe_sum)
         raise DamagedRecordError(f"{name} is damaged")
