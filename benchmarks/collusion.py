@@ -5,6 +5,7 @@ fakes, compute four times faster than any honest host, submit last, and fake onl
 that are still undealt favour them. A key with a fake or a false pass at stake awaits finality.
 """
 
+import math
 from bisect import insort
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
@@ -16,8 +17,14 @@ from roundledger.ledger.audits.pool import TOTAL_SHARE
 from roundledger.ledger.duties import list_struck_checks
 from roundledger.network.runtime import count_usable_cores
 from roundledger.owner.forecast.fleet import Workload
-from roundledger.owner.forecast.simulation import DIGEST, SIGNATURE, FleetSimulation
+from roundledger.owner.forecast.simulation import (
+    DIGEST,
+    MIN_AUDIT_CAPACITY,
+    SIGNATURE,
+    FleetSimulation,
+)
 from roundledger.owner.settings import AuditSettings, RunSettings
+from roundledger.protocol.api.participation import Presence
 from roundledger.protocol.contributions import Header
 from roundledger.protocol.draws import SECRET_KINDS, DrawAudits, DrawKind
 from roundledger.protocol.entries import Accept
@@ -41,6 +48,12 @@ class CollusionModel(FleetSimulation):
         for machine in self.machines[:COLLUDER_COUNT]:
             machine.is_host = False
             machine.execution_ms = COLLUDER_DUTY * self.state.policy.round_ms
+
+    def disconnect_hosts(self, count: int) -> None:
+        """Take the fastest honest hosts offline, which raises the colluders' share the most."""
+        for machine in self.machines[COLLUDER_COUNT : COLLUDER_COUNT + count]:
+            machine.is_host, machine.offline_end_ms = False, math.inf
+            self.planner.remove_presence(Presence(machine.index, MIN_AUDIT_CAPACITY, False))
 
     def list_colluders(self) -> list[int]:
         return [index for index in range(COLLUDER_COUNT) if index not in self.state.convictions]
@@ -112,6 +125,8 @@ class CollusionModel(FleetSimulation):
 def run_seed(options, seed: int) -> Counter:
     audits = AuditSettings(best_effort=not options.no_best_effort)
     model = CollusionModel(audits, options.fakes_per_round, seed)
+    model.run_tick()
+    model.disconnect_hosts(options.offline)
     model.play_attack(options.max_rounds)
     return model.counts + Counter(
         convicted_keys=len(model.state.convictions), rounds=model.state.final_round
@@ -123,6 +138,7 @@ def main() -> None:
     parser.add_argument("--seeds", type=int, default=20, help="the number of attacks")
     parser.add_argument("--fakes-per-round", type=int, default=1, help="0 only measures the draws")
     parser.add_argument("--max-rounds", type=int, default=400, help="of one attack")
+    parser.add_argument("--offline", type=int, default=0, help="honest keys that leave at once")
     parser.add_argument("--no-best-effort", action="store_true", help="no duplicates or spares")
     parser.add_argument("--processes", type=int, default=count_usable_cores(), help="in parallel")
     options = parser.parse_args()

@@ -9,8 +9,8 @@ from msgspec.structs import replace
 from roundledger.ledger.audits.draw_check import DrawChecker, RevealedBeacon
 from roundledger.ledger.audits.duties import group_audit_tasks, list_referee_audits
 from roundledger.ledger.audits.hooks import count_backlog_rounds
-from roundledger.ledger.audits.pool import TOTAL_SHARE, compute_shares
-from roundledger.ledger.audits.state import AuditPhase
+from roundledger.ledger.audits.pool import TOTAL_SHARE, compute_cap_size, compute_shares
+from roundledger.ledger.audits.state import AuditorPool, AuditPhase
 from roundledger.ledger.state import create_state
 from roundledger.ledger.transition import apply_entry
 from roundledger.protocol import entries
@@ -79,12 +79,17 @@ def test_draws_from_a_damaged_deck_are_rejected():
 
 
 @pytest.mark.parametrize("honest_weight", [0, 1, 1000])
-@pytest.mark.parametrize("ready_count", [100, 60, 40])
-def test_no_weight_or_outage_lifts_five_keys_of_100_above_an_eighth(honest_weight, ready_count):
+@pytest.mark.parametrize(("ready_count", "expected"), [(100, 0.125), (50, 0.149), (40, 0.156)])
+def test_no_weight_or_outage_lifts_five_keys_of_100_above_the_cap(
+    honest_weight, ready_count, expected
+):
     weights = dict.fromkeys(range(100), honest_weight) | dict.fromkeys(range(5), 10**12)
-    shares = compute_shares(range(ready_count), weights, fleet_size=100)
+    pool = AuditorPool(ready=dict.fromkeys(range(ready_count)), fleet_size=100)
+    shares = compute_shares(pool.ready, weights, compute_cap_size(pool))
     assert sum(shares.values()) / TOTAL_SHARE == pytest.approx(1)
-    assert sum(shares[index] for index in range(5)) / TOTAL_SHARE == pytest.approx(0.125)
+    assert sum(shares[index] for index in range(5)) / TOTAL_SHARE == pytest.approx(
+        expected, abs=0.001
+    )
 
 
 def test_weights_apply_from_the_next_round():
@@ -163,7 +168,7 @@ def test_a_duplicate_can_be_convicted_for_its_pass_but_verifies_nothing():
     script.run_rounds()
     script.answer_audits()
     accept_and_draw(script, hosts=[0], fakes=[0])
-    script.advance_time(250)
+    script.advance_time(500)
     [duplicate] = script.list_draws(DrawKind.DUPLICATE)[0].auditor_indexes
     script.pass_audit(script.get_audit(2, 0), duplicate)
     assert not script.get_contribution(2, 0).is_reexecuted

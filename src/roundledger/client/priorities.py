@@ -7,7 +7,9 @@
 | 2    | The own slot, then those of other hosts                                      |
 | 3    | Other audits                                                                 |
 
-Hosts are training on the contributions of rank 1, so a fake among them wastes the slot anyway.
+Hosts are training on the contributions of rank 1, so a fake among them wastes the slot anyway. But
+a late slot delays its own audit, so one with a deadline yields only to first audits, and only for
+the time of one execution. See journal/audits-at-acceptance.md.
 """
 
 import asyncio
@@ -44,6 +46,8 @@ class DevicePriorities:
         self._audits: dict[Slot, tuple[int, AuditReason]] = {}
         self._slot_round = 0
         self._is_slot_urgent = False
+        # Until when audits may precede the slot. None for a recomputed slot.
+        self._yield_end_time: float | None = None
         self._urgency_timer: asyncio.TimerHandle | None = None
         engine.rank_job = self._rank_job
 
@@ -59,10 +63,13 @@ class DevicePriorities:
         if self._urgency_timer:
             self._urgency_timer.cancel()
         if deadline_time is None:
+            self._yield_end_time = None
             self._engine.cancel_reservation()
             self._engine.reschedule_jobs()
             return
         loop, start_time = asyncio.get_running_loop(), self._find_latest_start(deadline_time)
+        compute_seconds = self._engine.estimate_speed().contribution_seconds
+        self._yield_end_time = loop.time() + COMPUTE_MARGIN * compute_seconds
         # Another job's step cannot be interrupted, so none may begin later than this.
         urgency_time = start_time - self._engine.estimate_speed().step_seconds
         self._is_slot_urgent = urgency_time <= loop.time()
@@ -100,6 +107,10 @@ class DevicePriorities:
         # An audit that the ledger does not list is the participant's own choice.
         index, reason = self._audits.get(slot, (0, AuditReason.BEST_EFFORT))
         is_urgent = reason is not AuditReason.BEST_EFFORT and slot.round_number < self._slot_round
+        if is_urgent and self._yield_end_time is not None:
+            is_urgent = (
+                reason.is_first_audit and asyncio.get_running_loop().time() < self._yield_end_time
+            )
         return (1 if is_urgent else 3, index)
 
 

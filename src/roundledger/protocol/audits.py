@@ -21,6 +21,10 @@ class AuditReason(StrEnum):
     BEST_EFFORT = "best_effort"
 
     @property
+    def is_first_audit(self) -> bool:
+        return self in (AuditReason.SAMPLE, AuditReason.SCREEN)
+
+    @property
     def is_required(self) -> bool:
         return self not in (AuditReason.DUPLICATE, AuditReason.BEST_EFFORT)
 

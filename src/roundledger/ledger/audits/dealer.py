@@ -9,7 +9,12 @@ from collections.abc import Callable, Mapping, Sequence
 from itertools import accumulate
 
 from roundledger.ledger.audits.eligibility import is_candidate
-from roundledger.ledger.audits.pool import TOTAL_SHARE, compute_shares, is_pool_depleted
+from roundledger.ledger.audits.pool import (
+    TOTAL_SHARE,
+    compute_cap_size,
+    compute_shares,
+    is_pool_depleted,
+)
 from roundledger.ledger.audits.state import Deck
 from roundledger.ledger.state import Contribution, LedgerState, Round
 from roundledger.protocol.beacon import BeaconChain
@@ -120,7 +125,7 @@ class Dealer:
         self._refresh_caches()
         if not self._shares:
             pool = self._state.audits.pool
-            self._shares = compute_shares(pool.ready, pool.weights, pool.fleet_size)
+            self._shares = compute_shares(pool.ready, pool.weights, compute_cap_size(pool))
         return self._shares
 
     def draw_auditors(self, contribution: Contribution) -> Draw | None:
@@ -161,7 +166,8 @@ class Dealer:
             absent_share = sum(map(deck.shares.__getitem__, deck.shares.keys() - pool.ready.keys()))
             self._usable_decks[round_number] = (
                 DECK_TOLERANCE_DIVISOR * absent_share <= TOTAL_SHARE
-                and DECK_TOLERANCE_DIVISOR * (pool.fleet_size - deck.fleet_size) <= deck.fleet_size
+                and DECK_TOLERANCE_DIVISOR * (compute_cap_size(pool) - deck.cap_size)
+                <= deck.cap_size
             )
         return self._usable_decks[round_number]
 

@@ -14,7 +14,7 @@ from roundledger.protocol.history import Finding
 from roundledger.protocol.manifest import MILLION
 
 AUDIT_PRIORITIES = {reason: priority for priority, reason in enumerate(AuditReason)}
-BACKLOG_REASONS = (AuditReason.SAMPLE, AuditReason.SCREEN)
+BACKLOG_REASONS = tuple(reason for reason in AuditReason if reason.is_first_audit)
 
 
 class PhaseRule(NamedTuple):

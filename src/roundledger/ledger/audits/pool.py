@@ -12,7 +12,7 @@ from roundledger.ledger.state import LedgerState
 from roundledger.protocol.digests import Digest, hash_bytes
 
 TOTAL_SHARE = 2**32
-# No key's share exceeds this percentage of 1 / `fleet_size`.
+# No key's share exceeds this percentage of 1 / `compute_cap_size`.
 MAX_SHARE_PERCENT = 250
 # `fleet_size` is the most auditors that were online within this many round lengths.
 PEAK_ROUND_COUNT = 40
@@ -31,14 +31,23 @@ def is_pool_depleted(pool: AuditorPool) -> bool:
     return MIN_READY_DIVISOR * len(pool.ready) < max(1, pool.fleet_size)
 
 
+def compute_cap_size(pool: AuditorPool) -> int:
+    """Return the number of auditors to which the cap on a key's share refers.
+
+    An absent key counts as two thirds. Counted in full, half the fleet leaving would push more
+    audits to the slow keys than they can run. 5% of the keys still hold under 16% of the shares.
+    """
+    return -(-(2 * pool.fleet_size + len(pool.ready)) // 3)
+
+
 def compute_shares(
-    auditor_indexes: Iterable[int], weights: Mapping[int, int], fleet_size: int
+    auditor_indexes: Iterable[int], weights: Mapping[int, int], cap_size: int
 ) -> dict[int, int]:
     """Divide `TOTAL_SHARE` by weight. What exceeds the cap goes to the others, weighted or not."""
     ranking = sorted(((weights.get(index, 0), index) for index in auditor_indexes), reverse=True)
     if not ranking:
         return {}
-    max_share = TOTAL_SHARE * MAX_SHARE_PERCENT // (100 * fleet_size)
+    max_share = TOTAL_SHARE * MAX_SHARE_PERCENT // (100 * cap_size)
     max_share = max(max_share, TOTAL_SHARE // len(ranking))
     remaining_share, remaining_weight = TOTAL_SHARE, sum(weight for weight, _ in ranking)
     shares = {}
@@ -141,7 +150,7 @@ def build_deck(state: LedgerState, previous: Deck | None) -> Deck | None:
     pool.next_weights, pool.dealt_counts = {}, {}
     if not pool.ready or is_pool_short(pool):
         return None
-    pool.target_shares = compute_shares(pool.ready, pool.weights, pool.fleet_size)
+    pool.target_shares = compute_shares(pool.ready, pool.weights, compute_cap_size(pool))
     host_indexes = _list_expected_hosts(state)
     card_count = len(host_indexes) + max(len(host_indexes), MIN_UNDEALT_CARD_COUNT)
     # Cards above the cap stay owed, or a capped key would on average be dealt less than the cap.
@@ -149,5 +158,5 @@ def build_deck(state: LedgerState, previous: Deck | None) -> Deck | None:
         index: max(0, share * card_count + min(share * card_count, carry_over.get(index, 0)))
         for index, share in pool.target_shares.items()
     }
-    shares = compute_shares(pool.balances, pool.balances, pool.fleet_size)
-    return Deck(host_indexes, card_count, shares, pool.fleet_size)
+    shares = compute_shares(pool.balances, pool.balances, compute_cap_size(pool))
+    return Deck(host_indexes, card_count, shares, compute_cap_size(pool))

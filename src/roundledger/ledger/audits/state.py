@@ -124,8 +124,8 @@ class Deck(Struct):
     card_count: int
     # By auditor index: its part of the deck, out of `pool.TOTAL_SHARE`.
     shares: dict[int, int]
-    # The `AuditorPool.fleet_size` that capped the shares.
-    fleet_size: int
+    # The `pool.compute_cap_size` that capped the shares.
+    cap_size: int
 
 
 class RoundAudits(Struct):
@@ -167,7 +167,7 @@ class AuditorPool(Struct):
     # Earlier sizes of those two sets, as (size, ledger time of its end), in descending size.
     online_peaks: list[tuple[int, int]] = field(default_factory=list)
     ready_peaks: list[tuple[int, int]] = field(default_factory=list)
-    # The number of auditors to which the cap on a key's share refers.
+    # The most auditors that were online recently.
     fleet_size: int = 0
     weights: dict[int, int] = field(default_factory=dict)
     next_weights: dict[int, int] = field(default_factory=dict)

@@ -5,7 +5,6 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from roundledger.protocol.api.participation import AuditTask
-from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.errors import ConfigurationError
 
 MAX_PARTICIPANT_COUNT = 100_000
@@ -98,4 +97,4 @@ class Machine:
     def _precedes_slot(self, task: AuditTask, end_ms: float) -> bool:
         is_older = task.header.body.slot.round_number < self.slot_round
         has_slack = end_ms + self.slot_work_ms <= self.slot_due_ms
-        return is_older and has_slack and task.reason is not AuditReason.BEST_EFFORT
+        return is_older and has_slack and task.reason.is_first_audit

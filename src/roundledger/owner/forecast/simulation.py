@@ -5,6 +5,7 @@ from random import Random
 
 from msgspec.structs import replace
 
+from roundledger.client.priorities import COMPUTE_MARGIN
 from roundledger.ledger import conditions
 from roundledger.ledger.audits import duties
 from roundledger.ledger.state import Round, create_state
@@ -31,8 +32,6 @@ BEACON_SEGMENT_COUNT = 16
 MIN_AUDIT_CAPACITY = 8
 # Of the logarithm of a host's compute time, between hosts and again between rounds.
 COMPUTE_SPREAD = 0.07
-# A host allows for its slot taking this much longer than usual.
-ESTIMATE_MARGIN = 0.15
 # The transition checks neither. Every correct result consists of this digest.
 DIGEST, SIGNATURE = bytes(DIGEST_BYTES), bytes(64)
 
@@ -121,7 +120,9 @@ class FleetSimulation:
             else:
                 machine.slot_round, machine.slot_work_ms = round_.round_number, machine.execution_ms
                 due_ms = round_.opened_ms + DUE_SHARE * self.state.policy.round_ms
-                machine.slot_due_ms = due_ms - ESTIMATE_MARGIN * machine.median_ms
+                yield_end_ms = round_.opened_ms + COMPUTE_MARGIN * machine.median_ms
+                start_ms = min(yield_end_ms, due_ms - COMPUTE_MARGIN * machine.median_ms)
+                machine.slot_due_ms = start_ms + machine.execution_ms
 
     def close_round(self, round_: Round) -> None:
         self.apply_command(entries.Seal(round_.open_index))

@@ -6,7 +6,7 @@ from collections.abc import Iterator, Set
 from functools import cache, partial
 from statistics import median
 
-from roundledger.ledger.audits.pool import MAX_SHARE_PERCENT, compute_fleet_size
+from roundledger.ledger.audits.pool import MAX_SHARE_PERCENT, compute_cap_size, compute_fleet_size
 from roundledger.ledger.state import LedgerState
 from roundledger.planning.audits.weights import DUE_SHARE, Device, compute_capacities
 from roundledger.protocol.draws import (
@@ -26,10 +26,11 @@ LATENCY_COUNT = 8
 MIN_DUTY, DEFAULT_DUTY = 0.02, 0.5
 # An auditor that keeps answering may be overdue by this many round lengths, or by the second
 # figure if it has weight. In a congested fleet, replacements would only lengthen the queues.
-MAX_ALLOWANCE_ROUNDS, MAX_WEIGHTED_ALLOWANCE_ROUNDS = 1, 6
+MAX_ALLOWANCE_ROUNDS, MAX_WEIGHTED_ALLOWANCE_ROUNDS = 1, 3
 # After an overdue audit, the rate of a key's passes limits its weight for this many rounds.
 THROTTLED_ROUND_COUNT = 8
-MIN_IDLE_SHARE = 0.1
+# Bounds on the time that a slow host is given for one audit between its own slots.
+MIN_IDLE_SHARE, MAX_AUDIT_ROUNDS = 0.1, 6
 CHECKS_PER_TIMEOUT = 8
 # A fleet is congested if its fast keys lack the capacity, or if this share of all keys is busy.
 CONGESTED_SHARE = 0.75
@@ -128,7 +129,7 @@ class AuditorTracker:
         """Return when an auditor that still works would have given some answer."""
         state, device = self._state, self.estimate_device(auditor_index, default_duty=0)
         round_count = device.duty / max(MIN_IDLE_SHARE, 1 - device.is_host * device.duty)
-        allowance_ms = min(round_count, MAX_WEIGHTED_ALLOWANCE_ROUNDS) * state.policy.round_ms
+        allowance_ms = min(round_count, MAX_AUDIT_ROUNDS) * state.policy.round_ms
         answer_ms = state.participants[auditor_index].audits.answer_ms or 0
         return max(assigned_ms, answer_ms) + allowance_ms + state.policy.audit_timeout_ms
 
@@ -191,7 +192,7 @@ class AuditorTracker:
         audit_count *= 1 + policy.repeat_ppm / MILLION
         audit_count = min(2 * audit_count, max(audit_count, sum(pool.dealt_counts.values())))
         max_count = audit_count * max(
-            MAX_SHARE_PERCENT / 100 / pool.fleet_size, 1.1 / len(pool.ready)
+            MAX_SHARE_PERCENT / 100 / compute_cap_size(pool), 1.1 / len(pool.ready)
         )
         # The keys that this leader has not measured keep their weights, and their part of the work.
         audit_count *= len(devices) / len(pool.ready)

@@ -4,30 +4,42 @@ The leader chooses these auditors, so their passes never count. Their challenges
 """
 
 import heapq
+import math
 from collections import Counter
 from collections.abc import Iterator, Set
+from dataclasses import dataclass
 from itertools import islice
 
 from roundledger.ledger.audits.dealer import Dealer, build_draw
 from roundledger.ledger.audits.draws import can_assign
 from roundledger.ledger.audits.pool import MAX_SHARE_PERCENT
 from roundledger.ledger.audits.state import AuditPhase
-from roundledger.ledger.state import Contribution, LedgerState
+from roundledger.ledger.state import Contribution, LedgerState, Round
 from roundledger.planning.audits.auditors import AuditorTracker
 from roundledger.planning.audits.weights import Device
 from roundledger.protocol.draws import Draw, DrawKind
 
-# In round lengths.
-DUPLICATE_DELAY = 0.25
-MIN_GAIN = 0.15
+# In round lengths: the time from a challenge to its verdict, and the least gain of a duplicate.
+VERDICT_DELAY = 0.25
+MIN_GAIN = 0.2
 PLANNING_INTERVAL = 0.025
-MAX_DUPLICATE_COUNT = 2
-# An auditor is late when it has taken this multiple of the estimate.
-LATE_FACTOR = 1.3
+MAX_DUPLICATE_COUNT = 3
+# An auditor is taken as absent once it has used this multiple of its estimated time, and at
+# least this share of a round.
+LATE_FACTOR, MIN_LATE_DELAY = 1.5, 0.25
 # Each of these audits costs the replicas a poll and a pass, like a required one.
 MAX_AUDITS_PER_SECOND = 250
 # The contributions tried for one auditor, and the auditors tried for one contribution.
 MAX_TRIAL_COUNT = 8
+
+
+@dataclass(slots=True)
+class _Unanswered:
+    contribution: Contribution
+    # When the first answer is expected, and when that expectation is given up.
+    expected_ms: float
+    late_ms: float
+    duplicate_count: int = 0
 
 
 class IdleWork:
@@ -38,8 +50,8 @@ class IdleWork:
         self._dealer = dealer
         self._tracker = tracker
         self._live_indexes = live_indexes
-        # A heap of (due time, contribution id, duplicates so far).
-        self._unanswered: list[tuple[int, int, int]] = []
+        # By contribution id.
+        self._unanswered: dict[int, _Unanswered] = {}
         # A heap of (secret number, round number, host index) of contributions with one pass.
         self._unrepeated: list[tuple[int, int, int]] = []
         self._last_plan_ms = state.time_ms
@@ -50,7 +62,6 @@ class IdleWork:
         self._spare_counts: Counter[int] = Counter()
 
     def add_unanswered(self, contribution: Contribution, auditor_index: int, time_ms: int) -> None:
-        """A duplicate that could not overtake the drawn auditor waits until that one is late."""
         if not self._is_enabled(contribution):
             return
         state, device = self._state, self._tracker.estimate_device(auditor_index)
@@ -58,14 +69,10 @@ class IdleWork:
         delay = device.duty * (1 + self._tracker.count_required(auditor_index, newest.round_number))
         if device.is_host and auditor_index not in newest.contributions:
             delay += max(0, device.duty - (time_ms - newest.opened_ms) / state.policy.round_ms)
-        min_duty = next(iter(self._devices.values()), device).duty
-        delay = (
-            DUPLICATE_DELAY
-            if delay > MIN_GAIN + DUPLICATE_DELAY + min_duty
-            else delay * LATE_FACTOR
+        delay_ms = delay * state.policy.round_ms
+        self._unanswered[contribution.contribution_id] = _Unanswered(
+            contribution, time_ms + delay_ms, self._compute_late_ms(time_ms, delay_ms)
         )
-        due_ms = time_ms + int(max(delay, DUPLICATE_DELAY) * state.policy.round_ms)
-        heapq.heappush(self._unanswered, (due_ms, contribution.contribution_id, 0))
 
     def add_unrepeated(self, contribution: Contribution) -> None:
         if self._is_enabled(contribution):
@@ -84,8 +91,8 @@ class IdleWork:
         self._start_period(time_ms)
         available = [
             index
-            for index, device in self._devices.items()
-            if index not in busy_indexes and self._is_available(index, device.is_host)
+            for index in self._devices
+            if index not in busy_indexes and self._is_available(index)
         ]
         max_count = 1 + MAX_AUDITS_PER_SECOND * elapsed_ms // 1000
         draws = list(islice(self._iterate_duplicates(time_ms, available), max_count))
@@ -93,6 +100,9 @@ class IdleWork:
         if state.head_round + 1 >= state.last_opened_round:
             draws += islice(self._iterate_spares(available), max_count - len(draws))
         return draws + list(self._iterate_probes())
+
+    def _compute_late_ms(self, time_ms: int, delay_ms: float) -> float:
+        return time_ms + max(LATE_FACTOR * delay_ms, MIN_LATE_DELAY * self._state.policy.round_ms)
 
     def _is_enabled(self, contribution: Contribution) -> bool:
         return self._state.rounds[contribution.header.slot.round_number].audits.policy.best_effort
@@ -107,23 +117,30 @@ class IdleWork:
         ranking = sorted((self._tracker.estimate_device(index), index) for index in measured)
         self._devices = {index: device for device, index in ranking}
         self._unrepeated = sorted(item for item in self._unrepeated if item[1] > state.final_round)
-        self._unanswered = sorted(
-            item for item in self._unanswered if item[1] in state.audits.pending
-        )
+        self._drop_answered()
 
-    def _is_available(self, auditor_index: int, is_host: bool) -> bool:
-        """Return whether the auditor has nothing more urgent to do than a spare audit."""
-        audits, newest = self._state.audits, self._state.rounds[self._state.last_opened_round]
+    def _drop_answered(self) -> None:
+        final_round = self._state.final_round
+        self._unanswered = {
+            key: item
+            for key, item in self._unanswered.items()
+            if item.contribution.audits.phase is AuditPhase.PENDING
+            and not item.contribution.audits.uncounted_indexes
+            and item.contribution.signed_header.body.slot.round_number > final_round
+        }
+
+    def _is_available(self, auditor_index: int) -> bool:
+        """Return whether the auditor has no audit that is more urgent than a spare."""
+        audits = self._state.audits
         for contribution_id in audits.queues.get(auditor_index, ()):
             audit = audits.pending[contribution_id]
             if audit.is_required and audit.assignments[auditor_index].kind is not DrawKind.SPARE:
                 return False
-        has_slot = is_host and not newest.has_roster and auditor_index not in newest.contributions
-        return (
-            auditor_index in self._live_indexes
-            and auditor_index in audits.pool.ready
-            and not has_slot
-        )
+        return auditor_index in self._live_indexes and auditor_index in audits.pool.ready
+
+    def _has_slot(self, auditor_index: int, round_: Round) -> bool:
+        """Return whether the auditor is absent from `round_`, or computes its own slot first."""
+        return self._devices[auditor_index].is_host and auditor_index not in round_.contributions
 
     def _take_auditor(
         self, contribution: Contribution, kind: DrawKind, indexes: list[int]
@@ -134,22 +151,41 @@ class IdleWork:
         return None
 
     def _iterate_duplicates(self, time_ms: int, available: list[int]) -> Iterator[Draw]:
-        state = self._state
-        while available and self._unanswered and self._unanswered[0][0] <= time_ms:
-            if not self._devices[available[0]].is_fast:
-                return
-            _, contribution_id, duplicate_count = heapq.heappop(self._unanswered)
-            audit = state.audits.pending.get(contribution_id)
-            contribution = state.find_contribution(audit.signed_header.body) if audit else None
-            if contribution is None or contribution.audits.phase is not AuditPhase.PENDING:
+        """Give the fastest auditors the audits whose answers are expected last.
+
+        A fake costs nothing if its verdict precedes the seal, or else as long as that takes.
+        """
+        state, round_ms = self._state, self._state.policy.round_ms
+        fast = [index for index in available if self._devices[index].is_fast]
+        if not fast:
+            return
+        self._drop_answered()
+        for item in self._unanswered.values():
+            if item.late_ms < time_ms:
+                item.expected_ms = math.inf
+        # By round number. These hosts can start such an audit at once.
+        candidates: dict[int, list[int]] = {}
+        for item in sorted(self._unanswered.values(), key=lambda item: -item.expected_ms):
+            header = item.contribution.signed_header.body
+            round_ = state.rounds[number := header.slot.round_number]
+            if number not in candidates:
+                candidates[number] = [index for index in fast if not self._has_slot(index, round_)]
+            if not (indexes := candidates[number]) or item.duplicate_count == MAX_DUPLICATE_COUNT:
                 continue
-            if contribution.audits.uncounted_indexes:
+            delay_ms = self._devices[indexes[0]].duty * round_ms
+            harmless_ms = round_.deadline_ms - VERDICT_DELAY * round_ms
+            gain_ms = item.expected_ms - max(time_ms + delay_ms, harmless_ms)
+            if gain_ms < MIN_GAIN * round_ms or not state.find_contribution(header):
                 continue
-            if draw := self._take_auditor(contribution, DrawKind.DUPLICATE, available):
-                if duplicate_count + 1 < MAX_DUPLICATE_COUNT:
-                    duty = self._tracker.estimate_device(draw.auditor_indexes[0]).duty
-                    due_ms = time_ms + 1 + int((duty + DUPLICATE_DELAY) * state.policy.round_ms)
-                    heapq.heappush(self._unanswered, (due_ms, contribution_id, duplicate_count + 1))
+            if draw := self._take_auditor(item.contribution, DrawKind.DUPLICATE, indexes):
+                for others in (available, fast, *candidates.values()):
+                    if draw.auditor_indexes[0] in others:
+                        others.remove(draw.auditor_indexes[0])
+                item.expected_ms, item.late_ms = (
+                    time_ms + delay_ms,
+                    self._compute_late_ms(time_ms, delay_ms),
+                )
+                item.duplicate_count += 1
                 yield draw
 
     def _iterate_spares(self, available: list[int]) -> Iterator[Draw]:
@@ -160,6 +196,8 @@ class IdleWork:
         idle = [
             i for i in available if i not in state.audits.queues and counts[i] < max(1, max_count)
         ]
+        if not (newest := state.rounds[state.last_opened_round]).has_roster:
+            idle = [index for index in idle if not self._has_slot(index, newest)]
         idle.sort(key=counts.__getitem__)
         while idle and self._unrepeated:
             _, round_number, host_index = heapq.heappop(self._unrepeated)

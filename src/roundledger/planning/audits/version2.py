@@ -124,7 +124,7 @@ class AcceptanceDrawPlanner(AuditPlanner):
             if free_counts and can_balance(state, contribution, reason):
                 draw = self._balance_audit(contribution, free_counts)
             if draw := draw or self._dealer.draw_auditors(contribution):
-                if reason in (AuditReason.SAMPLE, AuditReason.SCREEN) and not draw.attempt:
+                if reason.is_first_audit and not draw.attempt:
                     self._idle_work.add_unanswered(contribution, draw.auditor_indexes[0], time_ms)
                 yield draw
 
