@@ -1,6 +1,7 @@
 """Operators, pardons, rechecks and the check of draws, on real processes with every default."""
 
 import asyncio
+from contextlib import ExitStack
 
 import pytest
 
@@ -13,7 +14,7 @@ from roundledger.protocol.errors import VerificationError
 from roundledger.verify.export import export_run
 from roundledger.verify.replay import replay_export
 from tests.cluster.support import start_test_run
-from tests.support.commands import run_failing, run_json
+from tests.support.commands import run_failing, run_json, start_command
 
 
 async def run_cli(*arguments):
@@ -44,7 +45,10 @@ def test_one_operator_never_audits_itself_and_a_pardoned_key_is_audited_twice(
                 ["--count", 3],
             ):
                 tokens += (await run_cli("invite", path, *options))["invites"]
-            *invitations, faulty = map(parse_invitation, tokens)
+            for index, token in enumerate(tokens[:3]):
+                arguments = "join", token, "--state-directory", tmp_path / f"volunteer-{index}"
+                volunteers.enter_context(start_command(tmp_path / f"join-{index}.log", *arguments))
+            *invitations, faulty = map(parse_invitation, tokens[3:])
             faulty_spec = ParticipantSpec(faulty, (CorruptOperation(first_round=2),))
             await fleet.start_participants([*map(ParticipantSpec, invitations), faulty_spec])
             await test_run.wait_for_state(
@@ -61,7 +65,8 @@ def test_one_operator_never_audits_itself_and_a_pardoned_key_is_audited_twice(
             report = await end_and_verify(test_run, tmp_path)
             return report, test_run.observer.final_rounds
 
-    report, final_rounds = asyncio.run(play_scenario())
+    with ExitStack() as volunteers:
+        report, final_rounds = asyncio.run(play_scenario())
     slots = [slot for final_round in final_rounds[1:] for slot in final_round.contributions]
     assert {i for slot in slots if slot.host_index < 3 for i in slot.auditor_indexes} <= {3, 4, 5}
     assert [len(slot.auditor_indexes) for slot in slots if slot.host_index == 5][:4] == [2] * 4
