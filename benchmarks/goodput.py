@@ -1,4 +1,4 @@
-"""Goodput of 600 hosts under churn, two convictions and two leader failures. Writes about 45 GB."""
+"""Goodput of 600 mixed hosts that audit each other, with six convictions and two failovers."""
 
 from benchmarks.reporting import print_result
 from benchmarks.scenarios import create_scenario_parser, measure_scenario
@@ -7,13 +7,14 @@ from roundledger.protocol.encoding import convert_to_json
 
 
 def main() -> None:
-    arguments = create_scenario_parser(__doc__, "goodput.toml").parse_args()
-    scenario = read_scenario(arguments.scenario)
+    parser = create_scenario_parser(__doc__, "fleet.toml")
+    parser.add_argument("--seed", type=int, help="overrides the scenario's seed")
+    arguments = parser.parse_args()
+    scenario = read_scenario(arguments.scenario, seed=arguments.seed)
     report = measure_scenario(scenario)
     print_result(convert_to_json(report), arguments.json)
-    cheater_count = sum(group.count for group in scenario.participants if group.behaviors)
-    if report.violations or report.fakes_finalized or len(report.rollbacks) != cheater_count:
-        raise SystemExit(f"expected {cheater_count} rollbacks, no violation and no finalized fake")
+    if report.violations or report.fakes_finalized:
+        raise SystemExit("expected no violation and no finalized fake")
 
 
 if __name__ == "__main__":

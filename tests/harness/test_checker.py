@@ -19,6 +19,7 @@ from roundledger.protocol.api.reads import IncidentsReply
 from roundledger.protocol.api.stripes import ContributionStatus
 from roundledger.protocol.audits import AuditReason, SlotResult
 from roundledger.protocol.contributions import Slot
+from roundledger.protocol.draws import DrawAudits, DrawKind
 from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.history import Advisory, Conviction, Offence
 from roundledger.protocol.manifest import MILLION, AuditPolicy, Coverage, verify_manifest
@@ -29,6 +30,7 @@ from tests.harness.simulated_history import (
     AUDITOR_INDEX,
     CHEATER_INDEX,
     VERSION_1_POLICY,
+    VERSION_2_POLICY,
     record_history,
 )
 from tests.support.runs import derive_key
@@ -520,6 +522,66 @@ CASES = {
 }
 
 
+def edit_draws(history, name, edit_items):
+    for offset, entry in history.list_entries(DrawAudits):
+        items = tuple(edit_items(getattr(entry.command, name)))
+        history.entries[offset] = encode(replace_path(entry, f"command.{name}", items))
+
+
+def set_draw_kinds(history, kind):
+    edit_draws(history, "draws", lambda draws: (replace(draw, kind=kind) for draw in draws))
+
+
+def share_one_operator(history):
+    path = "command.enrollment.invite.body.invite_key"
+    for offset, entry in history.list_entries(entries.Enroll):
+        history.entries[offset] = encode(replace_path(entry, path, WRONG_DIGEST))
+
+
+def erase_reexecutions(history):
+    for offset, entry in history.list_entries(entries.RecordVerdict):
+        history.entries[offset] = encode(replace_path(entry, "command.verdict.reexecution", None))
+
+
+def reveal_secrets_at_the_start(history):
+    (_, reveal), *_ = history.list_entries(entries.RevealBeacon)
+    history.entries[:2] = [encode(replace(reveal, time_ms=0))] * 2
+
+
+VERSION_2_CASES = {
+    Check.CLEAN_LINEAGE: [
+        ("no referee checked", erase_reexecutions),
+        ("rests on the removed fake", declare_passed_headers_fake),
+    ],
+    Check.BEACON_DRAWS: [
+        ("is not revealed", erase_entries, entries.RevealBeacon),
+        ("not the oldest", reveal_secrets_at_the_start),
+        ("is not drawn", edit_draws, "repeats", lambda repeats: ()),
+        ("no second auditor", set_draw_kinds, DrawKind.REPLACEMENT),
+    ],
+    Check.INDEPENDENT_AUDITOR: [
+        ("was not drawn", set_draw_kinds, DrawKind.DUPLICATE),
+        ("same operator", share_one_operator),
+    ],
+    Check.REQUIRED_AUDITS: [("sampled hosts", erase_entries, entries.RecordPasses)],
+}
+
+
+def require_violations(source, directory, check, cases):
+    for index, (phrase, doctor_history, *arguments) in enumerate(cases):
+        history = DoctoredHistory(source, directory / str(index))
+        doctor_history(history, *arguments)
+        messages = [item.message for item in history.list_violations() if item.check is check]
+        assert any(phrase in message for message in messages), (phrase, messages)
+
+
+def test_checks_of_version_2_fire_on_doctored_histories(tmp_path):
+    record_history(source := tmp_path / "source", VERSION_2_POLICY)
+    assert check_history(source) == []
+    for check, cases in VERSION_2_CASES.items():
+        require_violations(source, tmp_path / check.name, check, cases)
+
+
 @pytest.fixture(scope="module")
 def source(tmp_path_factory):
     directory = tmp_path_factory.mktemp("history")
@@ -535,11 +597,7 @@ def test_recorded_history_is_clean(source):
     "check", [check for check in Check if check is not Check.CLEAN_LINEAGE], ids=attrgetter("name")
 )
 def test_check_fires_on_each_doctored_history(source, tmp_path, check):
-    for index, (phrase, doctor_history, *arguments) in enumerate(CASES[check]):
-        history = DoctoredHistory(source, tmp_path / str(index))
-        doctor_history(history, *arguments)
-        messages = [item.message for item in history.list_violations() if item.check is check]
-        assert any(phrase in message for message in messages), (phrase, messages)
+    require_violations(source, tmp_path, check, CASES[check])
 
 
 def test_lineage_check_fires_if_all_hosts_computed_wrongly(source):

@@ -77,14 +77,16 @@ def test_cold_starts_after_the_loss_of_a_machine(tmp_path, monkeypatch):
 
 
 def test_second_conviction_and_leader_kills_during_a_rollback(tmp_path):
-    first_rollback, _ = run_small_scenario("leader-kills", tmp_path).rollbacks
-    assert first_rollback.round_count >= 5
+    report = run_small_scenario("leader-kills", tmp_path)
+    # A fraud proof and the re-execution that taints can start an epoch each.
+    assert len(report.rollbacks) >= len(report.convicted_participants) == 2
+    assert report.rollbacks[0].round_count >= 5
 
 
 def test_conviction_at_the_history_bound_rolls_back_every_round(tmp_path):
     report = run_small_scenario("history-bound", tmp_path)
-    (rollback,) = report.rollbacks
-    assert rollback.round_count == 16
+    assert report.rollbacks[0].round_count == 16
+    assert sum(rollback.reopened_round_count for rollback in report.rollbacks) == 15
 
 
 def test_honest_volunteers_send_one_content_for_each_slot(tmp_path):
@@ -97,5 +99,8 @@ def test_honest_volunteers_send_one_content_for_each_slot(tmp_path):
         if call.endpoint_name == "upload_stripe" and truths[call.participant_index].is_honest:
             header = call.decode_request().header
             contents[call.participant_index, header.body.slot].append((header, call.bulk))
-    assert {len(set(values)) for values in contents.values()} == {1}
+    for uploads in contents.values():
+        assert len({header for header, _ in uploads}) == 1
+        # A retry may first ask for the status, without a payload.
+        assert len({bulk for _, bulk in uploads if bulk.byte_count}) == 1
     assert "retriers" in {truths[key[0]].group_name for key in contents if len(contents[key]) > 1}

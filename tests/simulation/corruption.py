@@ -89,6 +89,8 @@ async def corrupt_command(injector):
     """The leader's copy of a command is wrong by the time that it logs it."""
     simulation, random = injector.simulation, injector.random
     command_types = random.choices(get_args(entries.Command), k=COMMAND_TYPES_PER_FAULT)
+    if simulation.configuration.corruption_pattern:
+        command_types = get_args(entries.Command)
     if not (name := simulation.find_leader()):
         return
     leader = simulation.nodes[name]._leader

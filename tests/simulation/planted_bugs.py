@@ -127,6 +127,21 @@ async def answer_before_catching_up(prepare_read, applier, read):
         await prepare_read(applier, read)
 
 
+@register_bug("P4", "ledger.bases:find_first_influenced_round")
+def keep_updates_on_tainted_bases(*_):
+    return None
+
+
+@register_bug("progress", "planning.substitutes:SubstitutePlanner._compute_timeout_ms")
+def wait_long_for_silent_substitutes(compute_timeout_ms, *arguments):
+    return 1_000 * compute_timeout_ms(*arguments)
+
+
+@register_bug("P3", "server.replica.leader.entry_checks:EntryChecker.verify_entries")
+def log_unchecked_entries(*_):
+    pass
+
+
 @register_bug("P6", "ledger.conditions:find_finality_blocker")
 def finalize_with_an_open_challenge(find_finality_blocker, state, *arguments):
     return find_finality_blocker(replace(state, disputes=[]), *arguments)

@@ -10,7 +10,7 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
-from roundledger.harness.behaviors import ChallengeFalsely, CorruptOperation, Equivocate
+from roundledger.harness.behaviors import ChallengeFalsely, CorruptOperation, Equivocate, Straggle
 from roundledger.protocol.errors import RoundledgerError
 from roundledger.protocol.manifest import MILLION, AuditPolicy, Coverage
 from tests.simulation import faults
@@ -52,6 +52,13 @@ ROLLBACK_SCENARIO = narrow_scenario(
     substitute_timeout_ms=1,
 )
 NARROWED_SCENARIOS = {
+    "keep_updates_on_tainted_bases": {"rules_name": "selective"}
+    | narrow_scenario(faults.kill_referees, Straggle(550), CorruptOperation(first_round=3)),
+    "wait_long_for_silent_substitutes": {"feature_name": "unresponsive_keys"},
+    "log_unchecked_entries": {
+        "feature_name": "wrong_command",
+        "adjust_configuration": partial(dataclasses.replace, corruption_pattern="Commit.results"),
+    },
     "vote_before_rejoin": narrow_scenario(faults.wipe_quorum_intersection),
     "accept_host_and_substitute": ROLLBACK_SCENARIO,
     "reuse_updates_of_the_abandoned_base": ROLLBACK_SCENARIO,
@@ -69,6 +76,7 @@ NARROWED_SCENARIOS = {
     "finalize_with_an_open_challenge": narrow_scenario(
         faults.kill_referees, CorruptOperation(first_round=3), window_ms=0
     ),
+    "finalize_with_pending_audits": narrow_scenario(faults.pause_auditors, window_ms=0),
     "exceed_the_backlog_bound": narrow_scenario(faults.pause_auditors, backlog_bound=1),
     "advance_ledger_time_by_the_wall_clock": narrow_scenario(faults.step_clocks),
     "convict_an_executor_who_is_silent": narrow_scenario(
@@ -82,7 +90,11 @@ NARROWED_SCENARIOS = {
 
 
 def find_broken_promise(bug_name, seed):
-    scenario = Scenario(seed, **NARROWED_SCENARIOS.get(bug_name, {}))
+    scenario = Scenario(
+        seed,
+        **{"rules_name": "version_1", "feature_name": "none"}
+        | NARROWED_SCENARIOS.get(bug_name, {}),
+    )
     try:
         with plant_bug(bug_name):
             scenario.run()

@@ -206,7 +206,9 @@ class ReadChecker:
         slots = [accepted for attempt in attempts for accepted in attempt.slots.values()]
         is_verified = partial(timeline.is_still_verified, log_index=log_index)
         unaudited = [item.header.executor_index for item in slots if not is_verified(item)]
-        convicted = set(timeline.list_convicted(log_index))
+        convicted = {
+            key for key, items in timeline.conviction_indexes.items() if items[0] <= log_index
+        }
         advisories = timeline.list_advisories(log_index)
         require_fields(
             Check.CERTIFICATE,
