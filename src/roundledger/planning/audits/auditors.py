@@ -21,7 +21,7 @@ from roundledger.protocol.manifest import MILLION
 
 WEIGHT_PER_AUDIT = 1000
 # A key's time for one execution is the least of this many latest latencies, each an upper bound.
-LATENCY_COUNT = 8
+LATENCY_COUNT = 16
 # In round lengths. Below the minimum, latencies measure the network. The default is for new keys.
 MIN_DUTY, DEFAULT_DUTY = 0.02, 0.5
 # An auditor that keeps answering may be overdue by this many round lengths, or by the second
@@ -32,10 +32,10 @@ THROTTLED_ROUND_COUNT = 8
 # Bounds on the time that a slow host is given for one audit between its own slots.
 MIN_IDLE_SHARE, MAX_AUDIT_ROUNDS = 0.1, 6
 CHECKS_PER_TIMEOUT = 8
-# A fleet is congested if its fast keys lack the capacity, or if this share of all keys is busy.
-CONGESTED_SHARE = 0.75
+# A fleet is congested if this share of its keys is busy, or the second if it lacks fast keys.
+CONGESTED_SHARE, MIN_BUSY_SHARE = 0.75, 0.25
 # Every node does work for each auditor when the pool changes, so updates are spaced by its size.
-AUDITORS_PER_UPDATE_MS = 10
+AUDITORS_PER_UPDATE_MS = 4
 
 
 class AuditorTracker:
@@ -123,7 +123,9 @@ class AuditorTracker:
     def _is_congested(self) -> bool:
         ready, last_round = self._state.audits.pool.ready, self._state.last_opened_round
         busy = (self.count_required(index, last_round) > 0 for index in ready)
-        return self._lacks_capacity or sum(busy) > CONGESTED_SHARE * len(ready)
+        return sum(busy) > (MIN_BUSY_SHARE if self._lacks_capacity else CONGESTED_SHARE) * len(
+            ready
+        )
 
     def _compute_silence_end_ms(self, auditor_index: int, assigned_ms: int) -> float:
         """Return when an auditor that still works would have given some answer."""

@@ -23,10 +23,14 @@ from roundledger.protocol.draws import Draw, DrawKind
 VERDICT_DELAY = 0.25
 MIN_GAIN = 0.2
 PLANNING_INTERVAL = 0.025
+# A plan looks at every auditor, so a larger fleet gets fewer plans.
+AUDITORS_PER_PLANNING_MS = 12
 MAX_DUPLICATE_COUNT = 3
 # An auditor is taken as absent once it has used this multiple of its estimated time, and at
 # least this share of a round.
 LATE_FACTOR, MIN_LATE_DELAY = 1.5, 0.25
+# A slower host has too little slack for the step of a spare that delays its next slot.
+MAX_SPARE_DUTY = 0.55
 # Each of these audits costs the replicas a poll and a pass, like a required one.
 MAX_AUDITS_PER_SECOND = 250
 # The contributions tried for one auditor, and the auditors tried for one contribution.
@@ -68,7 +72,10 @@ class IdleWork:
         newest = state.rounds[state.last_opened_round]
         delay = device.duty * (1 + self._tracker.count_required(auditor_index, newest.round_number))
         if device.is_host and auditor_index not in newest.contributions:
-            delay += max(0, device.duty - (time_ms - newest.opened_ms) / state.policy.round_ms)
+            elapsed = (time_ms - newest.opened_ms) / state.policy.round_ms
+            # A host whose own slot is this late has probably dropped out of the round.
+            is_absent = not newest.has_roster and elapsed > 2 * device.duty + MIN_GAIN
+            delay += 1 if is_absent else max(0, device.duty - elapsed)
         delay_ms = delay * state.policy.round_ms
         self._unanswered[contribution.contribution_id] = _Unanswered(
             contribution, time_ms + delay_ms, self._compute_late_ms(time_ms, delay_ms)
@@ -85,7 +92,10 @@ class IdleWork:
     def plan_draws(self, time_ms: int, busy_indexes: Set[int]) -> list[Draw]:
         """`busy_indexes` have a draw earlier in the same entry."""
         state, elapsed_ms = self._state, time_ms - self._last_plan_ms
-        if elapsed_ms < PLANNING_INTERVAL * state.policy.round_ms or not state.rounds:
+        interval_ms = max(
+            PLANNING_INTERVAL * state.policy.round_ms, len(self._devices) / AUDITORS_PER_PLANNING_MS
+        )
+        if elapsed_ms < interval_ms or not state.rounds:
             return []
         self._last_plan_ms = time_ms
         self._start_period(time_ms)
@@ -198,6 +208,7 @@ class IdleWork:
         ]
         if not (newest := state.rounds[state.last_opened_round]).has_roster:
             idle = [index for index in idle if not self._has_slot(index, newest)]
+        idle = [index for index in idle if self._devices[index].duty <= MAX_SPARE_DUTY]
         idle.sort(key=counts.__getitem__)
         while idle and self._unrepeated:
             _, round_number, host_index = heapq.heappop(self._unrepeated)

@@ -4,7 +4,7 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 # A key that cannot finish its slot and one audit in this share of a round is slow. It gets no
-# weight while the others have this multiple of the needed capacity.
+# weight while the faster keys have this multiple of the needed capacity.
 DUE_SHARE = 0.85
 CAPACITY_MARGIN = 1.25
 # A key's queue is paid off over this many rounds, which evens out the queues of a busy fleet.
@@ -49,8 +49,15 @@ def compute_capacities(
     devices: Mapping[int, Device], audit_count: float, max_count: float
 ) -> dict[int, float]:
     """Return, by auditor, the idle capacity by which `audit_count` audits per round are divided."""
-    fast = {index: item.compute_capacity(1) * item.is_fast for index, item in devices.items()}
-    if sum(min(max_count, count / CAPACITY_MARGIN) for count in fast.values()) >= audit_count:
-        return fast
+    capacities, total_count, max_duty = dict.fromkeys(devices, 0.0), 0.0, 0.0
+    for index, device in sorted(devices.items(), key=lambda item: (not item[1].is_fast, item[1])):
+        if total_count < audit_count:
+            max_duty = device.duty
+        elif not device.is_fast and device.duty > max_duty:
+            break
+        capacities[index] = device.compute_capacity(1)
+        total_count += min(max_count, capacities[index] / CAPACITY_MARGIN)
+    if total_count >= audit_count:
+        return capacities
     period = compute_period(list(devices.values()), audit_count, max_count)
     return {index: item.compute_capacity(period) for index, item in devices.items()}
