@@ -80,6 +80,7 @@ async def check_dispute_pages(page, state):
     await page.get_by_role("link", name="false operation").click()
     operation_name = state.convictions[0].operation_name
     await expect(get_section(page, "Diverging operation")).to_contain_text(operation_name)
+    await expect(get_section(page, "Verdict")).to_contain_text("0 was wrong")
     await page.get_by_role("link", name="Disputes", exact=True).click()
     await expect(get_rows(page, "Convictions")).to_have_count(2)
     await page.get_by_role("link", name="equivocation").click()

@@ -2,6 +2,8 @@
 
 import asyncio
 import json
+import re
+import socket
 import subprocess
 import time
 from collections import Counter
@@ -36,6 +38,7 @@ from roundledger.verify.export import export_run
 from roundledger.verify.replay import replay_export
 from tests.loadtest.support import read_small_scenario
 from tests.simulation.loop import wait_until
+from tests.support.documentation import ROOT
 
 HOST_COUNT = 8
 ROUND_COUNT = 3
@@ -51,14 +54,7 @@ http {{
     log_format cache '$request_method $uri $upstream_status';
     access_log access.log cache;
     {temporary_paths}
-    proxy_cache_path cache keys_zone=objects:10m;
-    proxy_cache objects;
-    proxy_cache_key $uri;
-    proxy_cache_lock on;
-    proxy_cache_lock_age 120s;
-    proxy_cache_lock_timeout 120s;
-    client_max_body_size 0;
-    {servers}
+    {site}
 }}
 """
 
@@ -124,7 +120,7 @@ def archive_settings(tmp_path_factory, reserve_ports):
         yield settings
 
 
-def create_owner(path, archive=None):
+def create_owner(path, archive=None, **cluster_settings):
     settings = RunSettings(
         # A round's updates fill two archive objects.
         training=TrainingSettings("synthetic", program_settings={"parameter_count": 600_000}),
@@ -134,7 +130,7 @@ def create_owner(path, archive=None):
             start_host_count=HOST_COUNT,
             seal_when_complete=True,
         ),
-        cluster=ClusterSettings(beacon_length=16384),
+        cluster=ClusterSettings(beacon_length=16384, **cluster_settings),
         nodes=NodeSettings(
             aggregator=AggregatorSettings(
                 archive=archive, archive_durability_ms=1_000, scrub_interval_ms=1_000
@@ -234,24 +230,47 @@ def test_a_group_that_loses_every_disk_recovers_under_load(archive_settings, tmp
     assert report.convicted_participants == []
 
 
-def test_an_nginx_cache_absorbs_the_downloads(tmp_path, reserve_ports):
-    owner = create_owner(tmp_path / "run")
+def find_free_ports(count):
+    """Return the first of `count` consecutive ports below the ephemeral range."""
+    while True:
+        first_port = Random().randrange(20_000, 30_000)
+        with suppress(OSError):
+            for port in range(first_port, first_port + count):
+                socket.create_server(("127.0.0.1", port)).close()
+            return first_port
+
+
+def adapt_documented_site(directory, node_urls, cache_ports):
+    """Return the page's text for each aggregator, with only its paths and addresses replaced."""
+    page = (ROOT / "docs" / "storage.md").read_text()
+    cache_path, server = re.search(r"```nginx\n(.*?)\n(.*?)```", page, re.S).groups()
+    site = cache_path.replace("/var/cache", str(directory))
+    for name, port in cache_ports.items():
+        site += (
+            server.replace("listen 7443", f"listen 127.0.0.1:{port}")
+            .replace("https://a.example.org:7402", node_urls[name])
+            .replace("/etc/roundledger/aggregator-0", f"{directory}/run/nodes/{name}")
+            .replace("/etc/nginx/ca.pem", f"{directory}/run/ca.pem")
+        )
+    assert "example.org" not in site
+    return site
+
+
+def test_the_documented_nginx_cache_absorbs_the_downloads(tmp_path, reserve_ports):
+    placement = {"machines": ("localhost",), "first_port": find_free_ports(14)}
+    owner = create_owner(tmp_path / "run", tls_on_loopback=True, **placement)
     ports = dict(zip(owner.run.manifest.list_group_names(0), reserve_ports(3), strict=True))
 
     async def run_behind_cache():
-        async with LocalCluster(tmp_path / "run") as cluster:
+        async with LocalCluster(tmp_path / "run", ephemeral_ports=False) as cluster:
             modules = ("client_body", "proxy", "fastcgi", "scgi", "uwsgi")
             config = NGINX_CONFIG.format(
                 user=f"{tmp_path.owner()} {tmp_path.group()}",
                 temporary_paths="".join(f"{module}_temp_path {module};" for module in modules),
-                servers="".join(
-                    f"server {{ listen 127.0.0.1:{port}; "
-                    f"location / {{ proxy_pass {cluster.node_urls[name]}; }} }}"
-                    for name, port in ports.items()
-                ),
+                site=adapt_documented_site(tmp_path, cluster.node_urls, ports),
             )
             write_file(tmp_path / "nginx.conf", config.encode())
-            urls = {name: f"http://127.0.0.1:{port}" for name, port in ports.items()}
+            urls = {name: f"https://localhost:{port}" for name, port in ports.items()}
             with run_program(["nginx", "-p", ".", "-c", "nginx.conf", "-e", "stderr"], tmp_path):
                 async with HttpTransport(cluster.node_urls | urls, cluster.trust) as transport:
                     await asyncio.wait_for(run_volunteers(owner, transport), timeout=120)

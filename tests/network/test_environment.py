@@ -1,23 +1,34 @@
 """Proxies, slow name servers and Python builds that lack socket constants."""
 
 import asyncio
+import logging
+import os
 import socket
 import threading
 from contextlib import asynccontextmanager, closing, suppress
 
 import pytest
 import uvloop
+from msgspec.structs import replace
 
+from roundledger.client.connection import connect_run
 from roundledger.network.certificates import RunAuthority
 from roundledger.network.http_transport import HttpTransport
 from roundledger.network.peer_transport import PeerTransport
 from roundledger.network.resolver import resolve_host
 from roundledger.network.settings import PeerSettings
+from roundledger.protocol.api.reads import GET_RUN
 from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.manifest import FORMAT_VERSION
 from roundledger.protocol.replies import UnavailableError
+from roundledger.protocol.rpc import Service
+from roundledger.server.aggregator.settings import ArchiveSettings
+from roundledger.server.aggregator.store.s3_archive import S3Archive
+from roundledger.server.telemetry import MAX_QUEUED_LOG_LINES, NonBlockingHandler
 from tests.network.support import (
     ECHO,
     OWNER_SEED,
+    POSITION,
     RUN_ID,
     TIMEOUT_MS,
     TRUST,
@@ -156,3 +167,41 @@ def test_python_without_the_name_tcp_notsent_lowat(monkeypatch, start_server):
 
     monkeypatch.delattr(socket, "TCP_NOTSENT_LOWAT", raising=False)
     assert uvloop.run(scenario()) == Echo()
+
+
+def test_log_that_nobody_reads_drops_lines_instead_of_blocking():
+    read_descriptor, write_descriptor = os.pipe()
+    handler = NonBlockingHandler(write_descriptor)
+    for _ in range(2 * MAX_QUEUED_LOG_LINES):
+        handler.emit(logging.makeLogRecord({"msg": 1000 * "x"}))
+    assert handler.dropped_count > 0
+    os.close(read_descriptor)
+    handler.close()
+
+
+def test_manifest_of_a_later_release_is_not_retried():
+    async def get_run(_request):
+        return {
+            "position": POSITION,
+            "manifest": [[FORMAT_VERSION + 1], bytes(64)],
+            "node_urls": {},
+        }
+
+    async def scenario():
+        service = Service(lambda: POSITION)
+        service.bind(GET_RUN, get_run)
+        async with start_http(service=service) as fixture:
+            url = f"http://127.0.0.1:{fixture.port}"
+            await connect_run(url, TRUST.owner_key, retry_timeout_ms=None).__aenter__()
+
+    with pytest.raises(ConfigurationError, match=r"needs a later release.*ask the run's owner"):
+        asyncio.run(scenario())
+
+
+def test_remote_archive_over_plain_http_needs_a_setting(tmp_path):
+    settings = ArchiveSettings("http://archive.invalid", "bucket", "id", "missing.secret")
+    with pytest.raises(ConfigurationError, match="allow_plain_http = true"):
+        S3Archive(settings, tmp_path)
+    # The next check precedes the creation of a client.
+    with pytest.raises(ConfigurationError, match=r"missing\.secret"):
+        S3Archive(replace(settings, allow_plain_http=True), tmp_path)

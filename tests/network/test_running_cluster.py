@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import re
 import sys
 import time
 from urllib.parse import urlencode, urlsplit
@@ -17,6 +18,7 @@ from roundledger.protocol.api import participation, stripes
 from roundledger.protocol.encoding import encode
 from tests.network.support import build_request, send_raw_request
 from tests.support.commands import create_small_run, start_cluster, wait_for_status
+from tests.support.documentation import ROOT
 from tests.support.manual_host import ManualHost, build_unauthorized_requests
 
 
@@ -118,12 +120,18 @@ def check_reads_match_the_description(cluster):
 
 
 def check_metrics(cluster):
+    texts = []
     for role in ("replica", "aggregator", "referee"):
         text = cluster.send_request(role, "GET", "/metrics").body.decode()
+        texts.append(text)
         families = {family.name: family for family in text_string_to_metric_families(text)}
         assert families["roundledger_node_ready"].type == "gauge"
         assert families["roundledger_http_requests"].type == "counter"
         assert families["roundledger_http_invalid_errors"].samples[0].value >= 4
+    alerted_names = set(re.findall(r"roundledger_\w+", (ROOT / "docs" / "alerts.yml").read_text()))
+    missing_names = {name for name in alerted_names if f" {name} " not in "".join(texts)}
+    # This run has no loss and no archive.
+    assert {name for name in missing_names if not re.search("loss|_archive_", name)} == set()
 
 
 def test_http_interface(tmp_path):
@@ -139,6 +147,7 @@ def test_http_interface(tmp_path):
         status = wait_for_status(tmp_path, lambda status: status["is_run_complete"])
         assert status["conviction_count"] == 0
         check_reads_match_the_description(cluster)
+        wait_for_status(tmp_path, lambda status: status["online_auditor_count"] is not None)
         check_metrics(cluster)
         if sys.platform == "linux":
             maps = psutil.Process(cluster.pids["replica-0"]).memory_maps()

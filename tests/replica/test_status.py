@@ -4,11 +4,13 @@ import asyncio
 
 import pytest
 
+from roundledger.protocol.api.browsing import HOST_PAGE_ROUNDS, LIST_HOST_SLOTS, HostSlotsRead
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.health import Health, Problem
 from roundledger.protocol.api.reads import GET_STATUS
 from roundledger.protocol.replies import Position, UnavailableError
 from roundledger.server.health.observations import STABLE_UPTIME_MS, NodeObservations
+from roundledger.server.replica.api.activity import ActivityIndex
 from tests.client.scenarios import create_cluster
 from tests.replica.cluster import ReplicaCluster
 
@@ -127,3 +129,22 @@ def test_url_counts_as_unreachable_only_while_no_client_arrives(is_other_process
     assert probes.list_problems() == [(NAMES[0], "url_unreachable", True)]
     probes.record_replies(round_request_count=1)
     assert probes.list_problems() == []
+
+
+def test_restarted_replica_finds_the_last_work_of_a_host_that_left():
+    cluster = create_cluster(start_host_count=2, round_ms=500, window_ms=0)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        cluster.start_participant(0)
+        cluster.start_participant(1, name="host")
+        await cluster.wait_for_state(lambda state: state.head_round == 2)
+        cluster.kill_process("host")
+        await cluster.wait_for_state(lambda state: state.final_round > 3 + HOST_PAGE_ROUNDS)
+        replica, session = cluster.nodes["replica-0"], cluster.create_session("client")
+        reply = await session.call_replica(LIST_HOST_SLOTS, HostSlotsRead(1))
+        assert reply.active_round == reply.slots[-1].round_number <= 3
+        index = ActivityIndex(replica.applier, replica._history)
+        assert await index.find_latest_round(1) == reply.active_round
+
+    cluster.loop.run(run_scenario())

@@ -33,6 +33,8 @@ HEDGE_LATENCY_FACTOR = 3
 MAX_TIMER_DELAY_MS = 250
 # Until one attempt must have reached a live node, each gets this share of the time to the deadline.
 DEADLINE_HEDGE_FRACTION = 1 / 3
+# After an upload's last visible progress, buffers on its path may still hold this many chunks.
+MAX_BUFFERED_CHUNKS = 8
 
 
 class Session:
@@ -177,6 +179,7 @@ class _Call(Generic[RequestT, ReplyT]):
         self._slow_latency_ms = session.estimate_slow_latency_ms(endpoint.name)
         self._hedge_ms = max(hedge_ms or 0, session.min_hedge_ms, self._slow_latency_ms)
         self._deadline_ms = deadline_ms
+        self._progress_ms: int | None = None
         self._minority_count = max(1, (len(node_names) - 1) // 2)
         self._next_attempt_ms: float = now_ms
         # The earliest time of the next attempt at each node that has none in flight.
@@ -233,6 +236,7 @@ class _Call(Generic[RequestT, ReplyT]):
     def _start_attempt(self, node_name: str) -> None:
         now_ms = get_monotonic_ms()
         del self._idle_nodes[node_name]
+        self._progress_ms = None
         # Not only once the hedge wins: the call may be cancelled, and others start meanwhile.
         for overdue_name in self._attempts:
             self._session.suspect_node(overdue_name)
@@ -281,8 +285,11 @@ class _Call(Generic[RequestT, ReplyT]):
 
     def _postpone_hedge(self, cap_delay_ms: float) -> None:
         """A second transfer would only share this client's slow link with the first."""
+        now_ms = get_monotonic_ms()
+        interval_ms, self._progress_ms = now_ms - (self._progress_ms or now_ms), now_ms
         if cap_delay_ms or not self._slow_latency_ms:
-            hedge_time_ms = get_monotonic_ms() + cap_delay_ms + self._hedge_ms
+            drain_ms = cap_delay_ms or MAX_BUFFERED_CHUNKS * interval_ms
+            hedge_time_ms = now_ms + drain_ms + self._hedge_ms
             self._next_attempt_ms = max(self._next_attempt_ms, hedge_time_ms)
 
     async def _send_request(self, node_name: str) -> ReplyT:

@@ -196,8 +196,9 @@ class Exchange:
 
     def release_connection(self) -> None:
         """The connection of a complete response is in the pool already."""
-        if self._response:
-            self._response.close()
+        if (response := self._response) and not response.closed:
+            # A read may have scheduled uvloop to resume, which fails on a closed TLS connection.
+            asyncio.get_running_loop().call_soon(response.close)
         self._response = self._chunked_body = None  # Breaks a reference cycle around the body.
 
     def describe_failure(self, error: Exception) -> str:

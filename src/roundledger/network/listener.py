@@ -13,6 +13,7 @@ from collections.abc import Callable
 
 from roundledger.network.fair_share import FairShare
 from roundledger.network.scheduler import FairScheduler
+from roundledger.network.sockets import limit_unsent_bytes
 from roundledger.network.tls import check_listener
 from roundledger.network.tls_stream import StreamProtocol, TlsStream
 
@@ -22,6 +23,8 @@ _MAX_ACCEPTS_PER_ITERATION = 100
 # Consensus heartbeats must pass during a burst of handshakes.
 _MAX_HANDSHAKES_PER_ITERATION = 8
 _HANDSHAKE_MS_PER_ITERATION = 30
+# The kernel would otherwise hold megabytes, which no limit counts, for each stalled reader.
+_MAX_UNSENT_BYTES = 256 * 1024
 _ACCEPT_RETRY_SECONDS = 1
 # One subscriber controls a whole IPv6 prefix of this length.
 _IPV6_PREFIX_BITS = 64
@@ -100,6 +103,7 @@ class Listener:
         permit: ConnectionPermit,
     ) -> None:
         try:
+            limit_unsent_bytes(connection, _MAX_UNSENT_BYTES)
             if tls_context:
                 await self._open_tls_connection(connection, tls_context, permit)
             else:

@@ -40,12 +40,11 @@ class SlotSummary(Message, frozen=True):
     host_index: Unsigned
     executor_index: Unsigned
     accept_index: Unsigned
+    # Whether a pass of it stands.
     is_reexecuted: bool
     # Empty for a re-executed slot if the referee did it.
     auditor_indexes: tuple[Unsigned, ...]
     pending_audit: PendingAudit | None
-    # Whether a pass of it stands.
-    is_verified: bool = False
 
 
 class RoundSlotsRead(PageRead, frozen=True):

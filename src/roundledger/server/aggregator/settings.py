@@ -17,6 +17,8 @@ class ArchiveSettings(Struct, frozen=True, forbid_unknown_fields=True):
     secret_key_file: str
     region: Annotated[str, Meta(pattern=r"^[a-zA-Z0-9-]+$")] = "us-east-1"
     timeout_ms: Positive = 30_000
+    # Accepts an http:// endpoint on another machine, whose replies anyone on the path can forge.
+    allow_plain_http: bool = False
 
 
 class AggregatorSettings(Struct, frozen=True, forbid_unknown_fields=True):

@@ -100,7 +100,7 @@ class Replica:
         self._reads = ReadService(context, applier, history, final_rounds, voided)
         self._status = StatusService(cluster, applier, self._liveness)
         self._certificates = CertificateService(run, keys, cluster, applier, final_rounds, voided)
-        self._browsing = BrowsingService(self.log, applier, history)
+        self._browsing = BrowsingService(self.log, applier, history, self._liveness.presence)
         self._feed = FeedService(cluster, applier, checker, self._liveness)
         applier.entry_listeners.append(EventLogger(self.state, self.log.is_ready_leader).log_entry)
         self._bind_public_endpoints()
@@ -138,7 +138,17 @@ class Replica:
 
     def collect_metrics(self) -> dict[str, float]:
         status = self._status.build_status()
+        optional = {
+            "roundledger_loss_nats": status.loss and status.loss.loss_micronats / 1e6,
+            "roundledger_best_loss_nats": status.best_loss
+            and status.best_loss.loss_micronats / 1e6,
+            "roundledger_online_hosts": status.online_host_count,
+            "roundledger_online_auditors": status.online_auditor_count,
+        }
         return {
+            **{name: value for name, value in optional.items() if isinstance(value, int | float)},
+            "roundledger_lapsed_auditors": len(self.state.audits.pool.lapsed),
+            "roundledger_backlog_bound_rounds": self.state.policy.backlog_bound,
             "roundledger_replica_is_serving": status.is_serving,
             "roundledger_replica_is_leader": self.log.is_leader,
             "roundledger_replica_term": self.log.term,

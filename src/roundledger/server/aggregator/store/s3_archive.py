@@ -8,11 +8,13 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
+from urllib.parse import urlsplit
 
 import boto3
 from botocore.config import Config
 from botocore.exceptions import ClientError
 
+from roundledger.network.tls import is_loopback
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.replies import UnavailableError
@@ -33,6 +35,14 @@ DIGEST_METADATA_KEY = "digest"
 class S3Archive:
     def __init__(self, settings: ArchiveSettings, base_directory: Path) -> None:
         """A relative `settings.secret_key_file` is resolved against `base_directory`."""
+        url = urlsplit(settings.endpoint_url)
+        if url.scheme == "http" and not (
+            settings.allow_plain_http or is_loopback(url.hostname or "")
+        ):
+            raise ConfigurationError(
+                f"the archive's endpoint_url {settings.endpoint_url!r} is plain HTTP to another "
+                "machine; use https, or set allow_plain_http = true on a trusted network"
+            )
         key_path = base_directory / settings.secret_key_file
         key_data = read_file(key_path, MAX_SECRET_KEY_BYTES, is_secret=True)
         secret_key = key_data.decode("utf-8-sig", errors="replace").strip()

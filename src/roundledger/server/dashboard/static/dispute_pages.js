@@ -16,6 +16,8 @@ import {
   formatName,
 } from "./elements.js";
 
+const MAX_LATER_ROLLBACKS = 8;
+
 export function createOffenceLink(conviction) {
   return createLink(`disputes/${conviction.log_index}`, formatName(conviction.offence));
 }
@@ -102,6 +104,14 @@ export async function renderDisputes({ read, manifest, offset }) {
       { aside: createPager("disputes", offset, incidents.convictions.length) },
       createConvictionTable(incidents, manifest.policy, offset, PAGE_SIZE),
     ),
+    createSection(
+      "Latest rollbacks",
+      {},
+      createTable(incidents.rollbacks.slice(-PAGE_SIZE).toReversed(), "There has been none.", {
+        Evidence: ({ log_index: index }) => createLink(`disputes/${index}`, `log index ${index}`),
+        Effect: ({ log_index: index }) => describeRollback(index, incidents, manifest.policy),
+      }),
+    ),
   ];
 }
 
@@ -158,6 +168,20 @@ function createVerdictSection(evidence, rollbackText) {
   );
 }
 
+/** The referee's check of a struck update can start another rollback, which convicts nobody. */
+async function findLaterRollbacks(read, logIndex, { rollbacks, convictions }) {
+  const listOffenders = (index) =>
+    convictions.filter((item) => item.log_index === index).map((item) => item.participant_index);
+  const indexes = rollbacks
+    .map((rollback) => rollback.log_index)
+    .filter((index) => index > logIndex && listOffenders(index).length === 0)
+    .slice(0, MAX_LATER_ROLLBACKS);
+  const replies = await Promise.all(indexes.map((index) => read(`evidence/${index}`)));
+  return indexes.filter((_, offset) =>
+    listOffenders(logIndex).includes(replies[offset].evidence.header.executor_index),
+  );
+}
+
 export async function renderEvidence({ read, manifest, number }) {
   const [{ evidence }, incidents] = await Promise.all([
     read(`evidence/${number}`),
@@ -165,9 +189,12 @@ export async function renderEvidence({ read, manifest, number }) {
   ]);
   const { header, exchange_count: exchangeCount } = evidence;
   const convictions = incidents.convictions.filter((item) => item.log_index === number);
+  const rollbackTexts = [number, ...(await findLaterRollbacks(read, number, incidents))].map(
+    (index) => describeRollback(index, incidents, manifest.policy),
+  );
   return [
     createElement("h1", {}, `Evidence at log index ${formatCount(number)}`),
-    createVerdictSection(evidence, describeRollback(number, incidents, manifest.policy)),
+    createVerdictSection(evidence, rollbackTexts.join("; then ")),
     createSection(
       "Convictions",
       {},

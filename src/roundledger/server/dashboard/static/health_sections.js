@@ -16,8 +16,8 @@ import {
 
 // The blockers that a healthy run passes through in every round.
 const ROUTINE_CODES = new Set([
-  ...["aggregation", "commit", "sample", "screens"],
-  ...["audits", "audit_pace", "coverage", "repeats", "passes"],
+  ...["aggregation", "commit", "reveal", "sample", "screens"],
+  ...["audits", "coverage", "repeats", "passes"],
 ]);
 // These end at a known time.
 const SCHEDULED_CODES = new Set(["deadline", "window", "last_round"]);
@@ -46,8 +46,8 @@ function createNodeWarning({ node_name: name, state, duration_ms: durationMs, pr
 
 export function createWarningSection(status) {
   const warnings = [
-    ...status.problems.map(({ message, duration_ms: durationMs }) =>
-      createReason("failed", `For ${formatDuration(durationMs)}`, message),
+    ...status.problems.map(({ code, message, duration_ms: durationMs }) =>
+      createReason("delayed", `${formatName(code)} for ${formatDuration(durationMs)}`, message),
     ),
     ...status.nodes.map(createNodeWarning),
   ].filter(Boolean);

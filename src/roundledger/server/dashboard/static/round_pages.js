@@ -50,8 +50,8 @@ function createAuditState(slot, advisories) {
   if (advisory) {
     return createLink(`disputes/${advisory.log_index}`, createBadge("proved fake", "failed"));
   }
-  if (slot.is_verified) return createBadge("re-executed");
-  if (!audit && !slot.is_reexecuted) return createBadge("unaudited");
+  if (slot.is_reexecuted) return createBadge("re-executed");
+  if (!audit && slot.auditor_indexes.length === 0) return createBadge("unaudited");
   if (!audit) return createBadge("pass does not stand", "delayed");
   const assignee = audit.assignee_index === null ? "unassigned" : `auditor ${audit.assignee_index}`;
   const note = createNote(`${formatName(audit.reason)}, ${assignee}`);
@@ -59,8 +59,7 @@ function createAuditState(slot, advisories) {
 }
 
 function createAuditorList(slot) {
-  if (!slot.is_reexecuted) return NO_VALUE;
-  if (slot.auditor_indexes.length === 0) return "referee";
+  if (slot.auditor_indexes.length === 0) return slot.is_reexecuted ? "referee" : NO_VALUE;
   return createInlineList(slot.auditor_indexes.map(createParticipantLink));
 }
 

@@ -3,6 +3,9 @@
 const MAX_SAVED_VIEW_COUNT = 20;
 // By the id in `history.state`.
 const savedViews = new Map();
+// The browser takes the focus from a link before it reports the navigation.
+let focusedAtClick = null;
+document.addEventListener("click", () => (focusedAtClick = document.activeElement));
 
 function isInUse(element) {
   const selection = getSelection();
@@ -69,7 +72,7 @@ export function saveView(viewId, main) {
   savedViews.set(viewId, {
     nodes: [...main.childNodes],
     scrollTop: scrollY,
-    focused: document.activeElement,
+    focused: main.contains(document.activeElement) ? document.activeElement : focusedAtClick,
     selection: anchorNode && [anchorNode, anchorOffset, focusNode, focusOffset],
   });
   if (savedViews.size > MAX_SAVED_VIEW_COUNT) savedViews.delete(savedViews.keys().next().value);

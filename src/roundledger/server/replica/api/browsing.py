@@ -1,8 +1,8 @@
 """The paged reads behind the dashboard."""
 
-from collections.abc import Sequence
-from typing import cast
+from collections import Counter
 
+from roundledger.concurrency import get_monotonic_ms
 from roundledger.ledger.audits.pardons import list_pardons
 from roundledger.ledger.audits.standing import is_still_verified, is_verified
 from roundledger.ledger.state import Contribution, LedgerState
@@ -10,11 +10,13 @@ from roundledger.protocol.api import browsing
 from roundledger.protocol.api.browsing import EvidenceSummary, PendingAudit, SlotSummary
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.encoding import decode
-from roundledger.protocol.entries import Entry, RecordEquivocation, RecordVerdict
+from roundledger.protocol.entries import Entry, RecordEquivocation, RecordVariation, RecordVerdict
 from roundledger.protocol.evidence import FraudProof
-from roundledger.protocol.history import FinalContribution
+from roundledger.protocol.history import FinalContribution, FinalRound
 from roundledger.protocol.replies import NotFoundError
+from roundledger.server.replica.api.activity import ActivityIndex
 from roundledger.server.replica.log.replicated_log import ReplicatedLog
+from roundledger.server.replica.presence import PresenceTable
 from roundledger.server.replica.state.applier import Applier
 from roundledger.server.replica.state.final_rounds import find_host_offset
 from roundledger.server.replica.state.history import HistoryStore
@@ -23,6 +25,7 @@ from roundledger.server.replica.state.shared_cache import SharedCache
 from roundledger.server.replica.state.summaries import (
     get_current_contributions,
     summarize_participant,
+    summarize_round,
 )
 
 CACHED_EVIDENCE_COUNT = 1024
@@ -56,7 +59,11 @@ def _summarize_fraud_proof(proof: FraudProof) -> browsing.FalseOperation:
 
 
 class BrowsingService:
-    def __init__(self, log: ReplicatedLog, applier: Applier, history: HistoryStore) -> None:
+    def __init__(
+        self, log: ReplicatedLog, applier: Applier, history: HistoryStore, presence: PresenceTable
+    ) -> None:
+        self._presence = presence
+        self._activity = ActivityIndex(applier, history)
         self._log = log
         self._applier = applier
         self._state = applier.state
@@ -70,7 +77,10 @@ class BrowsingService:
         indexes = self._applier.memoize("participant_indexes", lambda: sorted(state.participants))
         page = indexes[request.offset : request.offset + request.max_count]
         participants = tuple(summarize_participant(state, index) for index in page)
-        return browsing.ParticipantsReply(state.position, len(indexes), participants)
+        absences_ms = tuple(
+            self._presence.get_absence_ms(index, get_monotonic_ms()) for index in page
+        )
+        return browsing.ParticipantsReply(state.position, len(indexes), participants, absences_ms)
 
     async def list_round_slots(self, request: browsing.RoundSlotsRead) -> browsing.RoundSlotsReply:
         await self._applier.prepare_read(request)
@@ -79,33 +89,47 @@ class BrowsingService:
         if number > state.last_opened_round:
             raise NotFoundError(f"round {number} has not opened")
         if number > state.final_round:
-            current = get_current_contributions(state.rounds[number])
+            round_ = state.rounds[number]
+            current = get_current_contributions(round_)
+            summary = self._applier.memoize(
+                ("summary", number), lambda: summarize_round(state, round_)
+            )
             slots = tuple(self._summarize_slot(current[host]) for host in sorted(current)[page])
-            return browsing.RoundSlotsReply(position, len(current), slots)
-        final = await self._load_contributions(number)
-        slots = tuple(
-            _summarize_final_slot(state, number, contribution) for contribution in final[page]
-        )
-        return browsing.RoundSlotsReply(position, len(final), slots)
+            struck = round_.list_struck_contributions()[page]
+            return browsing.RoundSlotsReply(
+                position, len(current), slots, summary.reexecuted_count, struck
+            )
+        final_round = await self._load_final_round(number)
+        final, struck = final_round.contributions, final_round.struck[page]
+        slots = tuple(_summarize_final_slot(state, number, item) for item in final[page])
+        verified_count = sum(is_still_verified(state, number, item) for item in final)
+        return browsing.RoundSlotsReply(position, len(final), slots, verified_count, struck)
 
     async def list_host_slots(self, request: browsing.HostSlotsRead) -> browsing.HostSlotsReply:
+        index = request.participant_index
+        active_round = await self._activity.find_latest_round(index)
         await self._applier.prepare_read(request)
-        state, position, host_index = self._state, self._state.position, request.participant_index
-        last_round = min(state.last_opened_round, request.last_round or state.last_opened_round)
-        first_round = max(1, last_round + 1 - browsing.HOST_PAGE_ROUNDS)
-        non_final_slots = [
-            self._summarize_slot(round_.contributions[host_index])
-            for round_ in state.rounds.values()
-            if first_round <= round_.round_number <= last_round
-            and host_index in get_current_contributions(round_)
-        ]
-        slots = []
-        for number in range(first_round, min(last_round, state.final_round) + 1):
-            contributions = await self._load_contributions(number)
-            if (offset := find_host_offset(contributions, host_index)) is not None:
-                slots.append(_summarize_final_slot(state, number, contributions[offset]))
+        state, position = self._state, self._state.position
+        slots, audits = self._list_non_final_work(index)
+        numbers = [item.round_number for item in slots] + [item.round_number for item in audits]
+        active_round = max(numbers, default=active_round)
+        last_round = state.last_opened_round
+        last_round = min(last_round, request.last_round or active_round or last_round)
+        page = range(max(1, last_round + 1 - browsing.HOST_PAGE_ROUNDS), last_round + 1)
+        for number in reversed(range(page.start, min(last_round, state.final_round) + 1)):
+            contributions = (await self._load_final_round(number)).contributions
+            if (offset := find_host_offset(contributions, index)) is not None:
+                slots.insert(0, _summarize_final_slot(state, number, contributions[offset]))
+            if passed_count := sum(index in item.auditor_indexes for item in contributions):
+                audits.insert(0, browsing.AuditCounts(number, passed_count, 0))
         return browsing.HostSlotsReply(
-            position, first_round, last_round, (*slots, *non_final_slots)
+            position,
+            page.start,
+            last_round,
+            tuple(item for item in slots if item.round_number in page),
+            tuple(item for item in audits if item.round_number in page),
+            active_round,
+            self._presence.get_absence_ms(index, get_monotonic_ms()),
         )
 
     async def list_disputes(self, request: Read) -> browsing.DisputesReply:
@@ -121,31 +145,65 @@ class BrowsingService:
     async def get_evidence(self, request: browsing.EvidenceRead) -> browsing.EvidenceReply:
         await self._applier.prepare_read(request)
         position, log_index = self._state.position, request.log_index
-        pardoned = (pardon.conviction for pardon in list_pardons(self._state))
-        if all(
-            item.log_index != log_index for item in (*self._state.convictions.values(), *pardoned)
-        ):
+        state = self._state
+        convictions = [
+            *state.convictions.values(),
+            *(item.conviction for item in list_pardons(state)),
+        ]
+        incident_lists = convictions, state.rollbacks, state.advisories, state.variations
+        if all(item.log_index != log_index for items in incident_lists for item in items):
             raise NotFoundError(f"no conviction has log_index={log_index}")
         evidence = await self._evidence.get_value(log_index, lambda: self._load_evidence(log_index))
         return browsing.EvidenceReply(position, evidence)
 
-    async def _load_contributions(self, round_number: int) -> Sequence[FinalContribution]:
+    async def _load_final_round(self, round_number: int) -> FinalRound:
         details = await self._details.get_value(
             round_number, lambda: self._history.load_details(round_number)
         )
-        return details.final_round.contributions
+        return details.final_round
 
     async def _load_evidence(self, log_index: int) -> EvidenceSummary:
         encoded_entry, *_ = await self._log.read_entries(log_index, max_bytes=1)
-        command = cast(RecordVerdict | RecordEquivocation, decode(encoded_entry, Entry).command)
+        command = decode(encoded_entry, Entry).command
+        if isinstance(command, RecordVariation):
+            return EvidenceSummary(command.header.body, is_varying=True)
         if isinstance(command, RecordEquivocation):
             return EvidenceSummary(command.proof.first.body, command.proof.second.body)
+        if not isinstance(command, RecordVerdict):
+            raise NotFoundError(f"the entry at log_index={log_index} holds no evidence")
         return EvidenceSummary(
             command.verdict.header.body,
             false_operations=tuple(map(_summarize_fraud_proof, command.verdict.fraud_proofs)),
             reexecution=command.verdict.reexecution,
             exchange_count=command.verdict.exchange_count,
         )
+
+    def _list_non_final_work(
+        self, index: int
+    ) -> tuple[list[SlotSummary], list[browsing.AuditCounts]]:
+        rounds = self._state.rounds
+        passed, pending = self._applier.memoize("audit_counts", self._count_audits)
+        slots = [
+            self._summarize_slot(round_.contributions[index])
+            for round_ in rounds.values()
+            if index in get_current_contributions(round_)
+        ]
+        audits = [
+            browsing.AuditCounts(number, passed[number, index], pending[number, index])
+            for number in rounds
+        ]
+        return slots, [item for item in audits if item.passed_count or item.pending_count]
+
+    def _count_audits(self) -> tuple[Counter[tuple[int, int]], Counter[tuple[int, int | None]]]:
+        """Count passes and pending audits, by round and auditor."""
+        passed = Counter(
+            (number, index)
+            for number, round_ in self._state.rounds.items()
+            for item in get_current_contributions(round_).values()
+            for index in item.audits.auditor_indexes
+        )
+        audits = self._state.audits.pending.values()
+        return passed, Counter((audit.round_number, audit.latest_auditor) for audit in audits)
 
     def _summarize_slot(self, contribution: Contribution) -> SlotSummary:
         header, pending_audit = contribution.header, None
