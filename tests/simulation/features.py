@@ -13,7 +13,7 @@ from tests.simulation.progress import add_unresponsive_keys, check_bounded_progr
 
 
 class Feature(NamedTuple):
-    # Its share of the seeds. With 0, only `--feature` selects it.
+    # Its share of the seeds.
     weight: int
     faults: tuple = ()
     adjust_configuration: Callable = lambda configuration, random: configuration
@@ -42,11 +42,11 @@ def _add_archive(configuration, random):
 
 FEATURES = {
     "none": Feature(5),
-    "wrong_message": Feature(0, (corrupt_message,), _prepare_corruption),
-    "wrong_cache": Feature(0, (corrupt_cached_value,), _prepare_corruption),
-    "wrong_command": Feature(0, (corrupt_command,), _prepare_corruption),
-    "archive": Feature(0, (stop_archive, cut_archive_power), _add_archive),
-    "unresponsive_keys": Feature(0, (), add_unresponsive_keys, check_bounded_progress),
+    "wrong_message": Feature(1, (corrupt_message,), _prepare_corruption),
+    "wrong_cache": Feature(1, (corrupt_cached_value,), _prepare_corruption),
+    "wrong_command": Feature(1, (corrupt_command,), _prepare_corruption),
+    "archive": Feature(1, (stop_archive, cut_archive_power), _add_archive),
+    "unresponsive_keys": Feature(1, (), add_unresponsive_keys, check_bounded_progress),
 }
 
 

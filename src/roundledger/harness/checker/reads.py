@@ -1,6 +1,6 @@
 """Compares each ledger reply with the timeline at the one log index that the reply names."""
 
-from functools import cache, lru_cache, partial
+from functools import cache, lru_cache
 from typing import Any
 
 from roundledger.harness.checker import participants
@@ -204,19 +204,31 @@ class ReadChecker:
         log_index = finalization.as_of.log_index
         attempts = timeline.list_final_attempts()[:round_number]
         slots = [accepted for attempt in attempts for accepted in attempt.slots.values()]
-        is_verified = partial(timeline.is_still_verified, log_index=log_index)
-        unaudited = [item.header.executor_index for item in slots if not is_verified(item)]
         convicted = {
             key for key, items in timeline.conviction_indexes.items() if items[0] <= log_index
         }
+        # The ledger may have lost track of a referee's pass, and then asks for it again.
+        doubtful = [item for item in slots if not timeline.is_still_verified(item, log_index)]
+        unverified = [item for item in doubtful if not item.has_referee_pass(log_index)]
+        bounds = [
+            {
+                "reexecuted_count": len(set(attempts[-1].slots.values()).difference(items)),
+                "lineage_reexecuted_count": len(slots) - len(items),
+                "unaudited_convicted_count": sum(
+                    item.header.executor_index in convicted for item in items
+                ),
+            }
+            for items in (doubtful, unverified)
+        ]
+        for name in bounds[0]:
+            minimum, maximum = sorted(bound[name] for bound in bounds)
+            count = getattr(finalization, name)
+            require_equal(Check.CERTIFICATE, name, count, min(max(count, minimum), maximum))
         advisories = timeline.list_advisories(log_index)
         require_fields(
             Check.CERTIFICATE,
             finalization,
-            reexecuted_count=sum(map(is_verified, attempts[-1].slots.values())),
             lineage_contribution_count=len(slots),
-            lineage_reexecuted_count=len(slots) - len(unaudited),
-            unaudited_convicted_count=sum(index in convicted for index in unaudited),
             advisories=tuple(item for item in advisories if item.slot.round_number <= round_number),
         )
         orders = timeline.states[log_index].terms.applied_orders

@@ -50,6 +50,9 @@ class AcceptedHeader:
     def is_reexecuted(self) -> bool:
         return self.is_cleared or bool(self.auditors)
 
+    def has_referee_pass(self, log_index: int) -> bool:
+        return any(auditor is None and index <= log_index for index, auditor in self.passes)
+
     def list_draw_kinds(self, auditor_index: int) -> set[DrawKind]:
         return {kind for index, kind in self.draws if index == auditor_index}
 

@@ -147,9 +147,7 @@ class Timeline:
         if not auditors or not all(map(is_suspect, auditors)):
             return accepted.is_reexecuted
         is_executor_convicted = is_suspect(header.executor_index)
-        return not (is_executor_convicted or auditors <= self.false_passers) or any(
-            auditor is None and pass_index <= log_index for pass_index, auditor in accepted.passes
-        )
+        return not (is_executor_convicted or auditors <= self.false_passers)
 
     def find_pardon_index(self, participant_index: int) -> int:
         """Return the log index of the key's latest pardon, or 0."""
