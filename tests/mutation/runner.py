@@ -8,6 +8,7 @@ import sys
 import tempfile
 import threading
 import time
+from collections import Counter
 from contextlib import suppress
 from functools import partial
 from multiprocessing.connection import wait
@@ -21,6 +22,7 @@ from tests.mutation.mutants import apply_mutant
 TIMEOUT_FACTOR = 4
 TIMEOUT_MARGIN_SECONDS = 8
 MAX_BASELINE_SECONDS = 40
+NEARBY_LINE_COUNT = 20
 MAX_DATA_BYTES = 6 * 1024**3
 
 
@@ -118,9 +120,18 @@ class MutationPlugin:
         return None if self._has_failed else Baseline(duration_seconds, item_index, covered_lines)
 
     def _test_mutant(self, mutant, baselines):
-        """Run the tests that reach the mutant, the fastest first."""
+        """Run the tests that reach the mutant, first the fast ones that run rare lines near it."""
         lines = {(str(mutant.path), number) for number in mutant.line_numbers}
         covering = [item for item in baselines if not lines.isdisjoint(item.covered_lines)]
+        first_number, last_number = mutant.line_numbers[0], mutant.line_numbers[-1]
+        numbers = range(first_number - NEARBY_LINE_COUNT, last_number + NEARBY_LINE_COUNT)
+        nearby = {(str(mutant.path), number) for number in numbers}
+        counts = Counter(line for item in covering for line in item.covered_lines & nearby)
+        covering.sort(
+            key=lambda item: (
+                item.duration_seconds * min(map(counts.get, item.covered_lines & nearby))
+            )
+        )
         try:
             apply_mutant(mutant)
         except Exception as error:  # A dead fork would count as a kill.

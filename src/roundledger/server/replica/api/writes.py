@@ -12,7 +12,6 @@ from roundledger.concurrency import get_monotonic_ms
 from roundledger.ledger import disputes, participants
 from roundledger.ledger.audits.passes import find_answered_audit
 from roundledger.ledger.audits.state import Audit
-from roundledger.ledger.authentication import verify_command_signatures
 from roundledger.ledger.certification import build_final_slot
 from roundledger.ledger.order_effects import needs_entry
 from roundledger.ledger.state import ChallengeLimitError, RejectedCommandError
@@ -151,7 +150,7 @@ class WriteService:
 
     async def _verify_signatures(self, command: Command) -> None:
         await self._pacer.wait_for_turn()
-        verify_command_signatures(self._run, self._state, command)
+        self._signatures.verify_command(command)
 
     async def _submit_command(
         self, build_command: Callable[[], Awaitable[Command | None]]

@@ -1,0 +1,158 @@
+"""What a replica or follower refuses while it is behind, cut off or no longer the leader."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import force_setattr, replace
+
+from roundledger.protocol import entries
+from roundledger.protocol.api import attestations, nodes, participation, reads
+from roundledger.protocol.api.common import Empty
+from roundledger.protocol.certificates import NONCE_BYTES
+from roundledger.protocol.replies import InvalidRequestError, NotFoundError, UnavailableError
+from roundledger.server.replica import peer_api
+from roundledger.server.replica.api import cosigning
+from tests.replica.cluster import simulate
+from tests.simulation.loop import wait_until
+
+NONCE = bytes(NONCE_BYTES)
+SCREENS = entries.RecordScreens(1, ())
+
+
+async def call_as_replica(cluster, name, endpoint, request):
+    return await cluster.network.create_transport(name).call(
+        name, endpoint, request, timeout_ms=20_000
+    )
+
+
+def cut_off_replica(cluster, name):
+    cluster.network.partition([name], set(cluster.replica_names) - {name})
+
+
+@simulate()
+async def test_nothing_is_signed_or_served_from_below_min_log_index(cluster):
+    await cluster.finalize_rounds(1)
+    await cluster.convict_participant(0)
+    for endpoint, request in [
+        (reads.GET_CERTIFICATE, reads.CertificateRead(1)),
+        (reads.GET_INCLUSION_PROOF, reads.InclusionRead(1, 1)),
+        (attestations.GET_ATTESTATION, attestations.AttestationRead(1, NONCE)),
+        (attestations.GET_CONVICTION, reads.ParticipantRead(0)),
+        (attestations.GET_CREDIT, reads.ParticipantRead(1)),
+        (peer_api.COSIGN_ROUND, reads.RoundRead(1)),
+        (cosigning.COSIGN_ATTESTATION, attestations.AttestationRead(1, NONCE)),
+        (cosigning.COSIGN_CONVICTION, reads.ParticipantRead(0)),
+        (cosigning.COSIGN_CREDIT, reads.ParticipantRead(1)),
+        (participation.SUBMIT_PASSES, participation.PassesRequest(())),
+    ]:
+        name = cluster.get_leader_name()
+        await call_as_replica(cluster, name, endpoint, request)
+        with pytest.raises(UnavailableError, match="is behind"):
+            await call_as_replica(cluster, name, endpoint, replace(request, min_log_index=10**6))
+
+
+@simulate()
+async def test_statements_about_what_has_not_happened_are_not_found(cluster):
+    for endpoint, request in [
+        (reads.GET_CERTIFICATE, reads.CertificateRead(None)),
+        (peer_api.COSIGN_ROUND, reads.RoundRead(1)),
+        (attestations.GET_CONVICTION, reads.ParticipantRead(0)),
+    ]:
+        with pytest.raises(NotFoundError):
+            await call_as_replica(cluster, "replica-0", endpoint, request)
+    await cluster.convict_participant(0)
+    await cluster.finalize_rounds(1)
+    with pytest.raises(NotFoundError):
+        await cluster.session.call_replica(reads.GET_INCLUSION_PROOF, reads.InclusionRead(1, 0))
+
+
+@simulate()
+async def test_replica_that_was_just_cut_off_gives_no_answer_that_needs_freshness(cluster):
+    name = cluster.list_follower_names()[0]
+    await asyncio.sleep(0.1)
+    cut_off_replica(cluster, name)
+    next_index, term = cluster.state.log_index + 1, cluster.nodes[name].log.term
+    calls = [
+        call_as_replica(cluster, name, *call)
+        for call in [
+            (nodes.GET_COMMIT_POSITION, Empty()),
+            (attestations.GET_CONVICTION, reads.ParticipantRead(0)),
+            (attestations.GET_ATTESTATION, attestations.AttestationRead(1, NONCE)),
+            (reads.READ_ENTRIES, reads.EntriesRead(next_index, wait_ms=10_000)),
+            (nodes.FOLLOW_LEDGER, nodes.FollowRequest("referee-0", next_index, term, 2_000)),
+        ]
+    ]
+    async with asyncio.timeout(6):
+        results = await asyncio.gather(*calls, return_exceptions=True)
+    assert list(map(type, results)) == [UnavailableError] * len(calls)
+
+
+@simulate()
+async def test_certificate_needs_valid_signatures_of_a_majority(cluster):
+    async def sign_wrongly(_):
+        return peer_api.CosignReply(bytes(64))
+
+    await cluster.finalize_rounds(2)
+    cluster.nodes["replica-0"].service.bind(peer_api.COSIGN_ROUND, sign_wrongly)
+    reply = await cluster.call_node("replica-0", reads.GET_CERTIFICATE, reads.CertificateRead(1))
+    assert [item.replica_index for item in reply.certificate.cosignatures] == [1, 2]
+    cluster.nodes["replica-1"].service.bind(peer_api.COSIGN_ROUND, sign_wrongly)
+    with pytest.raises(UnavailableError, match="no majority signed"):
+        await cluster.call_node("replica-0", reads.GET_CERTIFICATE, reads.CertificateRead(2))
+
+
+@simulate()
+async def test_deposed_leader_does_not_confirm_a_proposal_by_its_successors_entry(cluster):
+    name, request = cluster.get_leader_name(), nodes.ProposeRequest(SCREENS)
+    successor = cluster.nodes[successor_name := cluster.list_follower_names()[0]]
+    with pytest.raises(UnavailableError, match="not a leader"):
+        await call_as_replica(cluster, successor_name, peer_api.LEADER_PROPOSE, request)
+    cut_off_replica(cluster, name)
+    proposal = asyncio.create_task(call_as_replica(cluster, name, peer_api.LEADER_PROPOSE, request))
+    await asyncio.sleep(0.02)
+    cluster.processes[successor_name].call(successor.log.take_over, successor.log.term)
+    await wait_until(successor.log.is_ready_leader)
+    cluster.network.heal()
+    with pytest.raises(UnavailableError, match="could not commit"):
+        await asyncio.wait_for(proposal, 1)
+
+
+@simulate()
+async def test_unsigned_or_changed_requests_log_nothing(cluster):
+    await cluster.commit_round()
+    presented = cluster.build_pass((await cluster.wait_for_audits())[0])
+    unsigned = replace(presented, audit_pass=replace(presented.audit_pass, signature=bytes(64)))
+    enrollment = cluster.keyed_run.build_enrollment(9)
+    enrollment = replace(enrollment, invite=replace(enrollment.invite, signature=bytes(64)))
+    commands, leader = cluster.record_commands(), cluster.nodes[cluster.get_leader_name()]
+    for endpoint, request in [
+        (participation.ENROLL, participation.EnrollRequest(enrollment)),
+        (participation.SUBMIT_PASSES, participation.PassesRequest((unsigned,))),
+    ]:
+        with pytest.raises(InvalidRequestError, match="signature"):
+            await cluster.call_node("replica-0", endpoint, request)
+    # These two changed after the checks at their arrival.
+    with pytest.raises(UnavailableError, match="a verified pass has changed"):
+        await leader._writes._propose(entries.RecordPasses((unsigned.audit_pass,)))
+    force_setattr(request := nodes.ProposeRequest(entries.Tick()), "command", SCREENS)
+    with pytest.raises(UnavailableError, match="fails its checksum"):
+        await leader._leader.propose(request)
+    assert not {entries.Enroll, entries.RecordPasses, entries.RecordScreens} & set(
+        map(type, commands)
+    )
+
+
+@simulate()
+async def test_follower_without_entries_is_stale_and_passes_no_barrier(cluster):
+    async def refuse_poll(_):
+        raise UnavailableError("no entries")
+
+    follower = cluster.aggregators[0].follower
+    await follower.wait_for_index(follower.state.log_index, timeout_ms=0)
+    for node in cluster.nodes.values():
+        node.service.bind(nodes.FOLLOW_LEDGER, refuse_poll)
+    await asyncio.sleep(0.2)
+    await cluster.enroll_participant(9)
+    with pytest.raises(UnavailableError, match="is behind"):
+        await follower.synchronize()
+    assert not follower.is_current
