@@ -117,6 +117,26 @@ async def check_withdrawal(page, owner, url):
         await expect(get_section(page, "Withdrawn")).to_contain_text("2 on<b>bad</b> data")
 
 
+async def check_rare_rounds(page, url):
+    """Edits the replies, because whether this run has such a round depends on its timing."""
+
+    async def edit_reply(route):
+        reply = await (await route.fetch()).json()
+        if "advisories" in reply:
+            slot = {"round_number": 9, "host_index": 3}
+            reply["advisories"].append({"log_index": 1, "slot": slot, "executor_index": 3})
+        for summary in reply.get("rounds", ()):
+            summary["base_digest"] = "00" * 32
+        await route.fulfill(json=reply)
+
+    await page.route("**/v1/**", edit_reply)
+    await page.goto(f"{url}/#/rounds/9")
+    fake_rows = get_rows(page, "Contributions").filter(has_text="proved fake")
+    await expect(fake_rows.locator("td:first-child")).to_have_text(["3"])
+    await expect(get_section(page, "Summary")).to_contain_text("Parent weights")
+    await page.unroute_all(behavior="wait")
+
+
 async def check_failure_reports(page, cluster):
     await page.get_by_role("link", name="Overview").click()
     cluster.kill_nodes("aggregator-1")
@@ -151,6 +171,7 @@ async def browse_run(owner):
         await check_overview(page, state)
         await check_dispute_pages(page, state)
         await check_round_and_participant_pages(page, state)
+        await check_rare_rounds(page, url)
         await check_withdrawal(page, owner, url)
         await check_failure_reports(page, local_run.cluster)
 

@@ -49,7 +49,9 @@ class _StripeSender:
         if self._has_sent and len(request.payload) > MAX_UNASKED_PAYLOAD_BYTES:
             # An aggregator of release 0.1.0 calls an empty payload invalid.
             with suppress(NotFoundError, InvalidRequestError):
-                return await send(structs.replace(request, payload=memoryview(b"")))
+                return await send(
+                    structs.replace(request, payload=memoryview(b""), omits_payload=True)
+                )
             self._reserve_resend(node_name)
         self._has_sent = True
         return await send(request)

@@ -24,11 +24,12 @@ class StripeUpload(Message, frozen=True):
     header: SignedHeader
     # Proves `hash_object(payload)` under the update digest. Its leaf index is the stripe index.
     proof: MerkleProof
-    # Empty in a retry. The answer is then not_found if this aggregator needs the bytes.
     payload: memoryview
     min_log_index: Unsigned = 0
     # How long to wait for the header's acceptance before answering `stored`.
     wait_ms: Unsigned = 0
+    # A retry with an empty `payload`. The answer is not_found if this aggregator needs the bytes.
+    omits_payload: bool = False
 
 
 class UploadReply(Reply, frozen=True):

@@ -94,7 +94,7 @@ class UploadHandler:
         header, ledger = upload.header.body, self._ledger
         await ledger.require_current(upload.min_log_index)
         update = None
-        if payload_bytes := len(upload.payload):
+        if (payload_bytes := len(upload.payload)) or not upload.omits_payload:
             update = await compute_by_size(payload_bytes, partial(self._verify_payload, upload))
         admission = judge_header(ledger.state, header)
         if admission in _PROVISIONAL_ADMISSIONS:

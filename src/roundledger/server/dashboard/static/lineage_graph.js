@@ -97,7 +97,7 @@ export function createLineageSection(rounds, incidents) {
   const phases = ["open", "sealed", "committed", "final", "abandoned"];
   return createSection(
     "Lineage",
-    { aside: createInlineList(phases.map(createBadge)) },
+    { aside: createInlineList(phases.map((phase) => createBadge(phase))) },
     rounds.length > 0 ? createGraph(rounds, incidents) : createNote("No round has opened."),
   );
 }

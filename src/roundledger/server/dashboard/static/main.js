@@ -24,6 +24,7 @@ const main = document.querySelector("main");
 let run = null;
 let lastUpdate = null;
 let viewId = null;
+let viewHash = null;
 let refreshTimer = null;
 let refreshCount = 0;
 
@@ -108,6 +109,9 @@ async function refreshPage() {
 }
 
 function openView() {
+  // A link to the current page clears the state of its history entry.
+  if (location.hash === viewHash && !history.state) history.replaceState(viewId, "");
+  viewHash = location.hash;
   if (viewId) saveView(viewId, main);
   if (!history.state) history.replaceState(Math.random().toString(36), "");
   viewId = history.state;
@@ -120,7 +124,7 @@ document.querySelector("#search").addEventListener("submit", (event) => {
   const { section, number } = event.target.elements;
   location.hash = `#/${section.value}/${number.valueAsNumber}`;
 });
-window.addEventListener("hashchange", openView);
+window.addEventListener("popstate", openView);
 document.addEventListener("visibilitychange", refreshPage);
 history.scrollRestoration = "manual";
 openView();

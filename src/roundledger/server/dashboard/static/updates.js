@@ -3,9 +3,6 @@
 const MAX_SAVED_VIEW_COUNT = 20;
 // By the id in `history.state`.
 const savedViews = new Map();
-// The browser takes the focus from a link before it reports the navigation.
-let focusedAtClick = null;
-document.addEventListener("click", () => (focusedAtClick = document.activeElement));
 
 function isInUse(element) {
   const selection = getSelection();
@@ -72,7 +69,7 @@ export function saveView(viewId, main) {
   savedViews.set(viewId, {
     nodes: [...main.childNodes],
     scrollTop: scrollY,
-    focused: main.contains(document.activeElement) ? document.activeElement : focusedAtClick,
+    focused: document.activeElement,
     selection: anchorNode && [anchorNode, anchorOffset, focusNode, focusOffset],
   });
   if (savedViews.size > MAX_SAVED_VIEW_COUNT) savedViews.delete(savedViews.keys().next().value);
