@@ -88,6 +88,17 @@ def test_silent_auditors_stop_the_ledger_from_growing_and_any_of_them_can_resume
     assert script.get_finality_code() is None
 
 
+@both_versions
+def test_consecutive_silent_auditors_stop_getting_audits(version):
+    script = AuditScript(100, 30, version)
+    for _ in range(8):
+        script.run_rounds()
+        script.answer_audits(lambda index, _: index >= 1010)
+        script.finalize_ready_rounds()
+    assert script.state.final_round == 4
+    assert not any(audit.is_required for audit in script.state.audits.pending.values())
+
+
 def finalize_on_a_colluder(version):
     """Finalize round 1 on the passes of auditor 1000, which then passes a proved fake."""
     script = AuditScript(2, 1, version)

@@ -208,8 +208,12 @@ def create_invites(
     directory: RunDirectoryArgument,
     count: Annotated[int, typer.Option(min=1, help="The number of invites.")] = 1,
     role: Annotated[
-        InviteRole, typer.Option(case_sensitive=False, help="What the holder may do.")
-    ] = InviteRole.BOTH,
+        InviteRole | None,
+        typer.Option(
+            case_sensitive=False,
+            help="What the holder may do. Default: both, or host in a version 1 run.",
+        ),
+    ] = None,
     operator: Annotated[
         str | None,
         typer.Option(help="Who runs these keys. One operator's keys never audit each other."),
@@ -225,7 +229,10 @@ def create_invites(
     from roundledger.storage.local_files import write_file
 
     check_new_file(output)
-    invitations = Owner(directory).create_invitations(
+    owner = Owner(directory)
+    # Volunteers of a version 1 run may not audit, and an absent auditor holds finality.
+    role = role or (InviteRole.BOTH if owner.run.manifest.format_version > 1 else InviteRole.HOST)
+    invitations = owner.create_invitations(
         count,
         is_host=role != InviteRole.AUDITOR,
         is_auditor=role != InviteRole.HOST,

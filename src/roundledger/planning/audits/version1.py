@@ -17,6 +17,7 @@ from roundledger.ledger.audits.version1.assignment import (
 )
 from roundledger.ledger.conditions import find_finality_blocker
 from roundledger.ledger.state import LedgerState, Round
+from roundledger.ledger.transition import Outcome
 from roundledger.planning.audits.base import AuditPlanner, describe_depleted_pool
 from roundledger.planning.audits.targets import REFEREE_AUDIT_CAPACITY, iterate_coverage_targets
 from roundledger.protocol.api.reads import Blocker
@@ -26,12 +27,16 @@ from roundledger.protocol.entries import (
     AuditCapacity,
     AuditTarget,
     Command,
+    RecordPasses,
     RevealBeacon,
 )
 
 # Audits wait while fewer than 1 / this of the recent auditors are live. A version 1 ledger cannot
 # repeat every pass instead, so this alone keeps 5% of the keys from getting over 20% of the audits.
 MIN_LIVE_DIVISOR = 4
+# A silent auditor is logged as not live for this many round lengths, and twice as long each time.
+# A version 1 ledger cannot probe it meanwhile.
+LAPSE_ROUND_COUNT = 16
 
 
 def needs_beacon(state: LedgerState, time_ms: int) -> bool:
@@ -121,8 +126,18 @@ def plan_audits(
 class SealDrawPlanner(AuditPlanner):
     def __init__(self, state: LedgerState, beacons: Sequence[BeaconChain]) -> None:
         super().__init__(state, beacons)
+        self._start_ms = state.time_ms
         # See `AuditorPool.online_peaks`.
         self._peaks = [(len(state.audits.capacities), state.time_ms)]
+        # By auditor index: the time of its latest pass, and the (end, length) of its latest lapse.
+        self._answer_times_ms: dict[int, int] = {}
+        self._lapses: dict[int, tuple[int, int]] = {}
+
+    def observe_entry(self, outcome: Outcome) -> bool:
+        for signed in outcome.command.passes if isinstance(outcome.command, RecordPasses) else ():
+            self._answer_times_ms[signed.body.auditor_index] = self._state.time_ms
+            self._lapses.pop(signed.body.auditor_index, None)
+        return super().observe_entry(outcome)
 
     def find_finality_blocker(self, round_: Round) -> Blocker | None:
         return find_standing_blocker(self._state, round_)
@@ -143,5 +158,20 @@ class SealDrawPlanner(AuditPlanner):
         peak = min(find_peak(self._peaks, 0, time_ms, round_ms), len(state.active_auditors))
         if 0 < MIN_LIVE_DIVISOR * live_count < peak:
             self.blocker = describe_depleted_pool(live_count, peak)
-        elif audits := plan_audits(state, time_ms, capacities):
+        elif audits := plan_audits(state, time_ms, self._remove_lapsed(capacities, time_ms)):
             yield audits
+
+    def _remove_lapsed(self, capacities: dict[int, int], time_ms: int) -> dict[int, int]:
+        """If most auditors are silent, none lapses, so that the rest do not get every audit."""
+        policy = self._state.policy
+        for audit in self._state.audits.pending.values():
+            if audit.assignees and audit.deadline_ms <= time_ms and audit.is_required:
+                index = audit.assignees[-1]
+                end_ms, length_ms = self._lapses.get(index, (0, 0))
+                answer_ms = self._answer_times_ms.get(index, self._start_ms)
+                if max(end_ms, answer_ms + policy.audit_timeout_ms) <= time_ms:
+                    length_ms = 2 * length_ms or LAPSE_ROUND_COUNT * policy.round_ms
+                    self._lapses[index] = time_ms + length_ms, length_ms
+        lapsed = {index for index, (end_ms, _) in self._lapses.items() if time_ms < end_ms}
+        remaining = {index: value for index, value in capacities.items() if index not in lapsed}
+        return remaining if 2 * len(remaining) > len(capacities) else capacities
