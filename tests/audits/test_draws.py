@@ -13,6 +13,7 @@ from roundledger.ledger.audits.pool import TOTAL_SHARE, compute_cap_size, comput
 from roundledger.ledger.audits.state import AuditorPool, AuditPhase
 from roundledger.ledger.state import create_state
 from roundledger.ledger.transition import apply_entry
+from roundledger.planning.audits.pacing import find_pace_blocker
 from roundledger.protocol import entries
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.draws import (
@@ -172,6 +173,8 @@ def test_a_duplicate_can_be_convicted_for_its_pass_but_verifies_nothing():
     [duplicate] = script.list_draws(DrawKind.DUPLICATE)[0].auditor_indexes
     script.pass_audit(script.get_audit(2, 0), duplicate)
     assert not script.get_contribution(2, 0).is_reexecuted
+    tasks = group_audit_tasks(script.state)[script.get_audit(2, 0).latest_auditor]
+    assert tasks[0].reason is AuditReason.REPEAT
     script.reexecute_header(script.get_header(2, 0))
     assert script.state.convictions[duplicate].offence is Offence.FALSE_PASS
 
@@ -201,6 +204,17 @@ def test_audits_that_replace_voided_passes_hold_finality_but_are_no_backlog():
     script.pass_all_audits()
     script.convict_participant(1000)
     assert (script.get_finality_code(), count_backlog_rounds(script.state)) == ("audits", 0)
+
+
+def test_rounds_keep_their_recent_interval_only_while_the_backlog_is_near_its_bound():
+    script = AuditScript(2, 1)
+    for _ in range(7):
+        script.time_ms += ROUND_MS
+        script.run_rounds()
+    assert find_pace_blocker(script.state, script.time_ms + 799).code == "audit_pace"
+    assert find_pace_blocker(script.state, script.time_ms + 800) is None
+    script.answer_audits()
+    assert find_pace_blocker(script.state, script.time_ms) is None
 
 
 def test_a_sampled_round_that_drew_nothing_gets_one_audit_at_its_seal():

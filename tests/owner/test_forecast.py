@@ -18,6 +18,8 @@ program_settings = { parameter_count = 1200000000 }
 stripe_count = 16
 update_codec = { name = "top_k", entries_per_chunk = 57, value_bits = 1 }
 delta_codec = { name = "top_k", entries_per_chunk = 57, value_bits = 1 }
+[rounds]
+history_bound = 7
 [cluster]
 aggregator_count = 16
 copy_count = 3
@@ -94,8 +96,8 @@ def test_forecast_matches_a_simulated_cluster_whose_auditors_limit_the_pace():
 
 def test_plan_sizes_a_large_run_from_its_run_file(tmp_path):
     (tmp_path / "run.toml").write_text(LARGE_RUN_FILE)
-    report = run_json("plan", tmp_path, "--audits-per-round", 100, "--audit-rate", 0.05)
-    assert (report["pace"], report["persistent_fakes_finalized"]) == (1, 0)
+    report = run_json("plan", tmp_path)
+    assert (report["pace_limit"], report["persistent_fakes_finalized"]) == (None, 0)
     assert report["update_bytes"] == pytest.approx(19.6e6, rel=0.01)
     assert report["archive_bytes_per_day"] == 960 * 552 * report["update_bytes"]
     assert report["storage_bytes_per_day"] == 3 * 960 * 553 * report["update_bytes"]
@@ -113,6 +115,7 @@ def test_plan_describes_a_run_of_one_host():
 @pytest.mark.parametrize(
     ("options", "setting", "expected_pace"),
     [
+        (["--hosts=20", "--compute-seconds=67.5"], "audit_rate = 1", 0.63),
         (["--hosts=60", "--audit-rate=0.2", "--audits-per-round=10"], "audit_rate = 0.2", 0.42),
     ],
 )

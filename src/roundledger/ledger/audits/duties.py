@@ -12,12 +12,22 @@ from roundledger.ledger.state import LedgerState
 from roundledger.protocol.api.participation import AuditTask
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.draws import DrawAudits, DrawKind
-from roundledger.protocol.entries import AssignAudits, Command, Tick
+from roundledger.protocol.entries import AssignAudits, Command, RecordPasses, Tick
 
+# A repeat follows first audits and duplicates until its round is this old.
+DEFERRED_ROUND_COUNT = 3
 _UNCOUNTED_REASONS = {
     DrawKind.DUPLICATE: AuditReason.DUPLICATE,
     DrawKind.SPARE: AuditReason.BEST_EFFORT,
 }
+
+
+def is_urgent(state: LedgerState, audit: Audit) -> bool:
+    """Return whether hosts may train on the contribution without anybody having re-executed it."""
+    return (
+        audit.reason.is_first_audit
+        and not state.get_audited_contribution(audit).audits.uncounted_indexes
+    )
 
 
 def _build_tasks(
@@ -26,15 +36,19 @@ def _build_tasks(
     def build_task(audit: Audit) -> AuditTask:
         reason = audit.reason
         if auditor_index in audit.assignments:
+            if reason.is_first_audit and not is_urgent(state, audit):
+                reason = AuditReason.REPEAT
             reason = _UNCOUNTED_REASONS.get(audit.assignments[auditor_index].kind, reason)
         stripe_weights = state.get_stripe_weights(audit.signed_header.body)
         return AuditTask(audit.contribution_id, reason, audit.signed_header, stripe_weights)
 
     def get_priority(task: AuditTask) -> tuple[int, int]:
-        # Behind every first audit, an overloaded auditor's repeats would hold finality.
-        is_promoted = task.reason is AuditReason.REPEAT and state.audits.draws_at_acceptance
-        priority = 0 if is_promoted else AUDIT_PRIORITIES[task.reason]
-        return priority, task.header.body.slot.round_number
+        reason, round_number = task.reason, task.header.body.slot.round_number
+        if reason is AuditReason.REPEAT and state.audits.draws_at_acceptance:
+            if round_number + DEFERRED_ROUND_COUNT > state.last_opened_round:
+                return AUDIT_PRIORITIES[AuditReason.DUPLICATE], state.last_opened_round + 1
+            reason = AuditReason.SAMPLE
+        return AUDIT_PRIORITIES[reason], round_number
 
     return tuple(sorted(map(build_task, audits), key=get_priority))
 
@@ -69,11 +83,16 @@ def group_audit_tasks(state: LedgerState) -> dict[int, tuple[AuditTask, ...]]:
 
 
 def list_tasked_auditors(state: LedgerState, command: Command) -> list[int]:
-    """Return the auditors to whom `command`, which the state has just applied, gave a task."""
+    """Return the auditors for whom `command`, which the state has just applied, changed a task."""
     audits = state.audits.pending.values()
     match command:
         case DrawAudits():
             return [index for draw in command.draws for index in draw.auditor_indexes]
+        case RecordPasses(passes) if state.audits.draws_at_acceptance:
+            # A duplicate's pass lowers the priority of the drawn auditor's task.
+            answered = (state.audits.pending.get(item.body.contribution_id) for item in passes)
+            first_audits = (item for item in answered if item and item.reason.is_first_audit)
+            return [index for audit in first_audits for index in audit.assignments]
         case AssignAudits():
             deadline_ms = state.time_ms + state.policy.audit_timeout_ms
             return [audit.assignees[-1] for audit in audits if audit.deadline_ms == deadline_ms]

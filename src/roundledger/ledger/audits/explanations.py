@@ -40,9 +40,9 @@ def describe_demand(policy: Policy) -> str:
 
 
 def find_pace_limit(state: LedgerState, time_ms: int) -> str | None:
-    """Return the setting that holds the run at the backlog bound or the history bound, if any."""
+    """Return the setting that holds the run near the backlog bound or at the history bound."""
     policy, audits, oldest = state.policy, state.audits.policy, state.oldest_round
-    if count_backlog_rounds(state) >= policy.backlog_bound:
+    if count_backlog_rounds(state) >= max(2, policy.backlog_bound - 1):
         return f"the auditors cannot keep up with audit_rate = {audits.sample_ppm / MILLION:g}"
     if oldest is None or len(state.rounds) < policy.history_bound:
         return None

@@ -24,7 +24,7 @@ WARM_UP_FACTOR = 2
 MAX_HISTORY_BOUND = 128
 # Enough for a standard error of half a percentage point in the escape rates.
 DEFAULT_CONTRIBUTION_COUNT = 40_000
-MAX_DEFAULT_ROUND_COUNT = 300
+MAX_DEFAULT_ROUND_COUNT = 100
 # A timing that occurs less often would look safest through noise alone.
 MIN_TIMING_COUNT = 300
 MIN_FULL_PACE = 0.98

@@ -12,6 +12,7 @@ from roundledger.ledger.state import Round, create_state
 from roundledger.ledger.transition import Outcome, apply_entry
 from roundledger.owner.forecast.fleet import Machine, Workload
 from roundledger.planning.audit_planner import create_audit_planner
+from roundledger.planning.audits.pacing import find_pace_blocker
 from roundledger.planning.audits.weights import DUE_SHARE
 from roundledger.protocol import entries
 from roundledger.protocol.api.participation import MAX_AUDIT_CAPACITY, AuditTask, Presence
@@ -163,7 +164,7 @@ class FleetSimulation:
             if conditions.find_seal_blocker(state, round_, self.time_ms):
                 return
             self.close_round(round_)
-        if conditions.find_open_blocker(state) is None:
+        if not (conditions.find_open_blocker(state) or find_pace_blocker(state, self.time_ms)):
             self.apply_command(entries.OpenRound(state.head_round + 1))
             self.start_slots(state.rounds[state.head_round + 1])
 

@@ -6,6 +6,7 @@ from collections.abc import Iterator, Set
 from functools import cache, partial
 from statistics import median
 
+from roundledger.ledger.audits.duties import DEFERRED_ROUND_COUNT, is_urgent
 from roundledger.ledger.audits.pool import MAX_SHARE_PERCENT, compute_cap_size, compute_fleet_size
 from roundledger.ledger.state import LedgerState
 from roundledger.planning.audits.weights import DUE_SHARE, Device, compute_capacities
@@ -149,7 +150,10 @@ class AuditorTracker:
             if due_ms <= time_ms:
                 is_lapse = index not in self._live_indexes
                 is_lapse |= self._compute_silence_end_ms(index, assignment.assigned_ms) <= time_ms
-                self._overdue_rounds[index] = state.last_opened_round
+                if audit.round_number + DEFERRED_ROUND_COUNT < state.last_opened_round or is_urgent(
+                    state, audit
+                ):
+                    self._overdue_rounds[index] = state.last_opened_round
                 has_weight = state.audits.pool.weights.get(index)
                 round_count = MAX_WEIGHTED_ALLOWANCE_ROUNDS if has_weight else MAX_ALLOWANCE_ROUNDS
                 is_late = due_ms + round_count * state.policy.round_ms <= time_ms

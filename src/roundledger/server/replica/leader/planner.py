@@ -13,6 +13,7 @@ from roundledger.ledger import conditions
 from roundledger.ledger.state import Contribution, LedgerState, Round
 from roundledger.ledger.transition import Outcome
 from roundledger.planning.audit_planner import create_audit_planner
+from roundledger.planning.audits.pacing import find_pace_blocker
 from roundledger.planning.slow_storage import SlowStorageGuard
 from roundledger.planning.substitutes import SubstitutePlanner
 from roundledger.planning.thin_rounds import ThinRoundGuard
@@ -221,6 +222,7 @@ class Planner:
             oldest = state.oldest_round
             uses_reserve = oldest and oldest.has_roster and state.head_round == state.final_round
             self.round_blocker = None if uses_reserve else self.reports.find_disk_blocker()
+            self.round_blocker = self.round_blocker or find_pace_blocker(state, self.clock.time_ms)
             if self.round_blocker is None:
                 yield entries.OpenRound(state.head_round + 1)
 

@@ -1,0 +1,31 @@
+"""Spaces the rounds evenly while the auditors cannot keep up."""
+
+from itertools import pairwise
+from statistics import median
+
+from roundledger.ledger.audits.hooks import count_backlog_rounds
+from roundledger.ledger.state import LedgerState
+from roundledger.protocol.api.reads import Blocker
+
+# Pacing starts this many rounds below the backlog bound.
+BACKLOG_MARGIN = 2
+# Below 1, so that the pace rises again as far as the auditors allow.
+INTERVAL_FACTOR = 0.9
+# With fewer intervals, one outage could set their median.
+MIN_INTERVAL_COUNT = 5
+
+
+def find_pace_blocker(state: LedgerState, time_ms: int) -> Blocker | None:
+    """Without this, rounds would open in bursts, whenever the last audit of an old one ends."""
+    deadlines_ms = [round_.deadline_ms for round_ in state.rounds.values()]
+    if len(deadlines_ms) <= MIN_INTERVAL_COUNT or state.head_round < state.last_opened_round:
+        return None
+    interval_ms = median(later - earlier for earlier, later in pairwise(deadlines_ms))
+    pause_ms = int(INTERVAL_FACTOR * interval_ms) - state.policy.round_ms
+    if pause_ms <= 0 or time_ms >= deadlines_ms[-1] + pause_ms:
+        return None
+    if count_backlog_rounds(state) < max(2, state.policy.backlog_bound - BACKLOG_MARGIN):
+        return None
+    return Blocker(
+        "audit_pace", f"audits get {pause_ms} ms between rounds, because they are behind"
+    )
