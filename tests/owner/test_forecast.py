@@ -18,8 +18,6 @@ program_settings = { parameter_count = 1200000000 }
 stripe_count = 16
 update_codec = { name = "top_k", entries_per_chunk = 57, value_bits = 1 }
 delta_codec = { name = "top_k", entries_per_chunk = 57, value_bits = 1 }
-[rounds]
-history_bound = 7
 [cluster]
 aggregator_count = 16
 copy_count = 3
@@ -94,7 +92,8 @@ def test_forecast_matches_a_simulated_cluster_whose_auditors_limit_the_pace():
     assert {name: forecast[name] for name in measured} == pytest.approx(measured, rel=0.15)
 
 
-def test_plan_sizes_a_large_run_from_its_run_file(tmp_path):
+def test_plan_sizes_a_large_run_from_its_run_file(tmp_path, monkeypatch):
+    monkeypatch.setattr("roundledger.owner.forecast.audits.MAX_MODELLED_HOSTS", 60)
     (tmp_path / "run.toml").write_text(LARGE_RUN_FILE)
     report = run_json("plan", tmp_path)
     assert (report["pace_limit"], report["persistent_fakes_finalized"]) == (None, 0)
@@ -116,7 +115,7 @@ def test_plan_describes_a_run_of_one_host():
     ("options", "setting", "expected_pace"),
     [
         (["--hosts=20", "--compute-seconds=67.5"], "audit_rate = 1", 0.63),
-        (["--hosts=60", "--audit-rate=0.2", "--audits-per-round=10"], "audit_rate = 0.2", 0.42),
+        (["--hosts=60", "--audit-rate=0.2", "--audits-per-round=17"], "audit_rate = 0.2", 0.75),
     ],
 )
 def test_plan_names_the_setting_that_limits_the_pace(options, setting, expected_pace):
