@@ -9,12 +9,15 @@ import pytest
 
 from roundledger.client.events import HeaderSigned, SlotEnded, SlotOutcome, SlotStarted
 from roundledger.client.participant import Departure
+from roundledger.client.uploads import Upload
 from roundledger.harness.behaviors import CorruptOperation, Equivocate, Leave, Straggle
 from roundledger.harness.behaviors.base import FakeCreated
 from roundledger.harness.scripted import ParticipantEnded
 from roundledger.protocol.api.stripes import UPLOAD_STRIPE, StripeUpload
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.history import Offence
+from roundledger.protocol.manifest import PolicyV2, Rederivation
+from roundledger.server.aggregator.derive.deriver import Deriver
 from tests.client.scenarios import (
     AUDITOR_INDEXES,
     ROUND_MS,
@@ -116,6 +119,34 @@ def test_host_abandons_a_stale_base_at_once():
     cluster.loop.run(run_scenario())
     assert len(cluster.list_events(HeaderSigned, 0)) == 2
     assert_final_lineage(cluster, [[0]] * 2)
+
+
+def test_a_slot_that_stays_open_through_a_rollback_is_reported_as_accepted(monkeypatch):
+    deliver_update = Upload.deliver_update
+
+    async def deliver_after_the_duties(upload):
+        return await asyncio.sleep(0.2, await deliver_update(upload))
+
+    monkeypatch.setattr(Upload, "deliver_update", deliver_after_the_duties)
+    cluster = create_cluster(
+        policy_type=PolicyV2,
+        rederivation=Rederivation.SELECTIVE,
+        window_ms=4 * ROUND_MS,
+        start_host_count=2,
+    )
+
+    async def run_scenario():
+        cluster.start_nodes()
+        cluster.start_participant(0, behaviors=[Straggle(ROUND_MS // 2)])
+        cluster.start_participant(1, behaviors=[Straggle(ROUND_MS // 4), Equivocate(first_round=2)])
+        await cluster.wait_for_state(lambda state: state.head_round)
+        # Round 1 is still being summed again when the slot of round 2 is accepted.
+        monkeypatch.setattr(Deriver, "list_seal_results", lambda _: [])
+        await wait_until(lambda: len(cluster.list_events(SlotEnded, 0)) == 2)
+
+    cluster.loop.run(run_scenario())
+    outcomes = [event.outcome for event in cluster.list_events(SlotEnded, 0)]
+    assert outcomes[:2] == [SlotOutcome.ACCEPTED] * 2
 
 
 async def wait_for_commit(cluster, round_number):
