@@ -58,7 +58,7 @@ async def test_a_lost_object_of_an_old_round_is_found_and_restored(object_name, 
 
 
 # With 12 hosts, the rounds' sums are stored.
-@pytest.mark.parametrize("host_count", [4, 12])
+@pytest.mark.parametrize("host_count", [3, 12])
 @run_simulated
 async def test_a_rollback_needs_no_archive(host_count):
     archive = create_archive()
@@ -87,3 +87,21 @@ async def test_no_block_is_read_back_and_a_failing_store_is_asked_rarely():
     assert 3 <= cluster.get_metric(0, "archive_failures_total") <= 15
     await cluster.wait_until_archived()
     assert all(key.endswith("index") for key in archive.read_keys)
+
+
+@run_simulated
+async def test_a_slow_upload_delays_no_deletion_and_is_not_repeated():
+    archive = create_archive()
+    cluster = await Cluster(archive=archive).start()
+    write_object = archive.write_object
+
+    async def write_later_blocks_slowly(key, data):
+        await asyncio.sleep(12 * key.endswith(("2/000000", "3/000000")))
+        await write_object(key, data)
+
+    archive.write_object = write_later_blocks_slowly
+    await cluster.run_rounds(3, is_finalized=True)
+    await asyncio.sleep(6)
+    assert list(map(cluster.count_local_rounds, cluster.indexes)) == [2, 2, 2]
+    await cluster.wait_until_archived()
+    assert sum(key.endswith("/000000") for key in archive.written_keys) == 3

@@ -140,7 +140,7 @@ class GroupMember:
             if archive := store.archive:
                 pacer = self._shared.pacer
                 archiver = Archiver(store, archive, states, self.peers, pacer, self.guard)
-                reconcilers += archiver.reconcile, archiver.reconcile_open_rounds
+                tasks.create_task(archiver.run())
                 tasks.create_task(ArchiveScrubber(store, archive, context.random).run())
             tasks.create_task(store.rounds.run())
             tasks.create_task(self.replicator.relay.run())

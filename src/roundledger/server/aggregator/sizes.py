@@ -12,7 +12,7 @@ RECORD_OVERHEAD_BYTES = 224
 SIBLING_BYTES = DIGEST_BYTES + 2
 EXTENT_BYTES = 16
 # A round's sum is stored if its updates have at least this multiple of its size.
-MIN_UPDATES_PER_SUM_RATIO = 2
+MIN_UPDATES_PER_SUM_RATIO = 1
 # Weights are stored each time the deltas have grown by this multiple of their size.
 DELTAS_PER_WEIGHTS_RATIO = 8
 

@@ -18,7 +18,7 @@ from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.repair.ledger_guard import LedgerGuard
-from roundledger.server.aggregator.store.archive import ObjectInfo, summarize_object
+from roundledger.server.aggregator.store.archive import ObjectInfo, ObjectSummary, summarize_object
 from roundledger.server.aggregator.store.archived_rounds import (
     ARCHIVE_BLOCK_BYTES,
     ArchivedRounds,
@@ -46,6 +46,7 @@ class _RoundCopy:
     # By key: the objects that matched this disk's bytes.
     objects: dict[str, ObjectInfo] = field(default_factory=dict)
     block_digests: list[Digest] = field(default_factory=list)
+    has_uploaded: bool = False
     is_complete: bool = False
 
 
@@ -70,7 +71,18 @@ class Archiver:
         # The round number and digest of each non-final delta or struck update that was copied.
         self._early_copies: set[tuple[int, Digest]] = set()
 
-    async def reconcile_open_rounds(self) -> None:
+    async def run(self) -> None:
+        """Separate loops keep an upload to a slow store from delaying comparisons or deletions."""
+        changes, retry_ms = self._store.changes, self._store.stripe.settings.retry_interval_ms
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(changes.run_reconciler(self._copy_open_rounds, retry_ms))
+            tasks.create_task(
+                changes.run_reconciler(self._upload_rounds, retry_ms, POLL_INTERVAL_MS)
+            )
+            for reconcile in self._compare_rounds, self._release_rounds:
+                tasks.create_task(changes.run_reconciler(reconcile, retry_ms, 0, POLL_INTERVAL_MS))
+
+    async def _copy_open_rounds(self) -> None:
         store, ledger, index = self._store, self._store.ledger, self._store.stripe.index
         deltas = [
             (number, commit.results[index].delta)
@@ -88,45 +100,57 @@ class Archiver:
                 continue
             await self._pacer.wait_for_distribution()
             if (number, digest) in deltas:
-                name, data = format_delta_name(digest), await store.read_delta(number, digest)
+                name, data = (
+                    format_delta_name(digest),
+                    bytes(await store.read_delta(number, digest)),
+                )
             else:
                 name, data = format_struck_name(digest), await store.read_struck(number, digest)
             key = self._archive.format_key(number, name)
-            await self._copy_object(key, bytes(data), may_upload=True)
+            summary, info = (
+                await summarize_object(data),
+                await self._archive.client.inspect_object(key),
+            )
+            if info is None or info.summary != summary:
+                await self._upload_object(key, data, summary)
             self._early_copies.add((number, digest))
 
-    async def reconcile(self) -> None:
-        store = self._store
-        while round_numbers := sorted(store.unarchived_rounds - store.incomplete_rounds):
-            for number in self._copies.keys() - round_numbers:
-                del self._copies[number]
-            awaited_count = 0
-            for number in round_numbers:
-                is_own = self._peers.get_rank(number) == 0
-                is_due = is_own or awaited_count < MAX_AWAITED_ROUNDS
-                if is_due and number not in store.incomplete_rounds:
-                    copy = self._copies.setdefault(number, _RoundCopy(get_monotonic_ms()))
-                    async with store.history.lock_round(number):
-                        if number in store.unarchived_rounds:
-                            await self._archive_round(number, copy)
-                    awaited_count += not copy.is_complete
-            if not store.unarchived_rounds.isdisjoint(round_numbers):
-                await asyncio.sleep(POLL_INTERVAL_MS / 1000)
+    def _list_due_rounds(self) -> list[int]:
+        return sorted(self._store.unarchived_rounds - self._store.incomplete_rounds)
 
-    async def _archive_round(self, round_number: int, copy: _RoundCopy) -> None:
+    async def _upload_rounds(self) -> None:
+        for number in self._list_due_rounds():
+            if self._peers.get_rank(number) == 0:
+                await self._extend_copy(number)
+
+    async def _compare_rounds(self) -> None:
+        awaited_count = 0
+        for number in self._list_due_rounds():
+            if self._peers.get_rank(number) and awaited_count < MAX_AWAITED_ROUNDS:
+                awaited_count += not await self._extend_copy(number)
+
+    async def _extend_copy(self, number: int) -> bool:
+        """Return whether the archive has the whole round."""
         store = self._store
-        if not copy.is_complete:
-            await self._copy_round(await store.history.read_index(round_number), copy)
-        age_ms = get_monotonic_ms() - copy.progress_ms
-        if (
-            copy.is_complete
-            and age_ms >= store.stripe.settings.archive_durability_ms
-            and not self._states.needs_updates(round_number)
-        ):
-            is_durable = await self._has_kept_objects(copy)
-            if is_durable:
-                await self._delete_local_copy(round_number, tuple(copy.block_digests))
-            del self._copies[round_number]
+        copy = self._copies.setdefault(number, _RoundCopy(get_monotonic_ms()))
+        if not (copy.is_complete or number in store.incomplete_rounds):
+            async with store.history.lock_round(number):
+                if number in store.unarchived_rounds:
+                    await self._copy_round(await store.history.read_index(number), copy)
+        return copy.is_complete
+
+    async def _release_rounds(self) -> None:
+        store = self._store
+        for number in self._copies.keys() - self._list_due_rounds():
+            del self._copies[number]
+        for number, copy in sorted(self._copies.items()):
+            age_ms = get_monotonic_ms() - copy.progress_ms
+            is_due = copy.is_complete and age_ms >= store.stripe.settings.archive_durability_ms
+            if is_due and not self._states.needs_updates(number):
+                if await self._has_kept_objects(copy):
+                    async with store.history.lock_round(number):
+                        await self._delete_local_copy(number, tuple(copy.block_digests))
+                del self._copies[number]
 
     async def _copy_round(self, index: FinalIndex, copy: _RoundCopy) -> None:
         """Extend `copy` until it is complete, or an object awaits another member's upload."""
@@ -135,23 +159,24 @@ class Archiver:
             if archived := await archive.find_index(number):
                 self._guard.require_agreement(archived.commit, index.commit, "the archive")
             copy.is_owner_checked = True
-        stalled_ms = get_monotonic_ms() - copy.progress_ms
-        may_upload = stalled_ms >= self._peers.get_rank(number) * TAKEOVER_DELAY_MS
         is_verified = index.location not in LOCAL_LOCATIONS
 
         async def copy_object(name: str, data: bytes) -> ObjectInfo | None:
             nonlocal is_verified
+            stalled_ms = get_monotonic_ms() - copy.progress_ms
+            may_upload = stalled_ms >= self._peers.get_rank(number) * TAKEOVER_DELAY_MS
+            may_upload |= copy.has_uploaded
             key = archive.format_key(number, name)
-            info = await self._copy_object(
-                key, data, may_upload=may_upload, may_replace=is_verified
-            )
-            if info is None and may_upload:
-                # The other members may have deleted their copies, so this one must be proved right.
-                await self._verify_local_copy(index)
-                is_verified = True
-                info = await self._copy_object(key, data, may_upload=True)
-            if info:
-                copy.objects[key], copy.progress_ms = info, get_monotonic_ms()
+            summary, info = await summarize_object(data), await archive.client.inspect_object(key)
+            if info is None or info.summary != summary:
+                if not may_upload:
+                    return None
+                if info and not is_verified:
+                    # The others may have deleted their copies, so this one must be proved right.
+                    await self._verify_local_copy(index)
+                    is_verified = True
+                info, copy.has_uploaded = await self._upload_object(key, data, summary), True
+            copy.objects[key], copy.progress_ms = info, get_monotonic_ms()
             return info
 
         archived_index = index
@@ -171,16 +196,8 @@ class Archiver:
                 return
         copy.is_complete = True
 
-    async def _copy_object(
-        self, key: str, data: bytes, *, may_upload: bool, may_replace: bool = True
-    ) -> ObjectInfo | None:
-        """Return the object's description if the archive has `data` under `key` afterwards."""
-        client, summary = self._archive.client, await summarize_object(data)
-        info = await client.inspect_object(key)
-        if info and info.summary == summary:
-            return info
-        if not may_upload or (info and not may_replace):
-            return None
+    async def _upload_object(self, key: str, data: bytes, summary: ObjectSummary) -> ObjectInfo:
+        client = self._archive.client
         await client.write_object(key, data)
         if (info := await client.inspect_object(key)) is None or info.summary != summary:
             raise client.reject_write(key)
