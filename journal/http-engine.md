@@ -54,3 +54,50 @@ for 20 MB bodies. For those, the 256 MiB threshold saved the client 13-22% in th
 
 A handshake costs the server 4.5 ms, and a 100 KB POST 206 us. Idle connections live for 15 minutes,
 so that connections to standby nodes are still there at a failover.
+
+## Second look: the client moves to aiohttp
+
+Our client ignored `HTTPS_PROXY` and a proxy's `Retry-After`, and failed on gzip and on replies that end
+with their connection. Volunteers sit behind such proxies, and each gap was more plumbing to write.
+
+Three variants alternated three times on a dedicated 32-core EPYC: commit `ad9db16` (both our own),
+`b979d6b` (aiohttp's client), and that commit with `experiments/aiohttp_server.py`, which has none of our
+limits and so is a lower bound. `benchmarks.transport`, plaintext, median CPU microseconds per request:
+
+| Request | Client, own | Client, aiohttp | Server, own | Server, aiohttp |
+|---|---|---|---|---|
+| Connect and first POST | 282 | 683 | 117 | 150 |
+| POST 200 B | 59 | 176 | 52 | 80 |
+| POST 100 KB | 94 | 220 | 98 | 119 |
+| GET 100 KB | 102 | 228 | 137 | 158 |
+| POST 20 MB | 17,400 | 18,100 | 10,000 | 12,700 |
+| GET 20 MB | 10,200 | 13,100 | 8,900 | 12,700 |
+
+`benchmarks.round_overhead`, with 20 and 5 measured rounds; seconds per round in each run:
+
+| Hosts | Client, server | Round | Hosts' CPU | Servers' CPU |
+|---|---|---|---|---|
+| 600 | own, own | 0.258, 0.223, 0.220 | 0.89, 0.81, 0.81 | 1.23, 1.05, 1.04 |
+| 600 | aiohttp, own | 0.234, 0.239, 0.241 | 1.05, 1.04, 1.08 | 1.09, 1.12, 1.14 |
+| 600 | aiohttp, aiohttp | 0.245, 0.230, 0.240 | 1.10, 1.06, 1.10 | 1.14, 1.12, 1.16 |
+| 6,000 | own, own | 2.28, 2.16, 1.99 | 8.9, 9.2, 8.8 | 9.9, 10.1, 9.1 |
+| 6,000 | aiohttp, own | 2.03, 2.11, 1.96 | 12.1, 12.3, 11.2 | 10.3, 10.2, 9.4 |
+| 6,000 | aiohttp, aiohttp | 2.92, 1.99, 2.09 | 12.2, 11.0, 11.0 | 12.5, 9.9, 10.0 |
+
+The client costs a host 0.5 ms more per round, which is 30 to 36% of a load generator's CPU, and about
+0.3 s to import. The round's time stays within the earlier range.
+
+**The server stays our own, but not for speed.** We expected a clear loss from aiohttp's server, as in the
+first measurement. It costs 15 to 55% more per request, yet HTTP is now so small a part of a round that
+the medians differ by 3% at most, within the noise. No speed target that we measured needs our engine. It
+stays because the [limits on anonymous clients](client-limits.md) live in it: 256 KiB per connection,
+turns for handshakes and bodies, and minimum rates. Porting those needs a subclass of aiohttp's request
+handler, and was not attempted. The server now answers `Expect`, sends `Date` and accepts absolute targets.
+
+What aiohttp's client needed:
+
+- `trust_env` switches threads twice per request and sends `.netrc` passwords, so the proxy is looked up
+  once per server.
+- A cancelled TLS request still finishes in the background, to keep its connection.
+- uvloop logs an error if a handshake is cancelled in the iteration in which it is reset. Cancelled
+  handshakes now get 0.1 s to end by themselves. Only load generators use uvloop as clients.

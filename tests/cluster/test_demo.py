@@ -42,6 +42,7 @@ def test_demo_convicts_exactly_the_cheaters_and_its_export_replays(tmp_path):
         "reproduced",
     ):
         assert phrase in result.stdout
+    assert "dashboard   http://127.0.0.1:" in result.stdout
 
     text_path.unlink()
     export_directory = directory / "export"

@@ -16,6 +16,7 @@ from roundledger.network.peer_bulk import (
     BulkConnection,
 )
 from roundledger.network.peer_connection import FRAGMENT_BYTES
+from roundledger.network.sockets import TCP_NOTSENT_LOWAT
 from roundledger.protocol.digests import hash_values
 from roundledger.protocol.encoding import BulkMessage
 from roundledger.protocol.replies import NotFoundError, UnavailableError
@@ -137,7 +138,7 @@ def test_kernel_holds_at_most_one_unsent_fragment(run_scenario, monkeypatch):
 
     def record_option(connection, level, name, value):
         is_bulk = threading.current_thread() is not loop_thread
-        if is_bulk and (level, name) == (socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT):
+        if is_bulk and (level, name) == (socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT):
             limits.append(value)
         set_option(connection, level, name, value)
 

@@ -5,7 +5,7 @@ import sys
 
 KEEPALIVE_INTERVAL_SECONDS = 3
 # Kernel constants. A Python built against old headers, as conda-forge's is, lacks the name.
-_TCP_NOTSENT_LOWAT = {"linux": 25, "darwin": 0x201}.get(sys.platform)
+TCP_NOTSENT_LOWAT = {"linux": 25, "darwin": 0x201}.get(sys.platform)
 if sys.platform == "darwin":
     _TCP_KEEPIDLE = socket.TCP_KEEPALIVE
 else:
@@ -14,8 +14,8 @@ else:
 
 def limit_unsent_bytes(tcp_socket: socket.socket, max_bytes: int) -> None:
     """Otherwise the kernel takes megabytes at once, which hides a transfer's progress."""
-    if _TCP_NOTSENT_LOWAT is not None:
-        tcp_socket.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, max_bytes)
+    if TCP_NOTSENT_LOWAT is not None:
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, max_bytes)
 
 
 def enable_keepalive(tcp_socket: socket.socket) -> None:
