@@ -23,7 +23,6 @@ from roundledger.protocol.api.participation import (
 )
 from roundledger.protocol.audits import (
     AuditPass,
-    AuditReason,
     compute_knowledge_digest,
     get_claimed_result,
 )
@@ -102,7 +101,7 @@ class GuessPasses(RoundRangeBehavior, frozen=True, tag="guess_passes"):
 
 
 class CopyPasses(RoundRangeBehavior, frozen=True, tag="copy_passes"):
-    """Answers a repeat with the pass that the ledger shows, as it is and under its own key."""
+    """Answers a repeat or a probe with the ledger's pass, as it is and under its own key."""
 
     def install_wrappers(self, context: BehaviorContext) -> None:
         observer = context.follow_ledger()
@@ -115,10 +114,14 @@ class CopyPasses(RoundRangeBehavior, frozen=True, tag="copy_passes"):
                 passes.update((item.body.contribution_id, item) for item in outcome.command.passes)
 
         async def copy_pass(task: AuditTask) -> None:
-            # The repeat of a won challenge follows a conviction, and has no pass to copy.
-            executor_index = task.header.body.executor_index
+            # The audit can end without a pass to copy.
+            key = task.contribution_id
             await observer.wait_for_state(
-                lambda state: task.contribution_id in passes or executor_index in state.convictions
+                lambda state: (
+                    key in passes
+                    or (key < state.next_contribution_id and key not in state.audits.pending)
+                    or task.header.body.executor_index in state.convictions
+                )
             )
             if (original := passes.get(task.contribution_id)) is None:
                 return
@@ -129,7 +132,7 @@ class CopyPasses(RoundRangeBehavior, frozen=True, tag="copy_passes"):
 
         async def copy_passes() -> None:
             while task := await diverter.tasks.get():
-                if task.reason is AuditReason.REPEAT:
+                if not task.reason.is_first_audit:
                     await copy_pass(task)
 
         observer.listeners.append(record_passes)
