@@ -57,6 +57,14 @@ class FleetBuilder:
             for extra, changes in enumerate([build_changes(self._round_count // 5), {}])
         ]
 
+    def silence_auditors(self, count: int = 30) -> None:
+        """The keys are consecutive, and among the fastest."""
+        silence, fastest = behaviors.IgnoreAudits(first_round=FIRST_INCIDENT_ROUND), self._groups[0]
+        self._groups[:1] = [
+            replace(fastest, count=count, behaviors=(silence,)),
+            replace(fastest, count=fastest.count - count),
+        ]
+
     def use_one_speed(self, round_fraction: float, **changes: object) -> None:
         self.change_groups(compute_seconds=round_fraction * self._rounds.round_seconds, **changes)
 
@@ -159,6 +167,7 @@ CASES: dict[str, Callable[[FleetBuilder], None]] = {
     "half-silent": lambda fleet: fleet.change_half(
         lambda number: {"behaviors": (behaviors.IgnoreAudits(first_round=number),)}
     ),
+    "silent-auditors": FleetBuilder.silence_auditors,
     "new-keys": FleetBuilder.replace_keys,
     "busy": lambda fleet: fleet.use_one_speed(0.75),
     "burst": lambda fleet: fleet.use_one_speed(0.4, compute_spread=0),

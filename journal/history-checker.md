@@ -37,3 +37,34 @@ challenge, so the dispute held finality for a move timeout and ended without a f
 
 A history of 600 hosts with 163,790 calls and 5,803 entries took 7.5 CPU seconds, without summing
 its updates or re-executing its re-derived rounds.
+
+## One model for the load test and the simulator
+
+The simulator had a model of its own, of 390 lines. Version 2 changes rounds, rollbacks and audits at
+once, so both would have had to learn the same rules.
+
+| Option | Judgement |
+|---|---|
+| Keep both | Two independent opinions, but twice the work for every rule. Each had checks that the other lacked: the simulator's knew only the size of a sample, and the load test's ran only after the end |
+| Keep the simulator's | It holds no past states, which a recorded reply needs |
+| Keep the load test's, with its inference | It looks ahead in the history, so it cannot run at each entry. Nothing later names a `DrawAudits` entry, so its rejection cannot be inferred |
+| Keep the load test's, and tell it the decisions | Chosen |
+
+The production transition now says whether an entry took effect, whom it convicted and which passes
+counted. A wrong decision is still reported, because the model judges it by its own conditions. What is
+lost is that a replica and the offline transition are no longer told apart by inference; replies are
+compared with the model's state, which covers that. The tests of the rules became stricter: they force a
+rejected entry to take effect, and require a violation exactly when the ledger rejected it.
+
+P4 is checked twice. The model applies the taint rule to predict each epoch. At each finalization it also
+walks all parents and bases, and asks the scenario's ground truth whether any removed update there was
+false. That walk does not depend on the taint rule being right.
+
+Running every check in every seed exposed these mistakes of the model, and none of the ledger:
+
+| Wrong assumption | Seeds |
+|---|---|
+| No auditor is drawn for a round after its secret is public. Such draws use the next secret | 1 to 3% |
+| A contribution with two passes still needs the draw of its repeat | 1 of 80 |
+| Every contribution gets a sample draw. One of a pardoned key is selected without | 2 of 300 |
+| A certificate counts a referee's pass when all auditors are discredited. The ledger asks for a new one | 1 of 200 |

@@ -87,3 +87,32 @@ situations below. None failed these checks, nor did 23,800 other seeds at commit
 | History bound | 42,305 | Full disk | 13,213 |
 | Backlog bound | 19,211 | Referee killed in a dispute | 3,071 |
 | Advisory | 737 | Offline replay | 20,176 |
+
+## One wrong value
+
+An outside check flipped single bits in running processes and obtained wrong final weights and honest
+convictions. The simulator had only damaged disks.
+
+| Decision | Reason |
+|---|---|
+| Walk messages and each node's objects generically | A list of chosen fields would hold only the faults that somebody had thought of, and would miss every new cache |
+| Choose the endpoint or the attribute first, then the field | Heartbeats and long lists would otherwise take nearly every fault |
+| One wrong value per seed, and no other loss of data in that group | That is what P8 promises. Judging when a node has healed would need a model of each defence |
+| Judge only what others take from the faulty process | Its own replies cannot be right before its next check |
+
+With one endpoint per armed fault, half of 40 seeds never met their message, so a fault now takes three.
+With equal weights for all attributes, 2 of 39 seeds failed on the unprotected code, because the ledger
+state was one attribute among many. Weighting by the square root of the number of fields gave 9 of 120.
+Wrong message fields failed 19 of 200 seeds, and an archive that syncs after a second 24 of 40.
+
+Once messages had checksums, a flip in transit tested little more than the checksum. Flipping a command in
+the leader just before it is logged then found two more faults in 6 of 80 seeds: a logged pass with a wrong
+signature, after which replay fails for good, and a wrong verdict that convicted an honest host. Later seeds
+found a replica that answered from a peer's snapshot before it had caught up, and a healthy replica that
+exited when a peer called its damaged request invalid.
+
+## Unresponsive keys
+
+The check of progress began by revoking silent auditors, and executions took no time, so stalls of hours
+passed. The feature `unresponsive_keys` has paced devices, default timeouts and no revocation, and bounds the
+time between commits. It has no faults of nodes, because those would make any tight bound false.

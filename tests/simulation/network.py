@@ -108,7 +108,8 @@ class SimulatedNetwork:
         try:
             request = decode(data, endpoint.request_type)
         except DecodingError as error:
-            self.transmit(target, source, _resolve_call, future, InvalidRequestError(str(error)))
+            error_type = UnavailableError if source in self._nodes else InvalidRequestError
+            self.transmit(target, source, _resolve_call, future, error_type(str(error)))
             return
         try:
             authorize_caller(endpoint, source)

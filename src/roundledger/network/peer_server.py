@@ -12,7 +12,6 @@ from roundledger.network.settings import PeerSettings
 from roundledger.protocol.encoding import Buffer, decode, encode_buffers
 from roundledger.protocol.errors import DecodingError
 from roundledger.protocol.replies import (
-    InvalidRequestError,
     NotFoundError,
     RequestError,
     UnavailableError,
@@ -88,7 +87,8 @@ class PeerServer:
         except RequestError:
             raise
         except DecodingError as error:
-            raise InvalidRequestError(str(error)) from error
+            # Only a wrong value in memory makes a node's request malformed, so it counts as lost.
+            raise UnavailableError(str(error)) from error
         except Exception as error:
             logger.exception("handler of endpoint %s failed", name)
             raise UnavailableError(f"internal error in {name}: {type(error).__name__}") from error
