@@ -5,12 +5,16 @@ import asyncio
 import pytest
 from msgspec.structs import asdict
 
+from roundledger.harness.behaviors import Equivocate
 from roundledger.protocol import entries
 from roundledger.protocol.api.stripes import GET_STRUCK_UPDATE, ObjectRead
+from roundledger.protocol.digests import hash_object
 from roundledger.protocol.manifest import PolicyV2, Rederivation
+from roundledger.protocol.merkle import compute_merkle_root
 from roundledger.protocol.replies import NotFoundError
 from roundledger.training.aggregation import StripeSum
 from tests.aggregator.cluster import Cluster, create_archive, run_simulated
+from tests.client.scenarios import build_decoder_recipe, create_cluster, wait_for_completion
 from tests.ledger.script import POLICY
 from tests.simulation.loop import wait_until
 
@@ -72,3 +76,31 @@ async def test_struck_updates_are_served_and_restored(wiped_indexes):
         kept_digest = round_.contributions[1].header.update_digest
         with pytest.raises(NotFoundError):
             await cluster.call(0, GET_STRUCK_UPDATE, ObjectRead(0, number, kept_digest))
+
+
+def test_a_member_that_is_replaced_after_finality_copies_the_struck_updates():
+    cluster = create_cluster(
+        recipe=build_decoder_recipe(stripe_count=2),
+        policy_type=PolicyV2,
+        rederivation=Rederivation.SELECTIVE,
+        start_host_count=2,
+        last_round=2,
+    )
+
+    async def run_scenario():
+        cluster.start_nodes()
+        cluster.start_participant(0)
+        cluster.start_participant(1, behaviors=[Equivocate(first_round=2)])
+        await wait_for_completion(cluster)
+        await asyncio.sleep(1)
+        cluster.kill_process("aggregator-0")
+        cluster.disks["aggregator-0"].wipe()
+        cluster.start_node("aggregator-0")
+        [struck] = cluster.observer.final_rounds[0].struck
+        digest, session = struck.header.body.update_digest, cluster.create_session("reader")
+        session.retry_timeout_ms = 10_000
+        reads = [ObjectRead(index, 1, digest) for index in range(2)]
+        replies = [await session.call(["aggregator-0"], GET_STRUCK_UPDATE, item) for item in reads]
+        assert compute_merkle_root([hash_object(reply.data) for reply in replies]) == digest
+
+    cluster.loop.run(run_scenario())

@@ -19,6 +19,7 @@ from msgspec.structs import replace
 
 from roundledger.client.compute import ComputeEngine
 from roundledger.client.context import RunResources
+from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.harness.cluster import LocalCluster, reserve_port
 from roundledger.harness.loadtest.node_faults import NodeFaults
@@ -27,7 +28,8 @@ from roundledger.harness.scripted import ParticipantSpec, ScriptedParticipant
 from roundledger.network.http_transport import HttpTransport
 from roundledger.owner.creation import create_run
 from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
-from roundledger.protocol.replies import UnavailableError
+from roundledger.protocol.api.stripes import GET_UPDATES, UpdatesRead
+from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.aggregator.settings import AggregatorSettings, ArchiveSettings
 from roundledger.server.aggregator.store.archive import summarize_object
 from roundledger.server.aggregator.store.archived_rounds import INDEX_OBJECT_NAME
@@ -120,7 +122,7 @@ def archive_settings(tmp_path_factory, reserve_ports):
         yield settings
 
 
-def create_owner(path, archive=None, **cluster_settings):
+def create_owner(path, archive=None, retention_rounds=None, **cluster_settings):
     settings = RunSettings(
         # A round's updates fill two archive objects.
         training=TrainingSettings("synthetic", program_settings={"parameter_count": 600_000}),
@@ -133,7 +135,10 @@ def create_owner(path, archive=None, **cluster_settings):
         cluster=ClusterSettings(beacon_length=16384, **cluster_settings),
         nodes=NodeSettings(
             aggregator=AggregatorSettings(
-                archive=archive, archive_durability_ms=1_000, scrub_interval_ms=1_000
+                archive=archive,
+                archive_durability_ms=1_000,
+                scrub_interval_ms=1_000,
+                retention_rounds=retention_rounds,
             )
         ),
     )
@@ -207,6 +212,27 @@ def test_an_archived_run_that_lost_objects_and_a_disk_exports_and_replays(
             await export_run(session, owner.run, tmp_path / "export")
 
     asyncio.run(run_and_export())
+    assert replay_export(tmp_path / "export").final_rounds == ROUND_COUNT
+
+
+@pytest.mark.parametrize("has_archive", [False, True])
+def test_a_pruned_run_exports_and_replays_by_reexecution(archive_settings, tmp_path, has_archive):
+    owner = create_owner(tmp_path / "run", archive_settings if has_archive else None, 1)
+
+    async def run_and_export():
+        async with LocalCluster(tmp_path / "run") as cluster, asyncio.timeout(200):
+            await run_volunteers(owner, cluster.transport)
+            manifest = owner.run.manifest
+            session = Session(cluster.transport, manifest.list_replica_names(), Random(0))
+            commit = (await Reader(session).fetch_round(1)).summary.commit
+            request = UpdatesRead(0, 1, commit.results[0].aggregate, max_bytes=1)
+            with suppress(NotFoundError):
+                while await session.call(manifest.list_group_names(0), GET_UPDATES, request):  # noqa: ASYNC110
+                    await asyncio.sleep(0.2)
+            await export_run(session, owner.run, tmp_path / "export")
+
+    asyncio.run(run_and_export())
+    assert list((tmp_path / "export").rglob("*.pruned"))
     assert replay_export(tmp_path / "export").final_rounds == ROUND_COUNT
 
 

@@ -47,8 +47,6 @@ class _Job:
     task: asyncio.Task[None] | None = None
     # Set once the upload starts. A reopened slot gets the same header, and so no equivocation.
     execution: Execution | None = None
-    # The latest epoch whose duties listed the slot. A selective rollback can leave it open.
-    listed_epoch: int = 0
 
 
 class Host:
@@ -109,9 +107,11 @@ class Host:
                     deadline_time = self._deadline_ms and self._deadline_ms / 1000
                     self._priorities.plan_slot(slot.round_number, deadline_time)
                     job.task = self._scope.create_task(self._run_job(job))
-                job.listed_epoch, self._jobs[slot] = epoch, job
+                self._jobs[slot] = job
         for job in obsolete_jobs.values():
-            if job.task and job.execution and job.listed_epoch == epoch:
+            # A selective rollback leaves the open round on its base, where the upload still counts.
+            has_kept_base = assignment and assignment.base_digest == job.slot.base_digest
+            if job.task and job.execution and (job.epoch == epoch or has_kept_base):
                 asyncio.get_running_loop().call_later(UPLOAD_GRACE_MS / 1000, job.task.cancel)
             elif job.task:
                 job.task.cancel()
