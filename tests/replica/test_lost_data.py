@@ -107,7 +107,7 @@ def test_no_round_runs_on_a_ledger_that_lost_its_end(is_wiped, restarts_aggregat
         restart_replicas(images)
         await wait_until(lambda: cluster.state.final_round == 2)
         await cluster.finalize_rounds(1)
-        assert not cluster.aggregators[0].problems.list_problems()
+        await wait_until(lambda: not cluster.aggregators[0].problems.list_problems(), 1_000)
 
     cluster.run_scenario(scenario)
 

@@ -89,7 +89,9 @@ def test_header_is_accepted_once_every_stripe_is_durable():
     pending, header = PendingHeaders(script.state), script.build_header(0)
     pending.add_durable_stripe(header, 1)
     pending.add_durable_stripe(header, 1)
+    pending.reconsider_headers()
     assert pending.take_admissible() == ()
+    pending.forget_accepted((header,))  # The ledger skipped it.
     pending.add_durable_stripe(header, 0)
     assert pending.take_admissible() == (header,)
     assert pending.take_admissible() == ()

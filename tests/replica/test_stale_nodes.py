@@ -1,18 +1,28 @@
 """What a replica or follower refuses while it is behind, cut off or no longer the leader."""
 
 import asyncio
+from contextlib import suppress
+from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 from msgspec.structs import force_setattr, replace
 
+from roundledger.ledger.state import ChallengeLimitError
 from roundledger.protocol import entries
 from roundledger.protocol.api import attestations, nodes, participation, reads
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.certificates import NONCE_BYTES
-from roundledger.protocol.replies import InvalidRequestError, NotFoundError, UnavailableError
+from roundledger.protocol.replies import (
+    InvalidRequestError,
+    NotFoundError,
+    Position,
+    UnavailableError,
+)
 from roundledger.server.replica import peer_api
 from roundledger.server.replica.api import cosigning
+from roundledger.server.replica.leader import driver
 from tests.replica.cluster import simulate
+from tests.replica.test_participation import build_challenge_request
 from tests.simulation.loop import wait_until
 
 NONCE = bytes(NONCE_BYTES)
@@ -139,6 +149,84 @@ async def test_unsigned_or_changed_requests_log_nothing(cluster):
         await leader._leader.propose(request)
     assert not {entries.Enroll, entries.RecordPasses, entries.RecordScreens} & set(
         map(type, commands)
+    )
+
+
+@simulate()
+async def test_request_succeeds_only_once_this_replica_has_applied_it(cluster):
+    async def reject_proposal(_):
+        return nodes.ProposeReply(leader.state.position, "rejected")
+
+    leader, name = cluster.nodes[cluster.get_leader_name()], cluster.list_follower_names()[0]
+    request = participation.EnrollRequest(cluster.keyed_run.build_enrollment(9))
+    leader.service.bind(peer_api.LEADER_PROPOSE, reject_proposal)
+    with pytest.raises(UnavailableError, match="the ledger changed"):
+        await cluster.call_node(name, participation.ENROLL, request)
+    reply = nodes.ProposeReply(Position(0, 10**6), None)
+    leader.service.bind(peer_api.LEADER_PROPOSE, AsyncMock(return_value=reply))
+    with pytest.raises(UnavailableError, match="is behind"):
+        await cluster.call_node(name, participation.ENROLL, request)
+
+
+@simulate()
+async def test_pass_without_an_audit_is_dropped_only_if_signed_and_behind_a_barrier(cluster):
+    await cluster.commit_round()
+    presented = cluster.build_pass((await cluster.wait_for_audits())[0])
+    unsigned = replace(presented, audit_pass=replace(presented.audit_pass, signature=bytes(64)))
+    name, endpoint = cluster.list_follower_names()[0], participation.SUBMIT_PASSES
+    for _ in range(2):
+        await cluster.call_node(name, endpoint, participation.PassesRequest((presented,)))
+    with pytest.raises(InvalidRequestError, match="signature"):
+        await cluster.call_node(name, endpoint, participation.PassesRequest((unsigned,)))
+    cut_off_replica(cluster, name)
+    with pytest.raises(UnavailableError):
+        await cluster.call_node(name, endpoint, participation.PassesRequest((presented,)))
+
+
+@simulate()
+async def test_challenge_of_a_convicted_executor_is_settled_unless_its_round_is_final(cluster):
+    final_header = cluster.build_header(0)
+    await cluster.finalize_rounds(1)
+    open_header = cluster.build_header(0)
+    await cluster.convict_participant(0)
+    for header in open_header, final_header:
+        request = build_challenge_request(cluster, header)
+        await cluster.session.call_replica(participation.SUBMIT_CHALLENGE, request)
+    assert [dispute.header for dispute in cluster.state.disputes] == [final_header.body]
+    request = build_challenge_request(cluster, final_header, challenger_index=1)
+    with pytest.raises(InvalidRequestError, match="not an active auditor"):
+        await cluster.session.call_replica(participation.SUBMIT_CHALLENGE, request)
+    absent_header = cluster.build_header(1, slot=replace(final_header.body.slot, host_index=7))
+    request = build_challenge_request(cluster, absent_header)
+    with pytest.raises(NotFoundError):
+        await cluster.session.call_replica(participation.SUBMIT_CHALLENGE, request)
+
+
+@simulate()
+async def test_leader_checks_an_auditors_challenges_one_at_a_time(cluster):
+    def allow_one_dispute(state, *_):
+        if state.disputes:
+            raise ChallengeLimitError("one is open")
+
+    await cluster.upload_headers(headers := list(map(cluster.build_header, (0, 1))))
+    await asyncio.sleep(0.2)
+    leader, commands = cluster.nodes[cluster.get_leader_name()]._leader, cluster.record_commands()
+    challenges = [build_challenge_request(cluster, header).challenge for header in headers]
+    requests = [nodes.ProposeRequest(entries.OpenDispute(item, None)) for item in challenges]
+    with patch.multiple(driver, check_assigned_limit=allow_one_dispute, check_challenge=Mock()):
+        await asyncio.gather(*map(leader.propose, requests))
+    with (
+        patch("roundledger.ledger.disputes.is_confirmation", return_value=True),
+        suppress(UnavailableError),
+    ):
+        await cluster.call_node(
+            "replica-0",
+            participation.SUBMIT_CHALLENGE,
+            participation.ChallengeRequest(challenges[1]),
+        )
+    command_types = list(map(type, commands))
+    assert (
+        command_types.count(entries.OpenDispute) == 1 and entries.ConfirmChallenge in command_types
     )
 
 

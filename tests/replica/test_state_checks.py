@@ -16,9 +16,11 @@ from roundledger.protocol.versions import FormatVersionError
 from roundledger.server.ledger_anchor import ANCHOR_NAME, LedgerAnchor
 from roundledger.server.replica import peer_api
 from roundledger.server.replica.state import snapshots
+from roundledger.server.replica.state.history_records import write_records
+from roundledger.storage.record_log import RecordLog
 from roundledger.storage.snapshot import write_snapshot
 from tests.replica.cluster import ReplicaCluster, simulate
-from tests.replica.test_stale_nodes import call_as_replica
+from tests.replica.test_stale_nodes import call_as_replica, cut_off_replica
 from tests.replica.test_wrong_values import corrupt_chain, corrupt_lineage_count
 from tests.simulation.disk import MemoryDisk
 from tests.simulation.loop import SimulatedLoop, wait_until
@@ -132,6 +134,20 @@ async def test_anchor_needs_both_its_index_and_its_nonce(cluster):
     for arguments in (log.commit_index, nonce + 1), (10**6, nonce):
         with pytest.raises(InvalidRequestError, match="lacks the committed entry"):
             await poll_with_anchor(*arguments)
+
+
+@simulate()
+async def test_lagging_replica_does_not_call_a_later_anchor_a_fork(cluster):
+    cut_off_replica(cluster, name := cluster.list_follower_names()[0])
+    request = nodes.FollowRequest("referee-0", None, 0, 0, build_check(10**6))
+    with pytest.raises(UnavailableError):
+        await call_as_replica(cluster, name, nodes.FOLLOW_LEDGER, request)
+
+
+def test_records_after_a_gap_keep_their_round_numbers():
+    log = RecordLog(MemoryDisk(), "history")
+    write_records(log, 2, [b"2", b"3"])
+    assert log.read(1, 3, 1000) == [b"", b"2", b"3"]
 
 
 def test_anchor_only_advances_and_is_dropped_once_it_changes():

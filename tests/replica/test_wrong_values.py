@@ -1,16 +1,20 @@
 """P8: one wrong value in one node's memory reaches neither the ledger nor another node."""
 
 import asyncio
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import force_setattr, replace
 
 from roundledger.protocol import entries
 from roundledger.protocol.api import nodes, reads
-from roundledger.protocol.errors import CorruptMemoryError
+from roundledger.protocol.draws import DrawAudits
+from roundledger.protocol.encoding import encode
+from roundledger.protocol.errors import CorruptMemoryError, VerificationError
 from roundledger.protocol.evidence import EquivocationProof
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.replica import peer_api
+from roundledger.server.replica.leader.entry_checks import EntryChecker
 from roundledger.server.replica.leader.pending_headers import PendingHeaders
 from roundledger.server.replica.leader.planner import Planner
 from roundledger.server.replica.leader.reports import GroupReports
@@ -110,6 +114,20 @@ async def test_proposal_that_changes_after_its_construction_is_refused(cluster):
         await cluster.aggregators[0].follower.call_replica(nodes.PROPOSE, request)
 
 
+@simulate()
+async def test_entry_that_differs_from_its_proposal_is_not_logged(cluster):
+    leader = cluster.nodes[cluster.get_leader_name()]._leader
+    with pytest.raises(VerificationError, match="differs from the proposed"):
+        leader._append_commands(leader._planner, [entries.Seal(1)], encode(entries.Seal(3)))
+
+
+def test_leader_logs_no_draw_that_fails_its_check():
+    draws = Mock(check_draws=Mock(side_effect=VerificationError("wrong draw")))
+    command = DrawAudits(*[None] * len(DrawAudits.__struct_fields__))
+    with pytest.raises(VerificationError, match="wrong draw"):
+        EntryChecker(None, None, draws, 0, 0)._verify_command(command)
+
+
 def corrupt_lineage_count(state):
     state.lineage_reexecuted_count ^= 1 << 10
 
@@ -139,6 +157,7 @@ def test_diverged_replica_stops_and_rebuilds(corrupt_state):
         await wait_until(lambda: cluster.exit_errors)
         assert list(cluster.exit_errors) == [name]
         cluster.start_node(name)
+        assert cluster.nodes[name].state.log_index > 0
         await wait_until(cluster.nodes[name].is_ready)
         await cluster.wait_for_state_check()
         request = reads.RoundRead(2)

@@ -87,6 +87,7 @@ class LedgerFollower:
 
     async def run(self) -> None:
         await self._anchor.load()
+        self._is_anchored = self._anchor.get_check() is None
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._anchor.save_changes())
             tasks.create_task(self._barriers.run())
@@ -122,7 +123,7 @@ class LedgerFollower:
         timeout_ms: int = CALL_TIMEOUT_MS,
     ) -> ReplyT:
         """Try each replica once, the leader first. Raise `UnavailableError` if none answers."""
-        if self._anchor.get_check() and not self._is_anchored:
+        if not self._is_anchored:
             raise UnavailableError("no replica has shown the ledger that this node followed before")
         failures: dict[str, str] = {}
         while untried_names := [name for name in self._rank_replicas() if name not in failures]:

@@ -1,0 +1,73 @@
+"""A follower whose replies the test supplies."""
+
+import asyncio
+
+import pytest
+
+from roundledger.protocol.api import nodes
+from roundledger.protocol.api.common import Empty
+from roundledger.protocol.replies import Position, UnavailableError
+from tests.replica.cluster import ScriptedAggregator, simulate
+from tests.replica.test_state_checks import build_check
+from tests.replica.test_wrong_values import corrupt_lineage_count
+from tests.simulation.loop import wait_until
+
+
+def stop_follower(cluster):
+    cluster.kill_process("aggregator-0")
+    return cluster.aggregators[0].follower
+
+
+@simulate()
+async def test_partial_or_old_reply_neither_makes_it_current_nor_changes_its_leader(cluster):
+    follower = stop_follower(cluster)
+    follower._caught_up_ms, leader_name = None, follower.leader_name
+    follower._apply_reply(nodes.FollowReply(Position(0, 10**6), (), "replica-9", 0))
+    assert not follower.is_current and follower.leader_name == leader_name
+
+
+@simulate()
+async def test_digest_of_another_release_is_not_compared(cluster):
+    follower = stop_follower(cluster)
+    position = Position(0, follower.state.log_index + 1)
+    check = build_check(position.log_index)
+    follower._apply_reply(nodes.FollowReply(position, (b"",), "replica-0", 1, check))
+    assert follower.is_current
+
+
+@simulate()
+async def test_wrong_state_is_found_while_entries_keep_arriving(cluster):
+    follower, resets = cluster.aggregators[0].follower, []
+    follower.reset_listeners.append(lambda: resets.append(follower.state.log_index))
+    corrupt_lineage_count(follower.state)
+    log = cluster.nodes[name := cluster.get_leader_name()].log
+    cluster.processes[name].call(log.propose, [b""], log.term)
+    await cluster.enroll_participant(9)
+    await wait_until(lambda: resets, timeout_ms=500)
+
+
+@simulate()
+async def test_loaded_state_reaches_both_the_replica_and_the_earlier_state(cluster):
+    follower, name = stop_follower(cluster), cluster.get_leader_name()
+    await cluster.enroll_participant(9)
+    await follower._load_snapshot(name)
+    assert 9 in follower.state.participants
+    follower._applied_index = 10**6
+    with pytest.raises(UnavailableError, match="is behind"):
+        await follower._load_snapshot(name)
+
+
+@simulate()
+async def test_restarted_follower_calls_no_replica_before_one_shows_its_anchor(cluster):
+    async def refuse_poll(_):
+        raise UnavailableError("no entries")
+
+    await wait_until(lambda: "ledger.anchor" in cluster.disks["aggregator-0"].list_files())
+    stop_follower(cluster)
+    for node in cluster.nodes.values():
+        node.service.bind(nodes.FOLLOW_LEDGER, refuse_poll)
+    follower = ScriptedAggregator(cluster, 0).follower
+    for _ in range(2):  # Before and after it has read the anchor.
+        with pytest.raises(UnavailableError, match="followed before"):
+            await follower.call_replica(nodes.GET_COMMIT_POSITION, Empty())
+        await asyncio.sleep(0.1)
