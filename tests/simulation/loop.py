@@ -166,6 +166,7 @@ class SimulatedLoop(asyncio.AbstractEventLoop):
         ready_handles = self.ready_handles
         for _ in range(MAX_CALLBACKS_PER_INSTANT):
             if not ready_handles:
+                handle = None  # In Python 3.12, a cancelled task's traceback keeps this frame.
                 return
             handle = ready_handles.popleft()
             if handle.callback is not None:
