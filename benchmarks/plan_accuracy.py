@@ -13,7 +13,14 @@ from roundledger.harness.fleet import choose_process_count
 from roundledger.owner.forecast.audits import WARM_UP_FACTOR, forecast_audits
 from roundledger.owner.forecast.fleet import Workload
 from roundledger.owner.forecast.resources import forecast_resources
-from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
+from roundledger.owner.settings import (
+    AuditSettings,
+    ClusterSettings,
+    RoundSettings,
+    RunSettings,
+    TrainingSettings,
+)
+from roundledger.protocol.manifest import Rederivation
 from tests.support.observation import measure_steady_state
 
 DROPOUT_RATE = 0.08
@@ -30,7 +37,10 @@ async def compare_forecast(options: argparse.Namespace) -> dict[str, object]:
         training=TrainingSettings(
             "synthetic", program_settings={"parameter_count": PARAMETER_COUNT}
         ),
-        rounds=RoundSettings(options.round_seconds, start_host_count=options.hosts),
+        rounds=RoundSettings(
+            options.round_seconds, start_host_count=options.hosts, rederivation=Rederivation.FULL
+        ),
+        audits=AuditSettings(audit_rate=0.05),
         cluster=ClusterSettings(beacon_length=BEACON_LENGTH),
     )
     warm_up_count = WARM_UP_FACTOR * settings.rounds.history_bound

@@ -244,7 +244,7 @@ async def test_screens_select_a_zero_update(crashed_indexes):
     await cluster.submit_uploads(cluster.build_uploads(5, payloads=zeros))
     await wait_until(lambda: round_.contributions)
     await cluster.run_rounds(1)
-    await wait_until(lambda: round_.is_screened)
+    await wait_until(lambda: round_.audits.is_screened)
     screens = decode(cluster.replica.encoded_entries[-1], Entry).command
     assert screens == RecordScreens(round_.seal_index, (5,))
 

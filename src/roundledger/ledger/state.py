@@ -37,7 +37,7 @@ from roundledger.protocol.history import (
     Variation,
 )
 from roundledger.protocol.losses import LossHistory, RoundLoss
-from roundledger.protocol.manifest import AnyManifest, AuditPolicy, Manifest, Policy, PolicyV2, Run
+from roundledger.protocol.manifest import AnyManifest, Manifest, Policy, PolicyV2, Run
 from roundledger.protocol.orders import Order
 from roundledger.protocol.replies import Position
 from roundledger.protocol.schedule import Schedule
@@ -170,14 +170,6 @@ class Round(Struct):
     @property
     def is_sealed(self) -> bool:
         return self.seal_index is not None
-
-    @property
-    def audit_policy(self) -> AuditPolicy:
-        return self.audits.policy
-
-    @property
-    def is_screened(self) -> bool:
-        return self.audits.is_screened
 
     def list_unfilled_hosts(self) -> list[int]:
         return sorted(self.host_indexes - self.contributions.keys())

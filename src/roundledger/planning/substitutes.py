@@ -160,7 +160,7 @@ class SubstitutePlanner:
 
     def _rank_candidates(self, round_: Round, idle_indexes: Set[int]) -> list[_Candidate]:
         used_indexes = set()
-        if round_.audit_policy.sample_ppm < MILLION:
+        if round_.audits.policy.sample_ppm < MILLION:
             substituted = round_.list_substituted_contributions()
             used_indexes = {contribution.header.executor_index for contribution in substituted}
         newest = self._state.rounds[self._state.last_opened_round]

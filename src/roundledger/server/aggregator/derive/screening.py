@@ -120,7 +120,9 @@ class Screener:
 
     def _list_unscreened(self) -> list[CommittedRound]:
         rounds = self._ledger.state.rounds.values()
-        return [round_.commit for round_ in rounds if round_.commit and not round_.is_screened]
+        return [
+            round_.commit for round_ in rounds if round_.commit and not round_.audits.is_screened
+        ]
 
     def _estimate_work_ms(self, commit: CommittedRound) -> int:
         return commit.contribution_count * self._bytes_per_update // MEASURED_BYTES_PER_MS
@@ -133,7 +135,7 @@ class Screener:
         if commit not in self._list_unscreened():
             return
         ledger = self._ledger
-        screen_count = ledger.state.rounds[commit.round_number].audit_policy.screen_count
+        screen_count = ledger.state.rounds[commit.round_number].audits.policy.screen_count
         parent, previous = ledger.find_commit(commit.round_number - 1), None
         statistics = await self._gather_statistics(commit)
         if parent and parent.contribution_count:
