@@ -1,13 +1,18 @@
 """A run of the first release moves to the current rules and another shape, with its volunteer."""
 
+import asyncio
 import re
 import shutil
 
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
 from roundledger.client.invitation import format_invitation, parse_invitation
+from roundledger.owner.requests import open_session
 from roundledger.owner.signing import Owner
+from roundledger.protocol.api.ownership import CLAIM_INVITE, ClaimRequest, InviteClaim
+from roundledger.protocol.replies import InvalidRequestError
 from roundledger.training.aggregation import StripeState
 from roundledger.verify.export_directory import open_export
 from tests.compatibility.generate import RELEASES_DIRECTORY, VOLUNTEER
@@ -19,6 +24,7 @@ from tests.support.commands import (
     wait_for_status,
 )
 from tests.support.ports import find_free_ports
+from tests.support.runs import derive_key
 
 
 def edit_run_file(path, **values):
@@ -42,6 +48,12 @@ def assert_same_optimizer(old_run, certificate, export):
         "stripe_weights": [item.weights_digest.hex() for item in states],
         "stripe_optimizers": [item.optimizer_digest.hex() for item in states],
     }
+
+
+async def claim_with_another_key(owner):
+    claim = derive_key("stranger").sign(owner.run.run_id, InviteClaim(VOLUNTEER))
+    async with open_session(owner.directory) as session:
+        await session.call_replica(CLAIM_INVITE, ClaimRequest(claim))
 
 
 def test_volunteer_follows_a_released_run_to_its_successor(tmp_path):
@@ -73,6 +85,8 @@ def test_volunteer_follows_a_released_run_to_its_successor(tmp_path):
                 wait_for_status(new, lambda status: status["is_run_complete"])
                 assert b"The run is complete. (credited rounds: 2" in volunteer.stdout.read()
                 assert run_json(*join)["final_round"] == 2
+                with pytest.raises(InvalidRequestError, match="invite-claim signature"):
+                    asyncio.run(claim_with_another_key(Owner(new)))
                 url = Owner(new).directory.read_urls().urls["replica-0"]
                 run_json("export", tmp_path / "next-export", "--url", url, *key)
                 run_json("fetch", url, *key, "--fully-verified", "--output", tmp_path / "model")

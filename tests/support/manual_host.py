@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from roundledger.client.host import build_header
-from roundledger.protocol.api import disputes, participation, stripes
+from roundledger.protocol.api import disputes, ownership, participation, stripes
 from roundledger.protocol.api.common import MAX_WAIT_MS
 from roundledger.protocol.audits import AuditPass, Challenge, SlotResult, compute_knowledge_digest
 from roundledger.protocol.contributions import Slot, hash_header
@@ -83,6 +83,8 @@ def build_unauthorized_requests(owner, host, accused=None):
         yield disputes.SUBMIT_MOVE, disputes.MoveRequest(signed, *move)
     for signed in sign_wrongly(owner.key, Order(1, EndRun())):
         yield participation.SUBMIT_ORDER, participation.OrderRequest(signed)
+    for signed in sign_statements(ownership.InviteClaim):
+        yield ownership.CLAIM_INVITE, ownership.ClaimRequest(signed)
     invite_key = derive_key("invite")
     invite = Invite(UNENROLLED_INDEX, True, False, invite_key.public_key)
     for signed in sign_wrongly(owner.key, invite):

@@ -7,25 +7,29 @@ import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 from safetensors import safe_open
 from safetensors.numpy import load_file, save_file
 
 from roundledger.harness.behaviors import CorruptOperation
 from roundledger.owner.parent import load_parent_checkpoint
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
+from roundledger.protocol.digests import hash_object
 from roundledger.protocol.errors import ConfigurationError, VerificationError
-from roundledger.protocol.manifest import MILLION, AuditPolicy, sign_manifest
-from roundledger.protocol.orders import AmendAuditPolicy, Order
+from roundledger.protocol.manifest import MILLION, AuditPolicy, ParentLink, Run, sign_manifest
+from roundledger.protocol.orders import AmendAuditPolicy, Order, Withdraw
+from roundledger.protocol.recipe import ModelFile, RecipeV2, TensorSpec
 from roundledger.protocol.replies import Position
 from roundledger.training.program import split_tensors
 from roundledger.training.registry import load_program
-from roundledger.verify.checkpoint_directory import FILE_NAMES
-from roundledger.verify.checkpoint_files import load_checkpoint
+from roundledger.training.weights import Weights
+from roundledger.verify.checkpoint_directory import FILE_NAMES, verify_companion_files
+from roundledger.verify.checkpoint_files import load_checkpoint, save_checkpoint
+from roundledger.verify.export_directory import open_export
 from roundledger.verify.fetch import CheckpointRefusedError, Selection, fetch_checkpoint
 from roundledger.verify.findings import verify_file
 from roundledger.verify.generation import generate_text
-from roundledger.verify.model_card import format_model_card
+from roundledger.verify.model_card import describe_audits, describe_withdrawal, format_model_card
 from tests.client.scenarios import ROUND_MS, create_cluster, start_auditors
 from tests.referee.scenarios import ManualAuditor
 from tests.support.commands import run_command
@@ -116,6 +120,9 @@ def test_fetch_selects_by_finality_and_audit_coverage(tmp_path):
         await cluster.wait_for_state(lambda state: state.head_round == 2)
         with pytest.raises(CheckpointRefusedError, match="round 2 is not final"):
             await fetch_round("refused", round_number=2)
+        await cluster.wait_for_state(lambda state: state.open_round)
+        with pytest.raises(CheckpointRefusedError, match="round 3 is open"):
+            await fetch_round("refused", round_number=3, allow_non_final=True)
         assert (await fetch_round("head", round_number=2, allow_non_final=True)).certificate is None
 
         order = Order(1, AmendAuditPolicy(SAMPLE_ONLY))
@@ -211,6 +218,45 @@ def test_verify_checks_every_file_of_the_directory(finished_run, checkpoint_path
     shutil.copy(finished_run.export / "certificate.proof", directory)
     with pytest.raises(VerificationError, match="is not the certificate in"):
         verify_file(directory, owner_key)
+    assert (
+        "companion_files" not in verify_file(directory / "model.safetensors", owner_key).checks_run
+    )
+    for name in FILE_NAMES[:-1]:
+        (directory / name).unlink()
+    verify_file(directory, owner_key)
+    with pytest.raises(VerificationError, match="manifest has owner key"):
+        verify_file(directory, derive_key("stranger").public_key)
+
+
+def replace_recipe(loaded, **changes):
+    recipe = RecipeV2(**asdict(loaded.run.manifest.recipe), **changes)
+    signed = loaded.run.signed_manifest
+    run = Run(loaded.run.run_id, replace(signed, body=replace(signed.body, recipe=recipe)))
+    return dataclasses.replace(loaded, run=run)
+
+
+@pytest.mark.parametrize("content", [None, b"[]", b"{ }"])
+def test_model_file_must_be_the_one_in_the_manifest(checkpoint_path, tmp_path, content):
+    file = ModelFile("config.json", 0, 2, hash_object(b"{}"))
+    loaded = replace_recipe(load_checkpoint(checkpoint_path, None), files=(file,))
+    if content:
+        (tmp_path / file.name).write_bytes(content)
+    with pytest.raises(VerificationError, match=r"config\.json is"):
+        verify_companion_files(tmp_path, loaded)
+
+
+def test_weights_that_the_file_cannot_hold_are_refused(checkpoint_path, tmp_path):
+    loaded = load_checkpoint(checkpoint_path, None)
+    with pytest.raises(VerificationError, match="do not add up"):
+        save_checkpoint(tmp_path / "file", replace_recipe(loaded, tensors=(TensorSpec("a", (1,)),)))
+    weights = Weights.from_stripes(item * 0 + 2**24 + 1 for item in loaded.weights.get_stripes())
+    with pytest.raises(ConfigurationError, match="float32 cannot hold"):
+        save_checkpoint(tmp_path / "file", dataclasses.replace(loaded, weights=weights))
+
+
+def test_non_final_round_is_never_fully_verified():
+    with pytest.raises(ConfigurationError, match="excludes"):
+        Selection(allow_non_final=True, fully_verified=True)
 
 
 @pytest.mark.parametrize("name", ["publishing", *FILE_NAMES])
@@ -220,3 +266,21 @@ def test_interrupted_fetch_can_be_repeated(finished_run, tmp_path, name):
     finished_run.query_cluster(fetch_checkpoint, tmp_path, Selection(2))
     assert verify_file(tmp_path, finished_run.owner_key).certificate.finalization.round_number == 2
     assert {path.name for path in tmp_path.iterdir()} == set(FILE_NAMES)
+
+
+def test_model_card_states_each_caveat(finished_run, checkpoint_path):
+    finalization = open_export(finished_run.export, None).read_certificate().finalization
+    assert "convicted later" in describe_audits(finalization)[1]
+    assert "(100%)" not in describe_audits(finalization)[0]
+    empty = replace(finalization, lineage_contribution_count=0, lineage_reexecuted_count=0)
+    assert "0 of 0" in describe_audits(empty)[0]
+    for last_round, expected in ((None, "on"), (3, "to 3")):
+        text = describe_withdrawal(Withdraw(2, last_round, "x", None, None))
+        assert text.endswith(f'from round 2 {expected}: `"x"`.')
+    loaded = load_checkpoint(checkpoint_path, None)
+    manifest = replace(loaded.run.manifest, parent=ParentLink(bytes(32), 7, bytes(32), 0))
+    child = dataclasses.replace(loaded, run=sign_manifest(manifest, derive_key("owner")))
+    card = format_model_card(
+        replace_recipe(child, base_model="tiny", files=(ModelFile("LICENSE", 0, 1, bytes(32)),))
+    )
+    assert all(text in card for text in ("round 7 of run", "tiny", "LICENSE"))

@@ -9,13 +9,14 @@ from roundledger.protocol.api.attestations import GET_ATTESTATION
 from roundledger.protocol.api.reads import GET_CERTIFICATE
 from roundledger.protocol.errors import ForkError
 from roundledger.protocol.history import ChainLink
-from roundledger.protocol.orders import Order, ReplaceReplicaKey
+from roundledger.protocol.orders import Order, ReplaceReplicaKey, Withdraw
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.signatures import Signed
 from roundledger.verify.certificates import VerifiedCertificate, check_succession
 from roundledger.verify.downloads import fetch_verified_certificate, refresh_certificate
 from roundledger.verify.export_directory import open_export
 from roundledger.verify.fetch import CheckpointRefusedError, Selection, fetch_checkpoint
+from roundledger.verify.findings import verify_file
 from tests.client.scenarios import create_cluster, start_auditors
 
 
@@ -73,12 +74,18 @@ def test_fetch_finds_the_advisory_or_lists_the_check_as_not_run(finished_run, ea
     stale_endpoints.add(GET_ATTESTATION)
     fetched = finished_run.query_mirror(edit_reply, fetch_checkpoint, tmp_path, Selection())
     assert fetched.checks_not_run == ("newer_advisories",)
+    assert verify_file(tmp_path, finished_run.owner_key).certificate.attestation is None
+    fetched = finished_run.query_cluster(fetch_checkpoint, tmp_path / "current", Selection(1))
+    assert fetched.checks_not_run == ()
 
 
 def test_fork_is_told_apart_from_a_later_state(early, late):
     held, later_link = late.finalization, ChainLink(10**6, bytes(32))
     check_succession(early.finalization, held)
     check_succession(held, held)
+    order = Signed(Order(1, Withdraw(1, held.round_number, "reason", None, None)), b"")
+    next_round = replace(held, round_number=held.round_number + 1, contribution_root=bytes(32))
+    check_succession(replace(held, orders=(order,)), next_round)
     with pytest.raises(UnavailableError, match="older"):
         check_succession(held, early.finalization)
     with pytest.raises(ForkError):
@@ -96,10 +103,13 @@ def test_fork_is_told_apart_from_a_later_state(early, late):
             check_succession(held, replace(held, **changes))
 
 
-def test_current_ledger_that_lacks_a_certified_entry_is_a_fork(finished_run, late):
-    finalization = replace(late.finalization, as_of=ChainLink(10**6, bytes(32)))
+@pytest.mark.parametrize(
+    "changes", [{"as_of": ChainLink(10**6, bytes(32))}, {"contribution_root": bytes(32)}]
+)
+def test_current_ledger_that_contradicts_the_file_is_a_fork(finished_run, late, changes):
+    finalization = replace(late.finalization, **changes)
     known = VerifiedCertificate(late.run, replace(late.certificate, finalization=finalization))
-    with pytest.raises(ForkError, match="lacks the certified"):
+    with pytest.raises(ForkError):
         finished_run.query_cluster(refresh_known, known)
 
 

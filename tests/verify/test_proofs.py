@@ -9,6 +9,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from roundledger.dispute.proofs import verify_equivocation_proof, verify_fraud_proof
+from roundledger.protocol.api.attestations import GET_CREDIT
 from roundledger.protocol.api.disputes import ClaimsQuestion, WitnessQuestion
 from roundledger.protocol.certificates import Cosignature
 from roundledger.protocol.contributions import Header
@@ -17,12 +18,12 @@ from roundledger.protocol.enrollment import build_enrollment
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.evidence import EquivocationProof, FraudProof
 from roundledger.protocol.manifest import PolicyV2, sign_manifest
-from roundledger.protocol.orders import Order, Pause, ReplaceReplicaKey
+from roundledger.protocol.orders import Order, Pause, ReplaceReplicaKey, Withdraw
 from roundledger.protocol.replies import NotFoundError
 from roundledger.verify import downloads
 from roundledger.verify.absence import fetch_absence_evidence
 from roundledger.verify.certificates import verify_certificate
-from roundledger.verify.findings import verify_evidence, verify_file
+from roundledger.verify.findings import refresh_findings, verify_evidence, verify_file
 from roundledger.verify.proof_files import ProofFile, read_proof_file, write_proof_file
 from tests.dispute.test_game import get_decoder_fixture
 from tests.support.games import EXECUTOR
@@ -154,6 +155,8 @@ def test_certificate_needs_a_majority_of_the_current_replica_keys(finished_run, 
 
     order = Order(1, ReplaceReplicaKey(0, new_key.public_key))
     replacement = keyed_run.owner_key.sign(run_id, order)
+    withdrawal = Order(1, Withdraw(1, None, "reason", None, None))
+    unknown_index = Order(1, ReplaceReplicaKey(3, new_key.public_key))
     new_signers = [(0, new_key), (1, old_keys[1])]
     verify_cosigned(new_signers, replacement)
     for expected, signers, orders in [
@@ -162,6 +165,9 @@ def test_certificate_needs_a_majority_of_the_current_replica_keys(finished_run, 
         ("finalization signature", [*enumerate(old_keys)], (replacement,)),
         ("order signature", new_signers, (new_key.sign(run_id, order),)),
         ("out of sequence", new_signers, (replacement, replacement)),
+        ("unknown or repeated", [(3, new_key)], ()),
+        ("order signature", [*enumerate(old_keys)], (new_key.sign(run_id, withdrawal),)),
+        ("replaces no", new_signers, (keyed_run.owner_key.sign(run_id, unknown_index),)),
         ("replaces no", new_signers, (keyed_run.owner_key.sign(run_id, Order(1, Pause())),)),
     ]:
         with pytest.raises(VerificationError, match=expected):
@@ -172,8 +178,8 @@ def test_refresh_finds_an_advisory_that_the_file_predates(finished_run):
     findings = verify_file(finished_run.early_export / "certificate.proof", finished_run.owner_key)
     assert not findings.certificate.finalization.advisories
     current = finished_run.query_cluster(
-        lambda session, _: downloads.refresh_certificate(session, findings.certificate)
-    )
+        lambda session, _: refresh_findings(session, findings)
+    ).certificate
     assert [item.slot.round_number for item in current.finalization.advisories] == [FAKE_ROUND]
 
 
@@ -220,6 +226,8 @@ def test_reply_about_another_round_host_or_participant_is_refused(finished_run, 
     }
 
     def replace_reply(endpoint, request, reply):
+        if endpoint is GET_CREDIT:
+            return replace(reply, notice=evidence_by_kind["credit"].notice)
         return replace(reply, **{k: v for k, v in replacements.items() if hasattr(reply, k)})
 
     def fetch_inclusion(session, _, *slot):
@@ -230,6 +238,7 @@ def test_reply_about_another_round_host_or_participant_is_refused(finished_run, 
         (fetch_inclusion, 1, HONEST_HOST),
         (fetch_inclusion, 2, HONEST_HOST + 1),
         (downloads.fetch_conviction_evidence, EQUIVOCATOR),
+        (downloads.fetch_credit_evidence, EQUIVOCATOR),
     ]:
         with pytest.raises(VerificationError, match="the server sent"):
             finished_run.query_mirror(replace_reply, query, *arguments)
@@ -261,3 +270,24 @@ def test_absence_is_proved_for_exactly_the_absent_hosts(finished_run):
     forged = replace(proofs[2], higher=replace(proofs[2].higher, header=proofs[3].higher.header))
     with pytest.raises(VerificationError, match="Merkle proof"):
         verify_evidence(forged, finished_run.owner_key)
+
+
+def test_replicas_attribute_a_proof_of_the_first_release(finished_run, evidence_by_kind):
+    offline = verify_evidence(evidence_by_kind["fraud"].offence, finished_run.owner_key)
+    online = finished_run.query_cluster(lambda session, _: refresh_findings(session, offline))
+    assert (online.statement[:13], online.checks_not_run) == (f"Participant {CHEATER}", ())
+
+
+def test_enrollment_must_be_that_of_the_signer(finished_run, evidence_by_kind):
+    evidence = replace(
+        evidence_by_kind["inclusion"], enrollment=evidence_by_kind["fraud"].offence.enrollment
+    )
+    with pytest.raises(VerificationError, match="the enrollment is for participant 0"):
+        verify_evidence(evidence, finished_run.owner_key)
+
+
+def test_credit_of_an_honest_host_names_no_conviction(finished_run):
+    evidence = finished_run.query_cluster(downloads.fetch_credit_evidence, HONEST_HOST)
+    assert verify_evidence(evidence, finished_run.owner_key).statement.endswith(
+        "5 of the first 5 rounds."
+    )

@@ -7,11 +7,11 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from roundledger.harness.scripted import ParticipantSpec
 from roundledger.protocol import entries
 from roundledger.protocol.api.reads import GET_CERTIFICATE, READ_ENTRIES
 from roundledger.protocol.api.stripes import GET_UPDATES
 from roundledger.protocol.certificates import Cosignature
-from roundledger.protocol.digests import hash_bytes
 from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.errors import (
     ConfigurationError,
@@ -20,7 +20,7 @@ from roundledger.protocol.errors import (
     VerificationError,
 )
 from roundledger.protocol.history import ChainLink
-from roundledger.protocol.signatures import SigningKey
+from roundledger.protocol.replies import UnavailableError
 from roundledger.verify import export as export_module
 from roundledger.verify import export_ledger
 from roundledger.verify.export import export_run
@@ -30,7 +30,7 @@ from roundledger.verify.fetch import Selection, fetch_checkpoint
 from roundledger.verify.proof_files import CertificateEvidence, write_proof_file
 from roundledger.verify.replay import ReexecutionMismatchError, replay_export
 from tests.support.commands import run_command
-from tests.support.runs import build_test_run, derive_key, derive_seed
+from tests.support.runs import build_test_run, derive_key
 from tests.verify.conftest import FAKE_ROUND, LATE_CHEATER, OFFENCES, ROUND_COUNT
 
 
@@ -200,9 +200,8 @@ def test_reexecution_exposes_a_pass_without_knowledge(finished_run, export_copy)
     cluster = finished_run.cluster
 
     def sign_blind_pass(signed):
-        key = SigningKey(
-            hash_bytes("harness-key", derive_seed("invite", signed.body.auditor_index))
-        )
+        spec = ParticipantSpec(cluster.build_invitation(signed.body.auditor_index))
+        key = spec.derive_signing_key()
         return key.sign(cluster.run.run_id, replace(signed.body, knowledge_digest=bytes(32)))
 
     def edit_command(command):
@@ -352,8 +351,21 @@ def test_replay_ties_a_fetched_checkpoint_to_its_history(finished_run, tmp_path)
     finished_run.query_cluster(fetch_checkpoint, second, Selection(2))
     finished_run.query_cluster(fetch_checkpoint, third, Selection(3))
     finished_run.query_cluster(partial(export_run, round_number=2), root)
+    finished_run.query_cluster(partial(export_run, round_number=2), root)
     assert replay_export(root, checkpoint=second).checkpoint_round == 2
     with pytest.raises(VerificationError, match="the export ends with round 2"):
         replay_export(root, checkpoint=third)
     with pytest.raises(ConfigurationError, match="already holds 2 rounds"):
         finished_run.query_cluster(partial(export_run, round_number=1), root)
+
+
+def test_export_keeps_an_advisory_and_follows_a_newer_certificate(
+    finished_run, export_copy, tmp_path
+):
+    early = open_export(finished_run.early_export, None).read_certificate().certificate
+    with pytest.raises(UnavailableError, match="older"):
+        finished_run.query_mirror(
+            lambda *call: replace(call[-1], certificate=early), export_run, export_copy
+        )
+    root = shutil.copytree(finished_run.early_export, tmp_path / "early")
+    assert finished_run.query_cluster(export_run, root).finalization.advisories

@@ -4,17 +4,21 @@ import asyncio
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from roundledger.harness.behaviors import CorruptOperation, Equivocate
 from roundledger.harness.faulty_program import corrupt_operation
 from roundledger.ledger import rollback
 from roundledger.protocol.api.stripes import GET_UPDATES
+from roundledger.protocol.draws import DrawAudits
 from roundledger.protocol.errors import RoundledgerError, VerificationError
 from roundledger.protocol.manifest import MILLION, AuditPolicy, PolicyV2, Rederivation
 from roundledger.protocol.replies import NotFoundError
 from roundledger.verify import downloads
 from roundledger.verify.export import export_run
+from roundledger.verify.fetch import Selection, fetch_checkpoint
 from roundledger.verify.findings import verify_evidence
+from roundledger.verify.programs import load_verified_program
 from roundledger.verify.replay import replay_export
 from tests.client.scenarios import (
     ROUND_MS,
@@ -27,6 +31,7 @@ from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.loop import SimulatedLoop
 from tests.support.runs import build_test_run
 from tests.verify.conftest import FinishedRun
+from tests.verify.test_replay import forge_export
 
 ROUND_COUNT, OFFENDER, HONEST_HOST = 4, 0, 1
 
@@ -116,6 +121,31 @@ def test_replay_exposes_a_ledger_rule_that_keeps_tainted_updates(tmp_path, monke
     run.cluster.loop.close()
     with pytest.raises(VerificationError, match=r"tainted commit .* of round 2"):
         replay_export(tmp_path)
+
+
+def test_replay_exposes_a_draw_that_the_beacon_does_not_give(selective_run, tmp_path):
+    def swap_auditors(command):
+        if not isinstance(command, DrawAudits):
+            return command
+        draws = (replace(item, auditor_indexes=(OFFENDER,)) for item in command.draws)
+        return replace(command, draws=tuple(draws))
+
+    root = shutil.copytree(selective_run.export, tmp_path / "export")
+    forge_export(selective_run.cluster.keyed_run, root, swap_auditors)
+    with pytest.raises(VerificationError, match=r"ledger entry \d+: .*(draw|beacon)"):
+        replay_export(root)
+
+
+def test_checkpoint_of_another_run_is_refused(selective_run, finished_run, tmp_path):
+    selective_run.query_cluster(fetch_checkpoint, tmp_path, Selection(1))
+    with pytest.raises(VerificationError, match="another run"):
+        replay_export(finished_run.export, checkpoint=tmp_path)
+
+
+def test_another_release_of_the_program_accuses_nobody():
+    manifest = replace(build_test_run(PolicyV2()).run.manifest, program_digest=bytes(32))
+    with pytest.raises(VerificationError, match="behaves differently"):
+        load_verified_program(manifest)
 
 
 def prune_round_2(endpoint, request, reply):

@@ -14,7 +14,7 @@ from roundledger.client.weights_files import format_directory_name
 from roundledger.protocol.api.ownership import CLAIM_INVITE, ClaimRequest, InviteClaim
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.orders import HandOver
-from roundledger.protocol.replies import NotFoundError
+from roundledger.protocol.replies import InvalidRequestError
 from roundledger.protocol.signatures import verify_signature
 from roundledger.storage.local_files import read_record_file, write_file, write_record_file
 
@@ -58,7 +58,7 @@ async def follow_successor(
         claim = key.sign(run_id, InviteClaim(invitation.invite.body.participant_index))
         try:
             reply = await connection.session.call_replica(CLAIM_INVITE, ClaimRequest(claim))
-        except NotFoundError:
+        except InvalidRequestError:
             return False
     verify_signature(run_id, reply.invite, invitation.owner_key)
     successor = replace(

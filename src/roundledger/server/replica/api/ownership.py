@@ -2,7 +2,7 @@
 
 from roundledger.protocol.api import ownership
 from roundledger.protocol.api.common import Empty
-from roundledger.protocol.replies import NotFoundError
+from roundledger.protocol.replies import InvalidRequestError
 from roundledger.protocol.rpc import Service
 from roundledger.protocol.signatures import verify_signature
 from roundledger.server.node import NodeContext
@@ -22,7 +22,7 @@ class OwnershipService:
     async def claim_invite(self, request: ownership.ClaimRequest) -> ownership.ClaimReply:
         index = request.claim.body.participant_index
         if (inherited := self._invites.get(index)) is None:
-            raise NotFoundError(f"the run has inherited no participant {index}")
+            raise InvalidRequestError(f"the run has inherited no participant {index}")
         verify_signature(self._state.run_id, request.claim, inherited.public_key)
         return ownership.ClaimReply(self._state.position, inherited.invite)
 

@@ -1,0 +1,326 @@
+"""Each check that a client makes on what it receives or has stored, without a cluster."""
+
+import asyncio
+from contextlib import asynccontextmanager
+from random import Random
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from roundledger.client import node_urls, succession, transfers, volunteer
+from roundledger.client.auditor import reexecute_header
+from roundledger.client.context import ParticipantSettings, RunResources
+from roundledger.client.invitation import (
+    MAX_TOKEN_CHARACTERS,
+    Invitation,
+    format_invitation,
+    parse_invitation,
+)
+from roundledger.client.lineage import Lineage, Version
+from roundledger.client.reader import Reader
+from roundledger.client.reference import (
+    ReferenceMismatchError,
+    fetch_base_weights,
+    verify_against_references,
+)
+from roundledger.client.session import Session
+from roundledger.client.state_directory import create_key, get_key_path, read_key
+from roundledger.client.weights_cache import WeightsCache
+from roundledger.client.weights_files import WeightsFiles, _Label
+from roundledger.protocol.api.common import Read
+from roundledger.protocol.api.reads import GET_STATUS
+from roundledger.protocol.api.stripes import ByteRange
+from roundledger.protocol.audits import SlotResult
+from roundledger.protocol.checkpoints import StripeResult
+from roundledger.protocol.contributions import Header, Slot
+from roundledger.protocol.digests import hash_object
+from roundledger.protocol.encoding import encode
+from roundledger.protocol.errors import ConfigurationError, VerificationError
+from roundledger.protocol.history import CommittedRound
+from roundledger.protocol.manifest import ParentLink, sign_manifest
+from roundledger.protocol.merkle import compute_merkle_root
+from roundledger.protocol.orders import HandOver
+from roundledger.protocol.replies import InvalidRequestError, NotFoundError, Position
+from roundledger.protocol.versions import FormatVersionError
+from roundledger.storage.disk import FileDisk
+from roundledger.training.aggregation import apply_delta, hash_weights
+from roundledger.training.codecs import create_codec
+from roundledger.training.dataset import PartialDataset, WholeDataset
+from tests.simulation.loop import SimulatedLoop
+from tests.support.runs import TEST_TEXT, build_test_run, derive_seed
+
+ZERO, ONE = bytes(32), b"\1" * 32
+
+
+@pytest.fixture(scope="module")
+def keyed_run():
+    return build_test_run()
+
+
+@pytest.fixture
+def invitation(keyed_run):
+    run, invite = keyed_run.run, keyed_run.sign_invite(0)
+    return Invitation(
+        ("https://a.invalid",), run.run_id, run.manifest.owner_key, invite, derive_seed("invite", 0)
+    )
+
+
+class DeltaChain:
+    """Two rounds of one delta each, and a cache that holds round 0."""
+
+    def __init__(self, recipe):
+        values = np.zeros(recipe.parameter_count, np.int32)
+        delta = bytes(create_codec(recipe.delta_codec).encode(values + 100, recipe.norm_cap))
+        self.downloader = SimpleNamespace(fetch_delta=AsyncMock(return_value=delta))
+        self.versions = [Version(0, compute_merkle_root([hash_weights(values)]))]
+        self.initial_values, self.commits = values, []
+        self.cache = WeightsCache(recipe, 2 * values.nbytes)
+        self.cache.add_stripe(0, self.versions[0], values)
+        for number in (1, 2):
+            values = apply_delta(recipe, values, delta, 1)
+            result = StripeResult(ZERO, hash_object(delta), hash_weights(values), ZERO)
+            self.commits.append(CommittedRound(number, self.versions[-1][1], 0, 0, 0, 1, (result,)))
+            self.versions.append(Version(number, compute_merkle_root([result.weights])))
+            self.cache._lineage.add_commit(self.commits[-1])
+
+    def load_round(self, number):
+        return asyncio.run(self.cache.load_commit(self.downloader, self.commits[number - 1]))
+
+
+@pytest.mark.parametrize("round_number", [1, 2])
+def test_weights_are_hashed_after_each_delta(keyed_run, round_number):
+    chain = DeltaChain(keyed_run.run.manifest.recipe)
+    chain.initial_values[0] ^= 1
+    with pytest.raises(VerificationError, match=r"of round 1 .* after applying a delta"):
+        chain.load_round(round_number)
+    assert chain.cache.get_newest_stripe(0) is None
+
+
+def test_cache_evicts_the_least_recently_used_version(keyed_run):
+    chain = DeltaChain(keyed_run.run.manifest.recipe)
+    chain.load_round(2)
+    chain.load_round(1)
+    assert list(chain.cache._stripes[0].versions) == chain.versions[:0:-1]
+    assert chain.downloader.fetch_delta.await_count == 2
+
+
+def test_lineage_leads_backwards_and_only_through_known_commits(keyed_run):
+    chain, lineage = DeltaChain(keyed_run.run.manifest.recipe), Lineage()
+    lineage.add_commit(chain.commits[1])
+    first, second, third = chain.versions
+    assert lineage.find_path([first], third) is None
+    source, [step] = lineage.find_path([first, third], second)
+    assert (source, step.sign, step.result) == (third, -1, second)
+
+
+def test_downloaded_bytes_must_have_the_requested_length_digest_and_index(keyed_run):
+    recipe = keyed_run.run.manifest.recipe
+    download = transfers.plan_weights(recipe, 0, 1, hash_object(b"ab"))
+    download.ranges = {1: memoryview(b"b"), 0: memoryview(b"x")}
+    with pytest.raises(VerificationError, match="does not match digest"):
+        download.assemble_ranges()
+    with pytest.raises(VerificationError, match="expected 2"):
+        transfers._verify_length(2, ByteRange(memoryview(b"a"), 2))
+    chunk = ByteRange(memoryview(encode(WholeDataset(TEST_TEXT).get_chunk(0))), 0)
+    with pytest.raises(VerificationError, match="received chunk 0, expected 1"):
+        transfers._add_chunk(PartialDataset(recipe.dataset), 1, chunk)
+
+
+def test_program_weights_do_not_replace_inherited_ones(keyed_run):
+    manifest = keyed_run.run.manifest
+    checkpoint = replace(manifest.initial_checkpoint, stripe_weights=(ZERO,))
+    run = sign_manifest(replace(manifest, initial_checkpoint=checkpoint), keyed_run.owner_key)
+    resources = RunResources(run, ())
+    asyncio.run(resources.compute_initial_stripe(0))
+    assert resources.weights_cache.get_newest_stripe(0) is None
+
+
+def test_damaged_dataset_root_is_replaced(keyed_run):
+    resources, spec = RunResources(keyed_run.run, ()), keyed_run.run.manifest.recipe.dataset
+    resources.dataset = PartialDataset(replace(spec, root=ZERO))
+    assert asyncio.run(resources.load_dataset(AsyncMock(), Slot(1, ZERO, 0))).spec == spec
+
+
+def test_weights_file_of_another_stripe_or_release_is_not_used(keyed_run, tmp_path):
+    files, values = (
+        WeightsFiles(FileDisk(tmp_path), RunResources(keyed_run.run, ())),
+        np.zeros(64, np.int32),
+    )
+    files._write_stripe(_Label(1, 1, Version(1, ZERO)), values)
+    (path,) = tmp_path.glob("*/1.stripe")
+    path.rename(path.with_stem("0"))
+    assert files._read_stripe(0) is None
+    files._write_stripe(_Label(2, 0, Version(1, ZERO)), values)
+    with pytest.raises(FormatVersionError):
+        files._read_stripe(0)
+
+
+def test_token_is_checked(invitation):
+    token = format_invitation(invitation)
+    forged = replace(invitation, invite=replace(invitation.invite, signature=bytes(64)))
+    for text, expected in [
+        (format_invitation(forged), "invite signature"),
+        (token[:-8], "checksum mismatch"),
+        (token.replace("rl1_", "rl2_"), "format version"),
+        ("x" * MAX_TOKEN_CHARACTERS, "not an invite"),
+        ("x" * (MAX_TOKEN_CHARACTERS + 1), "the limit is"),
+    ]:
+        with pytest.raises(ConfigurationError, match=expected):
+            parse_invitation(text)
+
+
+@pytest.mark.parametrize(
+    ("settings_type", "name", "value"),
+    [
+        (ParticipantSettings, "audit_capacity", 65),
+        (ParticipantSettings, "max_audits_per_round", 0),
+        (volunteer.ResourceLimits, "cpu_cores", 0),
+        (volunteer.ResourceLimits, "cpu_cores", float("inf")),
+    ],
+)
+def test_limit_must_be_in_range(settings_type, name, value):
+    settings_type(**{name: 64})
+    with pytest.raises(ConfigurationError, match=name):
+        settings_type(**{name: value})
+
+
+def build_execution(update_digest):
+    return SimpleNamespace(compute_result=lambda *_: SlotResult(update_digest, ZERO))
+
+
+@pytest.mark.parametrize(
+    ("version", "results", "expected"),
+    [(1, "a", "a"), (1, "ba", "a"), (1, "bb", "b"), (1, "bc", None), (2, "b", "b")],
+)
+def test_auditor_of_version_1_challenges_only_with_a_repeated_result(version, results, expected):
+    executions = {name: build_execution(name.encode() * 32) for name in "abc"}
+    context = Mock()
+    context.run.manifest.format_version = version
+    context.runner.reexecute_header = AsyncMock(side_effect=map(executions.get, results))
+    header = Header(Slot(1, ZERO, 0), 0, b"a" * 32, ZERO)
+    assert asyncio.run(reexecute_header(context, header, ())) is executions.get(expected)
+    assert context.runner.reexecute_header.await_count == len(results)
+
+
+def test_reference_is_an_audited_contribution_on_its_own_base(keyed_run):
+    base = CommittedRound(1, ZERO, 0, 0, 0, 1, (StripeResult(ZERO, ZERO, ONE, ZERO),))
+    headers = [
+        keyed_run.sign_as(host, Header(Slot(2, ZERO, host), host, digest, ZERO))
+        for host, digest in enumerate((ZERO, ONE))
+    ]
+    replies = [
+        SimpleNamespace(base_commit=base, headers=headers, reexecuted_hosts=hosts)
+        for hosts in ((), (1,))
+    ]
+    reader, run = SimpleNamespace(fetch_round=AsyncMock(side_effect=replies)), keyed_run.run
+    assert asyncio.run(fetch_base_weights(reader, run.manifest, replies[0])) == (ONE,)
+    with pytest.raises(ReferenceMismatchError, match="final round 2"):
+        asyncio.run(
+            verify_against_references(run, reader, 3, AsyncMock(return_value=build_execution(ZERO)))
+        )
+
+
+def test_reader_returns_exactly_the_requested_range(keyed_run):
+    async def call_replica(endpoint, request):
+        if hasattr(request, "first_index"):
+            assert request.first_index <= 3
+            return SimpleNamespace(entries=(request.first_index, request.first_index + 1))
+        numbers = range(request.first_round, 151)[: request.max_count]
+        rounds = [SimpleNamespace(round_number=number, commit=None) for number in numbers]
+        return SimpleNamespace(position=Position(0, 1), rounds=rounds)
+
+    async def read_ranges(reader):
+        assert [entry async for entry in reader.follow_entries(1, 3)] == [1, 2, 3]
+        assert [len(await reader.list_rounds(2, last)) for last in (None, 5)] == [149, 4]
+        with pytest.raises(NotFoundError, match="not committed"):
+            await reader.fetch_checkpoint(keyed_run.run.manifest, 1)
+
+    asyncio.run(read_ranges(Reader(SimpleNamespace(call_replica=call_replica))))
+
+
+def test_session_skips_a_reply_that_fails_verification_and_records_an_error_position():
+    missing = NotFoundError("missing", position=Position(0, 7))
+    transport = SimpleNamespace(call=AsyncMock(side_effect=["wrong", "right", missing]))
+    session = Session(transport, ["a", "b"], Random(0))
+    verify_reply = Mock(side_effect=[VerificationError("wrong"), None])
+
+    async def send_requests():
+        assert (
+            await session.call(["a", "b"], GET_STATUS, Read(), verify_reply=verify_reply) == "right"
+        )
+        with pytest.raises(NotFoundError):
+            await session.call_replica(GET_STATUS, Read())
+
+    SimulatedLoop(0).run(send_requests())
+    assert session.position.log_index == 7
+
+
+def serve_run(monkeypatch, module, run, invite=None):
+    @asynccontextmanager
+    async def connect_run(*_, **__):
+        reply = SimpleNamespace(invite=invite) if invite else InvalidRequestError("no invite")
+        yield SimpleNamespace(
+            run=run, session=SimpleNamespace(call_replica=AsyncMock(side_effect=[reply]))
+        )
+
+    monkeypatch.setattr(module, "connect_run", connect_run)
+
+
+def build_child_run(keyed_run, parent_id):
+    link = parent_id and ParentLink(parent_id, 1, ZERO, 0)
+    return sign_manifest(
+        replace(keyed_run.run.manifest, name="child", parent=link), keyed_run.owner_key
+    )
+
+
+def test_volunteer_follows_only_the_signed_successor_of_its_run(
+    keyed_run, invitation, tmp_path, monkeypatch
+):
+    def follow_run(run, invite):
+        serve_run(monkeypatch, succession, run, invite)
+        handover = HandOver(("https://b.invalid",), system_roots=False)
+        return asyncio.run(succession.follow_successor(invitation, tmp_path, handover))
+
+    child = build_child_run(keyed_run, invitation.run_id)
+    invite = keyed_run.owner_key.sign(child.run_id, invitation.invite.body)
+    with pytest.raises(ConfigurationError, match="needs the key"):
+        follow_run(child, invite)
+    key = create_key(get_key_path(tmp_path, invitation))
+    for parent_id in (None, ZERO):
+        with pytest.raises(VerificationError, match="not this run's successor"):
+            follow_run(build_child_run(keyed_run, parent_id), invite)
+    with pytest.raises(VerificationError, match="invite signature"):
+        follow_run(child, invitation.invite)
+    assert not follow_run(child, None)
+    assert follow_run(child, invite)
+    latest = succession.find_latest_invitation(tmp_path, invitation)
+    assert (latest.invite, read_key(get_key_path(tmp_path, latest)).public_key) == (
+        invite,
+        key.public_key,
+    )
+
+
+def test_volunteer_refuses_another_run_at_its_urls(keyed_run, invitation, monkeypatch):
+    serve_run(monkeypatch, volunteer, build_child_run(keyed_run, None))
+    with pytest.raises(VerificationError, match="its URLs serve run"):
+        asyncio.run(volunteer._fetch_run(invitation, {}, None, print))
+
+
+@pytest.mark.parametrize("is_same_run", [True, False])
+def test_volunteer_adopts_only_the_urls_of_its_own_run(
+    keyed_run, tmp_path, monkeypatch, is_same_run
+):
+    run, urls = keyed_run.run, {"referee-3": "https://b.invalid"}
+    served = run if is_same_run else build_child_run(keyed_run, None)
+    monkeypatch.setattr(Reader, "fetch_run", AsyncMock(return_value=(served, urls)))
+
+    async def follow_urls():
+        follower = node_urls.UrlFollower(Mock(), RunResources(run, ()), {}, tmp_path / "urls")
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(follower.run(), 2 * node_urls.MAX_REFRESH_INTERVAL_MS / 1000)
+
+    SimulatedLoop(0).run(follow_urls())
+    assert node_urls.read_node_urls(tmp_path / "urls") == (urls if is_same_run else {})
