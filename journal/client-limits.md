@@ -48,3 +48,21 @@ Long polls for entries and questions now use the keyed, paced waiting that dutie
 Weights of non-final rounds and open disputes have their own queue, which the ledger bounds. An auditor that
 chooses an old contribution still uses the public queue, so that queue and the two other limits on
 uncached reads are divided by address. Such an auditor can wait behind 16 rebuilds of a noisy address.
+
+## Large legal bodies
+
+A turn ended when its task first suspended, which for a long body is before it is received or decoded. One
+address kept 64 connections per replica busy with 4 MB requests of four million ignored values. A run of 120
+hosts then committed 1 round in 24 s instead of 12.
+
+A lower size limit would only move the problem to the aggregators, whose uploads must be large. Charging only
+failed requests misses replays of public signed data. So receiving takes a turn after each MiB, and decoding
+takes a turn and has a time budget per address. Updates decode without a copy and never reach that budget.
+
+Six such phases on a shared 32-core machine then gave 12, 10, 10, 12, 12 and 12 commits. The two with 10 ran at a
+load average near 80, and lost some contributions too. Three of the six saw the leader change; the cause was
+not found.
+
+Readers that never read left megabytes each in the kernel's buffers, which no limit counted: 1,500 of them were
+served at once, and one round got 54 of 120 contributions. With at most 256 KiB unsent per connection, they fill
+their address's download share at 336. Three of four such phases then lost nothing; the other ran at that high load.

@@ -191,7 +191,8 @@ def test_damaged_and_incomplete_records_affect_no_other_connection(tmp_path):
     asyncio.run(scenario())
 
 
-@pytest.mark.parametrize("reply_bytes", [100_000, 2 * MAX_DRAINED_BYTES])
+# The large reply also exceeds what TLS and aiohttp read ahead, or it could arrive whole at once.
+@pytest.mark.parametrize("reply_bytes", [100_000, 16 * MAX_DRAINED_BYTES])
 def test_cancelled_call_keeps_its_connection_if_the_reply_is_small(tmp_path, reply_bytes):
     async def scenario():
         async with start_http(build_context(tmp_path, RunAuthority(RUN_ID, OWNER_SEED))) as fixture:
