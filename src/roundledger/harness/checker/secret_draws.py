@@ -94,8 +94,11 @@ class SecretDraws(Draws):
         timeline = self._timeline
         self._next_undrawn_id = max(self._next_undrawn_id, command.next_undrawn_id)
         for selection in command.selections:
-            attempt = timeline.attempts[selection.round_number][-1]
-            accepted = timeline.find_contribution(selection.contribution_id)
+            if (attempt := timeline.find_attempt(selection.round_number, log_index)) is None:
+                continue
+            accepted = attempt.slots.get(selection.host_index)
+            if accepted is not timeline.find_contribution(selection.contribution_id):
+                continue
             if accepted and accepted.removal_index == attempt.final_index == NEVER:
                 if selection.reason is AuditReason.SAMPLE:
                     accepted.sample_index = min(accepted.sample_index, log_index)
