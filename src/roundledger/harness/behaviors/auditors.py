@@ -101,7 +101,7 @@ class GuessPasses(RoundRangeBehavior, frozen=True, tag="guess_passes"):
 
 
 class CopyPasses(RoundRangeBehavior, frozen=True, tag="copy_passes"):
-    """Answers a repeat or a probe with the ledger's pass, as it is and under its own key."""
+    """Answers an audit with another auditor's logged pass, as it is and under its own key."""
 
     def install_wrappers(self, context: BehaviorContext) -> None:
         observer = context.follow_ledger()
@@ -132,8 +132,7 @@ class CopyPasses(RoundRangeBehavior, frozen=True, tag="copy_passes"):
 
         async def copy_passes() -> None:
             while task := await diverter.tasks.get():
-                if not task.reason.is_first_audit:
-                    await copy_pass(task)
+                await copy_pass(task)
 
         observer.listeners.append(record_passes)
         context.jobs.append(copy_passes)
