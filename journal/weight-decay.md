@@ -46,6 +46,11 @@ Neither 0.1 nor 1,000 was tuned further.
 The first column was a surprise: five hosts read five of 32 slices, and that cost more than the missing decay.
 The default is now one shard. The float loss was within 0.00002 of the logged one at all 160 checks.
 
+## A run that has already saturated
+
+A successor of round 4,000 of the old default (library, int8) went from a loss of 2.03 to 1.61 in 4,000 rounds.
+Its float loss went from 2.74 to 1.66, so it still saturated somewhere. Owners should continue from an earlier round.
+
 ## Amendments
 
 The schedule counts optimizer steps, which the checkpoint already holds. Step n never precedes round n, so an
