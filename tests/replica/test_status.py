@@ -142,7 +142,9 @@ def test_restarted_replica_finds_the_last_work_of_a_host_that_left():
         cluster.kill_process("host")
         await cluster.wait_for_state(lambda state: state.final_round > 3 + HOST_PAGE_ROUNDS)
         replica, session = cluster.nodes["replica-0"], cluster.create_session("client")
-        reply = await session.call_replica(LIST_HOST_SLOTS, HostSlotsRead(1))
+        reply = await session.call_replica(
+            LIST_HOST_SLOTS, HostSlotsRead(1, skips_idle_rounds=True)
+        )
         assert reply.active_round == reply.slots[-1].round_number <= 3
         index = ActivityIndex(replica.applier, replica._history)
         assert await index.find_latest_round(1) == reply.active_round

@@ -62,8 +62,10 @@ class RoundSlotsReply(Reply, frozen=True):
 
 class HostSlotsRead(Read, frozen=True):
     participant_index: Unsigned
-    # None: `active_round`, or else the latest opened round.
+    # None: the latest opened round.
     last_round: Positive | None = None
+    # Ends the page no later than the reply's `active_round`.
+    skips_idle_rounds: bool = False
 
 
 class AuditCounts(Message, frozen=True):

@@ -61,7 +61,7 @@ export async function renderParticipant({ read, status, offset, number }) {
   const roundCount = getLastOpenedRound(status);
   const [participant, page, { advisories }] = await Promise.all([
     read(path),
-    read(`${path}/slots`, offset > 0 ? { last_round: Math.max(1, roundCount - offset) } : {}),
+    read(`${path}/slots`, { last_round: Math.max(1, roundCount - offset), skips_idle_rounds: 1 }),
     read("incidents"),
   ]);
   participant.absenceMs = page.absence_ms;

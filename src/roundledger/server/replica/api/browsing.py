@@ -114,7 +114,9 @@ class BrowsingService:
         numbers = [item.round_number for item in slots] + [item.round_number for item in audits]
         active_round = max(numbers, default=active_round)
         last_round = state.last_opened_round
-        last_round = min(last_round, request.last_round or active_round or last_round)
+        last_round = min(last_round, request.last_round or last_round)
+        if request.skips_idle_rounds and active_round:
+            last_round = min(last_round, active_round)
         page = range(max(1, last_round + 1 - browsing.HOST_PAGE_ROUNDS), last_round + 1)
         for number in reversed(range(page.start, min(last_round, state.final_round) + 1)):
             contributions = (await self._load_final_round(number)).contributions
