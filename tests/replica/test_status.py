@@ -147,6 +147,7 @@ def test_restarted_replica_finds_the_last_work_of_a_host_that_left():
         )
         assert reply.active_round == reply.slots[-1].round_number <= 3
         index = ActivityIndex(replica.applier, replica._history)
-        assert await index.find_latest_round(1) == reply.active_round
+        await index.scan_history(1)
+        assert index.get_latest_round(1) == reply.active_round
 
     cluster.loop.run(run_scenario())

@@ -20,8 +20,11 @@ class ActivityIndex:
         self._is_scanning = False
         applier.entry_listeners.append(self._observe_entry)
 
-    async def find_latest_round(self, participant_index: int) -> int | None:
-        """Return None if there is none, or if the scan needs further requests to reach it."""
+    def get_latest_round(self, participant_index: int) -> int | None:
+        """Return None if there is none, or if `scan_history` has yet to reach it."""
+        return self._latest_rounds.get(participant_index)
+
+    async def scan_history(self, participant_index: int) -> None:
         for _ in range(min(self._unscanned_round, MAX_SCANNED_ROUNDS_PER_REQUEST)):
             if self._is_scanning or participant_index in self._latest_rounds:
                 break
@@ -32,7 +35,6 @@ class ActivityIndex:
                 self._is_scanning = False
             self._add_round(self._unscanned_round, details.final_round.contributions)
             self._unscanned_round -= 1
-        return self._latest_rounds.get(participant_index)
 
     def _observe_entry(self, outcome: Outcome) -> None:
         if final_round := outcome.final_round:

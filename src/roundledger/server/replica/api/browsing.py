@@ -107,12 +107,12 @@ class BrowsingService:
 
     async def list_host_slots(self, request: browsing.HostSlotsRead) -> browsing.HostSlotsReply:
         index = request.participant_index
-        active_round = await self._activity.find_latest_round(index)
+        await self._activity.scan_history(index)
         await self._applier.prepare_read(request)
         state, position = self._state, self._state.position
         slots, audits = self._list_non_final_work(index)
         numbers = [item.round_number for item in slots] + [item.round_number for item in audits]
-        active_round = max(numbers, default=active_round)
+        active_round = max(numbers, default=self._activity.get_latest_round(index))
         last_round = state.last_opened_round
         last_round = min(last_round, request.last_round or last_round)
         if request.skips_idle_rounds and active_round:
