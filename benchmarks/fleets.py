@@ -97,6 +97,9 @@ class FleetBuilder:
         for number in self._list_incident_rounds(3):
             self._add_key(behaviors.ChallengeFalsely(first_round=number), behaviors.DelayMoves())
 
+    def add_resender(self) -> None:
+        self._add_key(behaviors.ResendPasses())
+
     def add_equivocations(self) -> None:
         for number in self._list_incident_rounds(3):
             self._add_key(behaviors.Equivocate("committed", first_round=number, last_round=number))
@@ -168,6 +171,7 @@ CASES: dict[str, Callable[[FleetBuilder], None]] = {
         lambda number: {"behaviors": (behaviors.IgnoreAudits(first_round=number),)}
     ),
     "silent-auditors": FleetBuilder.silence_auditors,
+    "resent-passes": FleetBuilder.add_resender,
     "new-keys": FleetBuilder.replace_keys,
     "busy": lambda fleet: fleet.use_one_speed(0.75),
     "burst": lambda fleet: fleet.use_one_speed(0.4, compute_spread=0),

@@ -133,7 +133,11 @@ AUDITOR_TACTICS = Attack(
         ),
         # 4 to 6 answer no repeat of a pass of 7, so the referee runs them.
         8: build_auditor(lambda state: 7 in state.convictions),
-        9: build_auditor(lambda state: 7 in state.convictions),
+        9: Party(
+            (behaviors.ResendPasses(request_count=1, interval_ms=200),),
+            "auditor",
+            lambda state: 7 in state.convictions,
+        ),
     },
     AuditSettings(audit_rate=1, repeat_rate=1, screen_count=0),
     {"audit_timeout_seconds": 0.3},

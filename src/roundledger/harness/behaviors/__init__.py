@@ -9,6 +9,7 @@ from roundledger.harness.behaviors.auditors import (
     GuessPasses,
     IgnoreAudits,
     PassFakes,
+    ResendPasses,
 )
 from roundledger.harness.behaviors.availability import (
     IgnoreSubstitutions,
@@ -61,6 +62,7 @@ AnyBehavior = (
     | GrindSample
     | GuessPasses
     | IgnoreAudits
+    | ResendPasses
     | IgnoreSubstitutions
     | Leave
     | PassFakes
@@ -100,6 +102,7 @@ __all__ = [
     "PlantRareToken",
     "RandomizeUpdate",
     "ReplayUploads",
+    "ResendPasses",
     "ScaleUpdate",
     "SignOtherSlot",
     "SkipRounds",

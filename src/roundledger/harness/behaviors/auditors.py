@@ -1,6 +1,7 @@
 """Auditors that approve without executing, collude, accuse falsely or never answer."""
 
 import asyncio
+from contextlib import suppress
 
 from msgspec import structs
 
@@ -15,6 +16,7 @@ from roundledger.harness.behaviors.base import (
 from roundledger.harness.faulty_program import corrupt_operation
 from roundledger.ledger.transition import Outcome
 from roundledger.protocol.api.participation import (
+    MAX_PASSES_PER_REQUEST,
     SUBMIT_PASSES,
     AuditTask,
     Duties,
@@ -30,6 +32,7 @@ from roundledger.protocol.contributions import Header, hash_header
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Unsigned
 from roundledger.protocol.entries import RecordPasses
+from roundledger.protocol.replies import RequestError
 from roundledger.protocol.rpc import RequestT
 from roundledger.protocol.signatures import Signed
 from roundledger.training.dataset import Dataset
@@ -136,6 +139,45 @@ class CopyPasses(RoundRangeBehavior, frozen=True, tag="copy_passes"):
 
         observer.listeners.append(record_passes)
         context.jobs.append(copy_passes)
+
+
+class ResendPasses(RoundRangeBehavior, frozen=True, tag="resend_passes"):
+    """Audits honestly, and keeps sending full requests of copies of its latest pass."""
+
+    request_count: Unsigned = 8
+    interval_ms: Unsigned = 0
+
+    def install_wrappers(self, context: BehaviorContext) -> None:
+        context.transport = resender = _PassResender(context, self)
+        context.jobs += [resender.resend_passes] * self.request_count
+
+
+class _PassResender(TransportWrapper):
+    def __init__(self, context: BehaviorContext, behavior: ResendPasses) -> None:
+        super().__init__(context)
+        self._behavior = behavior
+        self._is_active = False
+        self._has_request = asyncio.Event()
+        self._request = PassesRequest(())
+
+    async def intercept_reply(self, node_name: str, request: object, reply: object) -> None:
+        if isinstance(reply, Duties) and reply.assignment:
+            self._is_active = self._behavior.includes_round(reply.assignment.round_number)
+        if not self._is_active:
+            self._has_request.clear()
+        elif isinstance(request, PassesRequest):
+            self._request = PassesRequest(request.passes[:1] * MAX_PASSES_PER_REQUEST)
+            self._has_request.set()
+
+    async def resend_passes(self) -> None:
+        manifest, interval_seconds = self.context.run.manifest, self._behavior.interval_ms / 1000
+        while await self._has_request.wait():
+            name = self.context.random.choice(manifest.list_replica_names())
+            with suppress(RequestError):
+                await self.inner.call(
+                    name, SUBMIT_PASSES, self._request, timeout_ms=manifest.policy.round_ms
+                )
+            await asyncio.sleep(interval_seconds)
 
 
 class _FaultyAuditBehavior(RoundRangeBehavior, frozen=True):
