@@ -284,3 +284,9 @@ def test_model_card_states_each_caveat(finished_run, checkpoint_path):
         replace_recipe(child, base_model="tiny", files=(ModelFile("LICENSE", 0, 1, bytes(32)),))
     )
     assert all(text in card for text in ("round 7 of run", "tiny", "LICENSE"))
+
+
+def test_oversized_header_is_not_parsed(tmp_path):
+    (tmp_path / "model.safetensors").write_bytes((2**26).to_bytes(8, "little"))
+    with pytest.raises(VerificationError, match="header exceeds"):
+        load_checkpoint(tmp_path, None)

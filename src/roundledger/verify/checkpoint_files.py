@@ -40,6 +40,8 @@ from roundledger.verify.reporting import label_errors, require_regular_file
 
 METADATA_KEY = "roundledger"
 WEIGHTS_NAME = "model.safetensors"
+# Parsing takes 13 times the size of a header, which safetensors itself limits to 100 MB.
+MAX_HEADER_BYTES = 16 * 1024 * 1024
 _WEIGHT_SCALE = np.float32(2**WEIGHT_FRACTION_BITS)
 
 
@@ -130,6 +132,9 @@ def load_checkpoint(path: Path | str, owner_key: PublicKey | str | None) -> Load
             f"{path} does not exist; expected a checkpoint that `roundledger fetch` writes"
         )
     with label_errors(path):
+        with path.open("rb") as stream:
+            if int.from_bytes(stream.read(8), "little") > MAX_HEADER_BYTES:
+                raise DecodingError(f"the safetensors header exceeds {MAX_HEADER_BYTES} bytes")
         try:
             with safe_open(path, framework="numpy") as file:
                 loaded = _read_checkpoint(file, owner_key)

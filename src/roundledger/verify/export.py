@@ -113,13 +113,13 @@ def _prepare_directory(root: Path, run: Run) -> ExportDirectory:
         directory = open_export(root, owner_key=None)
         if directory.run != run:
             raise ConfigurationError(f"{root} holds an export of run {directory.run.run_id.hex()}")
-        for path in root.glob("**/.*.bin.*.tmp"):
-            path.unlink()  # An export that was killed left it.
-        return directory
-    if any(root.glob("[!.]*")):
+    elif any(root.glob("[!.]*")):
         raise ConfigurationError(f"{root} is not empty and holds no {MANIFEST_NAME} of an export")
-    directory = ExportDirectory(root, run)
-    directory.write_manifest()
+    else:
+        directory = ExportDirectory(root, run)
+        directory.write_manifest()
+    for path in root.glob("**/.*.bin.*.tmp"):
+        path.unlink()  # An export that was killed left it.
     return directory
 
 

@@ -62,14 +62,15 @@ async def download_ledger(
     held = held or origin
     stored = _Chain(origin, held.log_index, as_of.log_index)
     await asyncio.to_thread(_follow_stored_segments, directory, stored)
+    staging = ExportDirectory(directory.root / _STAGING_NAME, directory.run)
+    shutil.rmtree(staging.root, ignore_errors=True)  # An export that was killed left it.
     if stored.contains_link(as_of) and stored.contains_link(held):
         return None
     can_extend = stored.link.log_index < as_of.log_index and not stored.contradicts_link(held)
-    staging = ExportDirectory(directory.root / _STAGING_NAME, directory.run)
     # Only a download from the origin shows whether the stored entries or the server's are wrong.
     for start in dict.fromkeys([stored.link if can_extend else origin, origin]):
         chain = _Chain(start, held.log_index, as_of.log_index)
-        with _use_empty_directory(staging):
+        with _delete_afterwards(staging):
             await _download_segments(session, staging, chain, as_of.log_index)
             if not chain.contains_link(as_of):
                 continue
@@ -89,8 +90,7 @@ def _follow_stored_segments(directory: ExportDirectory, chain: _Chain) -> None:
 
 
 @contextmanager
-def _use_empty_directory(staging: ExportDirectory) -> Iterator[None]:
-    shutil.rmtree(staging.root, ignore_errors=True)
+def _delete_afterwards(staging: ExportDirectory) -> Iterator[None]:
     try:
         yield
     finally:
