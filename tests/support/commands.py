@@ -55,7 +55,7 @@ def run_command(*arguments):
 def run_json(*arguments):
     """Return the JSON report of a command that must succeed."""
     result = run_command(*arguments, "--json")
-    assert result.returncode == 0, result.stderr
+    assert result.returncode == 0, result.stderr + result.stdout
     return json.loads(result.stdout.splitlines()[-1])
 
 
