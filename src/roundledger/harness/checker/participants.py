@@ -70,9 +70,7 @@ def check_host_slots(
     log_index: int,
 ) -> None:
     last_round = min(request.last_round or NEVER, timeline.states[log_index].last_opened_round)
-    # The first page may end with the host's latest slot. The comparison below covers later rounds.
-    if request.last_round or not 0 < reply.last_round <= last_round:
-        require_fields(Check.SINGLE_STATE, reply, last_round=last_round)
+    require_fields(Check.SINGLE_STATE, reply, last_round=last_round)
     slots = [
         accepted
         for round_number in range(reply.first_round, last_round + 1)
