@@ -79,6 +79,17 @@ def test_draws_from_a_damaged_deck_are_rejected():
     script.expect_rejection(command, "input_digest")
 
 
+def test_a_draw_from_a_damaged_audit_is_skipped():
+    script = AuditScript(2, 5)
+    script.open_round()
+    script.accept_hosts()
+    script.get_audit(1, 0).replacement_count = 2
+    [command] = script.planner.plan_commands(script.time_ms)
+    script.get_audit(1, 0).replacement_count = 0
+    script.apply(command)
+    assert [len(script.get_audit(1, host).assignments) for host in (0, 1)] == [0, 1]
+
+
 @pytest.mark.parametrize("honest_weight", [0, 1, 1000])
 @pytest.mark.parametrize(("ready_count", "expected"), [(100, 0.125), (50, 0.149), (40, 0.156)])
 def test_no_weight_or_outage_lifts_five_keys_of_100_above_the_cap(

@@ -64,11 +64,14 @@ class Draw(Target, frozen=True):
     attempt: Unsigned
     kind: DrawKind
     auditor_indexes: tuple[Unsigned, ...]
+    # Of the leader's facts about the contribution. The draw is skipped if the state's differ.
+    input_checksum: Unsigned
 
 
 class RepeatDraw(Record, frozen=True, gc=False):
     contribution_id: Unsigned
     is_repeated: bool
+    input_checksum: Unsigned
 
 
 class DrawAudits(Record, frozen=True, tag="draw"):

@@ -7,6 +7,7 @@ bytes, arrival order or ledger hashes, which a submitter could grind.
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Mapping, Sequence
 from itertools import accumulate
+from zlib import crc32
 
 from roundledger.ledger.audits.eligibility import is_candidate
 from roundledger.ledger.audits.pool import (
@@ -20,6 +21,7 @@ from roundledger.ledger.state import Contribution, LedgerState, Round
 from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.digests import Digest, create_hasher, hash_values
 from roundledger.protocol.draws import Draw, DrawKind
+from roundledger.protocol.encoding import encode
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import MILLION
 
@@ -69,10 +71,26 @@ def compute_beacon_value(
     raise ConfigurationError(f"the leader lacks the beacon chain {commitment.hex()}")
 
 
-def build_draw(contribution: Contribution, kind: DrawKind, *auditor_indexes: int) -> Draw:
+def compute_input_checksum(state: LedgerState, contribution: Contribution) -> int:
+    """Covers every fact about `contribution` on which its draws depend."""
+    facts, header = contribution.audits, contribution.signed_header.body
+    values = [header.slot.round_number, header.slot.host_index, header.executor_index]
+    values += facts.header_count, facts.attempt, *facts.auditor_indexes
+    values += (challenge.challenger_index for challenge in contribution.unconfirmed_challenges)
+    if (audit := state.audits.pending.get(contribution.contribution_id)) is not None:
+        values += [-audit.replacement_count] if audit.replacement_count else []
+        values += (index for index, item in audit.assignments.items() if item.is_counted)
+    return crc32(encode(values))
+
+
+def build_draw(
+    state: LedgerState, contribution: Contribution, kind: DrawKind, *auditor_indexes: int
+) -> Draw:
     slot, attempt = contribution.signed_header.body.slot, contribution.audits.attempt
     target = slot.round_number, slot.host_index, contribution.contribution_id
-    return Draw(*target, attempt, kind, auditor_indexes)
+    return Draw(
+        *target, attempt, kind, auditor_indexes, compute_input_checksum(state, contribution)
+    )
 
 
 class Dealer:
@@ -135,7 +153,7 @@ class Dealer:
             return None
         self._refresh_caches()
         if (card := self._find_card(contribution)) is not None:
-            return build_draw(contribution, DrawKind.CARD, card)
+            return build_draw(state, contribution, DrawKind.CARD, card)
         audit = state.audits.pending.get(contribution.contribution_id)
         replacement_count = audit.replacement_count if audit else 0
         drawn: list[int] = []
@@ -143,7 +161,7 @@ class Dealer:
             if (auditor_index := self._draw_weighted(contribution, drawn)) is not None:
                 drawn.append(auditor_index)
         kind = DrawKind.REPLACEMENT if replacement_count else DrawKind.FRESH
-        return build_draw(contribution, kind, *drawn) if drawn else None
+        return build_draw(state, contribution, kind, *drawn) if drawn else None
 
     def _get_secret(self, round_number: int) -> Digest:
         audits = self._state.audits

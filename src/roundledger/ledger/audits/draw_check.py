@@ -5,8 +5,8 @@ from contextlib import suppress
 from functools import partial
 
 from roundledger.ledger.audits.dealer import Dealer
-from roundledger.ledger.audits.draws import find_target, needs_seal_sample
-from roundledger.ledger.state import LedgerState, Round
+from roundledger.ledger.audits.draws import check_draw_inputs, find_draw_target, needs_seal_sample
+from roundledger.ledger.state import LedgerState, RejectedCommandError, Round
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.beacon import hash_beacon_value
 from roundledger.protocol.digests import Digest
@@ -42,7 +42,9 @@ class DrawChecker:
 
     def check_draws(self, command: DrawAudits) -> None:
         """Call before the state applies `command`."""
-        if command.pool_version != self._state.audits.pool.version:
+        try:
+            check_draw_inputs(self._state, command)
+        except RejectedCommandError:
             return
         for subject, logged, compute_expected in self._iterate_results(command):
             with suppress(_UnrevealedSecretError):
@@ -69,14 +71,13 @@ class DrawChecker:
             if sampled_ids and needs_seal_sample(round_):
                 yield f"the sample of round {number}", sampled_ids, partial(self._draw_ids, round_)
         for repeat in command.repeats:
-            if audit := state.audits.undrawn_repeats.get(key := repeat.contribution_id):
-                draw_repeat = partial(dealer.is_repeated, state.get_audited_contribution(audit))
+            if target := find_draw_target(state, repeat):
+                key, draw_repeat = repeat.contribution_id, partial(dealer.is_repeated, target)
                 yield f"the repeat draw of contribution {key}", repeat.is_repeated, draw_repeat
         if command.block_seed:
             yield "block_seed", command.block_seed, dealer.compute_block_seed
         for draw in command.draws:
-            target = find_target(state, draw)
-            if target and target.audits.attempt == draw.attempt and draw.kind in SECRET_KINDS:
+            if draw.kind in SECRET_KINDS and (target := find_draw_target(state, draw)):
                 subject = f"the auditor of contribution {draw.contribution_id}"
                 yield subject, draw, partial(dealer.draw_auditors, target)
 

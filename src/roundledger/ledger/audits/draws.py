@@ -2,6 +2,7 @@
 
 from roundledger.ledger.audits import pool as auditor_pool
 from roundledger.ledger.audits.coverage import draw_blocks, is_predictable
+from roundledger.ledger.audits.dealer import compute_input_checksum
 from roundledger.ledger.audits.eligibility import is_candidate, may_audit
 from roundledger.ledger.audits.lifecycle import (
     PHASE_RULES,
@@ -19,6 +20,7 @@ from roundledger.protocol.draws import (
     Draw,
     DrawAudits,
     DrawKind,
+    RepeatDraw,
     Target,
     UpdateAuditors,
 )
@@ -35,6 +37,27 @@ def find_target(state: LedgerState, target: Target) -> Contribution | None:
     if contribution and contribution.contribution_id == target.contribution_id:
         return contribution
     return round_.abandoned.get(target.contribution_id)
+
+
+def find_draw_target(state: LedgerState, draw: Draw | RepeatDraw) -> Contribution | None:
+    """Return None if the leader drew from other facts: stale ones, or damaged ones."""
+    if isinstance(draw, Draw):
+        target = find_target(state, draw)
+    else:
+        audit = state.audits.undrawn_repeats.get(draw.contribution_id)
+        target = state.get_audited_contribution(audit) if audit else None
+    return (
+        target if target and compute_input_checksum(state, target) == draw.input_checksum else None
+    )
+
+
+def check_draw_inputs(state: LedgerState, command: DrawAudits) -> None:
+    if command.pool_version != (version := state.audits.pool.version):
+        raise RejectedCommandError(
+            f"pool_version={command.pool_version} is not the current {version}"
+        )
+    if command.input_digest != auditor_pool.hash_draw_inputs(state):
+        raise RejectedCommandError("input_digest does not match the state")
 
 
 def start_audit(state: LedgerState, round_: Round, contribution: Contribution) -> None:
@@ -86,8 +109,8 @@ def can_balance(state: LedgerState, contribution: Contribution, reason: AuditRea
 
 
 def _apply_draw(state: LedgerState, draw: Draw) -> None:
-    audits, key, contribution = state.audits, draw.contribution_id, find_target(state, draw)
-    if contribution is None or contribution.audits.attempt != draw.attempt:
+    audits, key = state.audits, draw.contribution_id
+    if (contribution := find_draw_target(state, draw)) is None:
         return
     indexes = [i for i in draw.auditor_indexes if can_assign(state, contribution, draw.kind, i)]
     if not indexes:
@@ -109,12 +132,7 @@ def _apply_draw(state: LedgerState, draw: Draw) -> None:
 
 def apply_draws(state: LedgerState, command: DrawAudits) -> None:
     audits = state.audits
-    if command.pool_version != audits.pool.version:
-        raise RejectedCommandError(
-            f"pool_version={command.pool_version} is not the current {audits.pool.version}"
-        )
-    if command.input_digest not in (None, auditor_pool.hash_draw_inputs(state)):
-        raise RejectedCommandError("input_digest does not match the state")
+    check_draw_inputs(state, command)
     for round_ in state.rounds.values():
         for host_index in list(round_.audits.undrawn_hosts):
             undrawn = round_.contributions[host_index]
@@ -130,8 +148,7 @@ def apply_draws(state: LedgerState, command: DrawAudits) -> None:
     for round_ in state.rounds.values():
         refresh_sample(round_)
     for repeat in command.repeats:
-        if audit := audits.undrawn_repeats.get(repeat.contribution_id):
-            contribution = state.get_audited_contribution(audit)
+        if contribution := find_draw_target(state, repeat):
             contribution.audits.needs_repeat = repeat.is_repeated
             refresh_audit(state, contribution)
     if command.block_seed:

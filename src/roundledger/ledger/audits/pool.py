@@ -91,11 +91,24 @@ def invalidate_draws(state: LedgerState) -> None:
 
 
 def hash_draw_inputs(state: LedgerState) -> Digest:
-    """Hash the values that stay fixed for one version of the pool, and on which draws depend."""
+    """Hash the inputs of draws that only the leader's own entries or a new version change."""
     audits, pool = state.audits, state.audits.pool
     rounds = (item for item in state.rounds.values() if item.round_number > audits.revealed_round)
     terms = [(round_.audits.policy, round_.audits.deck) for round_ in rounds]
-    values = audits.beacon_position, pool.ready, pool.weights, pool.fleet_size, terms
+    undrawn = [
+        (item.contribution_id, item.header.slot, item.audits.header_count)
+        for round_ in state.rounds.values()
+        for item in map(round_.contributions.__getitem__, round_.audits.undrawn_hosts)
+    ]
+    values = (
+        audits.beacon_position,
+        audits.block_draw_count,
+        undrawn,
+        pool.ready,
+        pool.weights,
+        pool.fleet_size,
+        terms,
+    )
     return hash_bytes("draw-inputs", msgpack.encode(values))
 
 

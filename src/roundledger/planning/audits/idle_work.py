@@ -157,7 +157,7 @@ class IdleWork:
     ) -> Draw | None:
         for rank, index in enumerate(indexes[:MAX_TRIAL_COUNT]):
             if can_assign(self._state, contribution, kind, index):
-                return build_draw(contribution, kind, indexes.pop(rank))
+                return build_draw(self._state, contribution, kind, indexes.pop(rank))
         return None
 
     def _iterate_duplicates(self, time_ms: int, available: list[int]) -> Iterator[Draw]:
@@ -232,5 +232,5 @@ class IdleWork:
                 if not pool.lapsed[index] and can_assign(
                     state, contribution, DrawKind.SPARE, index
                 ):
-                    yield build_draw(contribution, DrawKind.SPARE, index)
+                    yield build_draw(state, contribution, DrawKind.SPARE, index)
                     break

@@ -7,7 +7,7 @@ from itertools import islice
 from msgspec.structs import replace
 
 from roundledger.ledger.audits.coverage import is_coverage_due, list_undrawn_rounds
-from roundledger.ledger.audits.dealer import Dealer, build_draw
+from roundledger.ledger.audits.dealer import Dealer, build_draw, compute_input_checksum
 from roundledger.ledger.audits.draws import can_balance, needs_seal_sample
 from roundledger.ledger.audits.eligibility import is_candidate
 from roundledger.ledger.audits.lifecycle import is_fully_audited
@@ -108,7 +108,9 @@ class AcceptanceDrawPlanner(AuditPlanner):
             contribution = self._state.get_audited_contribution(audit)
             if not (is_repeated := self._dealer.is_repeated(contribution)):
                 self._idle_work.add_unrepeated(contribution)
-            yield RepeatDraw(contribution_id, is_repeated)
+            yield RepeatDraw(
+                contribution_id, is_repeated, compute_input_checksum(self._state, contribution)
+            )
 
     def _iterate_counted_draws(
         self, time_ms: int, selected: list[_Selected], free_counts: Counter[int]
@@ -136,7 +138,7 @@ class AcceptanceDrawPlanner(AuditPlanner):
         free_counts[index] -= 1
         if not free_counts[index]:
             del free_counts[index]
-        return build_draw(contribution, DrawKind.BALANCED, index)
+        return build_draw(self._state, contribution, DrawKind.BALANCED, index)
 
     def _count_free_capacities(self, time_ms: int, counts_optional: bool) -> Counter[int]:
         """Return how far the queue of each auditor with a share is below its capacity, if it is."""
