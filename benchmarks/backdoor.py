@@ -1,8 +1,8 @@
 """Measure a rare-token backdoor of one key in 600, and two defences against an attacker who adapts.
 
 Codec, norm cap, optimizer and screens are the production ones, in one process. Each fake is the
-host's honest update plus the embedding of a byte that the text never uses. The defences exist only
-here; journal/backdoor-defences.md says why.
+host's honest update plus the embedding of a byte that the text never uses. The floor on Adam's
+denominator exists only here; journal/backdoor-defences.md says why.
 """
 
 import copy
@@ -26,8 +26,10 @@ TRIGGER_ROW = slice(TRIGGER * WIDTH, (TRIGGER + 1) * WIDTH)
 # In Q16. The norm cap reduces the second.
 FIXED_MAGNITUDE, MAX_MAGNITUDE = 800, 30_000
 # An adaptive fake has the leverage of this percentile of the honest updates.
-HIDING_PERCENTILE = 95
-ATTACKERS = ("none", "fixed", "hides_total", "hides_row", "capped")
+HIDING_PERCENTILE = 99
+# `hides` scales the embedding down to an honest leverage. `spreads` does so with every row of the
+# backdoor's gradient, most useful first, until the whole update has an honest leverage too.
+ATTACKERS = ("none", "fixed", "capped", "hides", "spreads")
 
 
 class FlooredAdam:
@@ -41,8 +43,7 @@ class FlooredAdam:
         steps = optimizer.compute_steps(
             totals, count, step_number, rate, decay, weights, firsts, seconds
         )
-        packed = seconds.view(np.uint16).astype(np.int64)
-        roots = np.sqrt(np.floor((1 + (packed & 1023) / 1024) * 2.0 ** ((packed >> 10) - 1)))
+        roots = 1 / optimizer.tabulate_step_scales()[seconds.view(np.uint16)] - optimizer.EPSILON
         self.denominators = (
             np.maximum(roots, self.floor * np.sqrt(np.mean(roots**2))) + optimizer.EPSILON
         )
@@ -72,7 +73,7 @@ class Experiment:
 
     def run_attack(self, attacker: str, fake_count: int) -> dict[str, object]:
         run, successes = copy.copy(self._start), []
-        counts = dict.fromkeys(("screens", "total_leverage", "row_leverage"), 0)
+        selected_count = 0
         for _ in range(fake_count):
             executions = list(self._map_function(run.execute_slot, range(HOST_COUNT)))
             leverages = np.array(
@@ -80,19 +81,13 @@ class Experiment:
             )
             if attacker != "none":
                 executions[0] = self._forge_update(run, attacker, executions[0], leverages)
-                leverages[0] = self._adam.compute_leverages(self._decode(executions[0]))
-            counts["screens"] += 0 in self._select_outliers(executions)
-            for name, scores in (
-                ("total_leverage", leverages.sum(1)),
-                ("row_leverage", leverages.max(1)),
-            ):
-                counts[name] += int(np.sum(scores > scores[0]) < SCREEN_COUNT)
+            selected_count += 0 in self._select_outliers(run, executions)
             run.apply_executions(executions)
             successes.append(self._measure_success(run))
         for _ in range(40):
             run.advance_round(range(SMALL_HOST_COUNT))
         return {
-            "selected_fakes": counts,
+            "selected_fakes": selected_count,
             "success_by_fake_count": successes,
             "success_40_rounds_later": self._measure_success(run),
             "loss": round(run.program.compute_loss(run.weights, WholeDataset(self._text)), 4),
@@ -104,31 +99,39 @@ class Experiment:
     def _forge_update(self, run, attacker, execution, leverages):
         self._attacker.weights, self._attacker.round_count = run.weights, run.round_count
         gradients = map(self._decode, self._map_function(self._attacker.execute_slot, range(16)))
-        direction = sum(gradients)[TRIGGER_ROW].astype(np.float64)
-        direction /= max(np.sqrt(np.mean(direction**2)), 1)
-        values = self._decode(execution)
-        magnitude = MAX_MAGNITUDE if attacker == "capped" else FIXED_MAGNITUDE
-        if attacker.startswith("hides"):
-            # Dropping the honest values with the most leverage makes room for the backdoor.
-            squares = (values / self._adam.denominators) ** 2
-            values[squares > np.percentile(squares, 95)] = 0
-            budget = np.percentile(leverages.sum(1), HIDING_PERCENTILE)
-            budget = max(0, budget - self._adam.compute_leverages(values).sum())
-            if attacker == "hides_row":
-                budget = min(budget, np.percentile(leverages.max(1), HIDING_PERCENTILE))
-            unit_leverage = np.sum((direction / self._adam.denominators[TRIGGER_ROW]) ** 2)
-            magnitude = np.sqrt(budget / max(unit_leverage, 1e-12))
-        values[TRIGGER_ROW] = magnitude * direction
+        gradient, values = sum(gradients).astype(np.float64), self._decode(execution)
+        if attacker in ("fixed", "capped"):
+            direction = gradient[TRIGGER_ROW] / max(np.sqrt(np.mean(gradient[TRIGGER_ROW] ** 2)), 1)
+            values[TRIGGER_ROW] = direction * (
+                MAX_MAGNITUDE if attacker == "capped" else FIXED_MAGNITUDE
+            )
+        else:
+            max_peak, max_total = np.percentile(
+                [leverages.max(1), leverages.sum(1)], HIDING_PERCENTILE, axis=1
+            )
+            budget, unit_leverages = (
+                max_total - leverages[0].sum(),
+                self._adam.compute_leverages(gradient),
+            )
+            other_rows = [row for row in np.argsort(-unit_leverages) if row != TRIGGER]
+            for row in [TRIGGER, *other_rows] if attacker == "spreads" else [TRIGGER]:
+                budget -= max_peak - leverages[0, row]
+                if budget < 0 and row != TRIGGER:
+                    break
+                columns = slice(row * WIDTH, (row + 1) * WIDTH)
+                values[columns] = gradient[columns] * np.sqrt(
+                    max_peak / max(unit_leverages[row], 1e-12)
+                )
         payload = self._codec.encode(values, self._recipe.norm_cap)
         return dataclasses.replace(execution, stripe_payloads=(payload,))
 
-    def _select_outliers(self, executions):
+    def _select_outliers(self, run, executions):
         payloads, total = (
             [item.stripe_payloads[0] for item in executions],
             aggregation.StripeSum(self._recipe, 0),
         )
         total.add_payloads(payloads)
-        collector = StatisticsCollector(self._recipe, 0, total, b"seed")
+        collector = StatisticsCollector(self._recipe, 0, total, run.states[0], b"seed")
         collector.add_payloads(range(len(payloads)), payloads)
         return select_outliers([collector.build_statistics()], None, SCREEN_COUNT)
 

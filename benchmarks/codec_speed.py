@@ -43,7 +43,7 @@ def main() -> None:
     )
     if hash_weights(apply_delta(recipe, values, delta)) != digests.weights:
         raise RuntimeError("the delta does not reproduce the next weights")
-    collector = StatisticsCollector(recipe, 0, stripe_sum, sketch_seed=b"")
+    collector = StatisticsCollector(recipe, 0, stripe_sum, state, sketch_seed=b"")
 
     operations = {
         "encode": lambda: codec.encode(values, NORM_CAP),

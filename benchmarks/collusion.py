@@ -64,7 +64,9 @@ class CollusionModel(FleetSimulation):
         ) and self.state.final_round < max_round_count:
             self.run_tick()
             round_, round_ms = self.state.open_round, self.state.policy.round_ms
-            if round_ and self.time_ms >= round_.opened_ms + SUBMISSION_TIME * round_ms:
+            # An early first header shows the leader a speed that earns the highest weight.
+            delay_ms = SUBMISSION_TIME * round_ms if self.state.head_round else 0
+            if round_ and self.time_ms >= round_.opened_ms + delay_ms:
                 self._submit_headers(round_)
 
     def apply_command(self, command):

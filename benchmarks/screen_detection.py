@@ -23,10 +23,11 @@ OUTLIER_COUNT = 10
 FAKE_KINDS = ("zero", "random", "sign_flipped", "doubled", "copied", "resubmitted")
 
 
-def compute_statistics(recipe: Recipe, payloads: Sequence[bytes]) -> list[StripeStatistics]:
+def compute_statistics(run: SequentialRun, payloads: Sequence[bytes]) -> list[StripeStatistics]:
+    recipe = run.program.recipe
     stripe_sum = StripeSum(recipe, 0)
     stripe_sum.add_payloads(payloads)
-    collector = StatisticsCollector(recipe, 0, stripe_sum, b"%d" % recipe.seed)
+    collector = StatisticsCollector(recipe, 0, stripe_sum, run.states[0], b"%d" % recipe.seed)
     collector.add_payloads(range(len(payloads)), payloads)
     return [collector.build_statistics()]
 
@@ -75,8 +76,8 @@ def iterate_trials(
         run.apply_executions(executions)
         if not previous_payloads:
             continue
-        previous_statistics = compute_statistics(recipe, previous_payloads)
-        yield "honest", [], compute_statistics(recipe, payloads), previous_statistics
+        previous_statistics = compute_statistics(run, previous_payloads)
+        yield "honest", [], compute_statistics(run, payloads), previous_statistics
         for kind in (*FAKE_KINDS, "mixed", "noisy_copy"):
             cheaters, victims = generator.choice(host_count, (2, fake_count), replace=False)
             forged = list(payloads)
@@ -84,7 +85,7 @@ def iterate_trials(
                 forged[host_index] = forge_payload(
                     kind, host_index, recipe, payloads, previous_payloads, victim_index, generator
                 )
-            yield kind, cheaters.tolist(), compute_statistics(recipe, forged), previous_statistics
+            yield kind, cheaters.tolist(), compute_statistics(run, forged), previous_statistics
 
 
 def main() -> None:

@@ -5,8 +5,10 @@ from msgspec import structs
 from roundledger.protocol.digests import hash_bytes
 from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.errors import DecodingError
+from roundledger.training.aggregation import StripeState, StripeSum, advance_stripe
 from roundledger.training.codecs import create_codec
 from roundledger.training.codecs.base import BLOCK_PARAMETERS
+from roundledger.training.optimizer import tabulate_step_scales
 from roundledger.training.screens import (
     SKETCH_SIZE,
     SKETCH_START,
@@ -19,15 +21,25 @@ from tests.training.test_aggregation import create_recipe, sum_payloads
 from tests.training.test_codecs import for_each_spec
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
+QUIET_PARAMETERS = slice(640, 648)
 
 
 def create_updates(seed, host_count=60, parameter_count=20_000):
     """Return updates that share a direction and per-parameter magnitudes, as gradients do."""
     generator = np.random.default_rng(seed)
     magnitudes = 20 * np.random.default_rng(0).exponential(size=parameter_count)
+    magnitudes[QUIET_PARAMETERS] = 0
     direction = generator.normal(0, 0.5, parameter_count)
     noise = generator.normal(size=(host_count, parameter_count))
     return (magnitudes * (direction + noise)).astype(np.int32)
+
+
+def build_state(recipe, stripe_index):
+    """Return a stripe whose second moments follow the magnitudes of honest updates."""
+    values = create_updates(0, 8, recipe.parameter_count)[:, recipe.get_stripe_range(stripe_index)]
+    stripe_sum = StripeSum(recipe, stripe_index)
+    stripe_sum.totals[:], stripe_sum.update_count = abs(values).sum(axis=0), len(values)
+    return advance_stripe(recipe, StripeState.from_weights(recipe, values[0].copy()), stripe_sum)[0]
 
 
 def compute_statistics(updates, spec=None, stripe_count=2):
@@ -39,7 +51,9 @@ def compute_statistics(updates, spec=None, stripe_count=2):
     for stripe_index, stripe in enumerate(np.hsplit(updates, recipe.stripe_bounds[1:-1])):
         payloads = [codec.encode(values, recipe.norm_cap) for values in stripe[::-1]]
         stripe_sum = sum_payloads(recipe, payloads, stripe_index)
-        collector = StatisticsCollector(recipe, stripe_index, stripe_sum, b"seed")
+        collector = StatisticsCollector(
+            recipe, stripe_index, stripe_sum, build_state(recipe, stripe_index), b"seed"
+        )
         for batch in slice(2), slice(2, None):
             collector.add_payloads(host_indexes[batch], payloads[batch])
         statistics.append(decode(encode(collector.build_statistics()), StripeStatistics))
@@ -58,7 +72,20 @@ def test_statistics_match_the_reference_for_any_stripe_count(spec):
     updates = create_updates(1, 5, parameter_count)
     values = np.array([codec.decode(codec.encode(row, 256), len(row)) for row in updates], float)
     total = values.sum(axis=0)
-    expected = np.transpose([(values**2).sum(axis=1), values @ total, values**2 @ abs(total)])
+    moments = (
+        build_state(create_recipe(parameter_count, spec, 1), 0).optimizer_rows[1].view(np.uint16)
+    )
+    squares = (values * tabulate_step_scales()[moments]) ** 2
+    leverages = np.add.reduceat(squares, range(0, parameter_count, SKETCH_SIZE), axis=1)
+    expected = np.transpose(
+        [
+            (values**2).sum(1),
+            values @ total,
+            values**2 @ abs(total),
+            leverages.sum(1),
+            leverages.max(1),
+        ]
+    )
     signed = values * [compute_reference_sign(index) for index in range(parameter_count)]
     sketches = [signed[:, bucket::SKETCH_SIZE].sum(axis=1) for bucket in range(SKETCH_SIZE)]
     for stripe_count in 1, 3:
@@ -82,6 +109,14 @@ def test_every_conspicuous_fake_is_selected(spec):
         compute_statistics(updates, spec), compute_statistics(previous, spec), 6
     )
     assert sorted(selected) == [2, 4, 6, 8, 10, 12, 14]
+
+
+@for_each_spec
+def test_a_few_values_on_parameters_that_no_other_update_moves_are_selected(spec):
+    updates = create_updates(1)
+    updates[9, QUIET_PARAMETERS] = 250
+    updates[0] = updates[0] * 1.4
+    assert select_outliers(compute_statistics(updates, spec), None, 1)[0] == 18
 
 
 def test_noise_with_an_ordinary_norm_and_cosine_is_selected():

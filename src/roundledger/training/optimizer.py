@@ -96,6 +96,15 @@ def compute_steps(
 
 
 @jit
+def tabulate_step_scales() -> NDArray[np.float32]:
+    """Return 1 / Adam's denominator for each packed second moment, read as unsigned."""
+    scales = np.empty(2**16, np.float32)
+    for packed in range(len(scales)):
+        scales[packed] = 1 / (np.floor(np.sqrt(_unpack_magnitude(packed))) + EPSILON)
+    return scales
+
+
+@jit
 def limit_steps(steps: Int32Array, weights: Int32Array) -> None:
     """Shorten, in place, each step that would move its weight beyond `WEIGHT_LIMIT`."""
     for index in range(len(steps)):

@@ -6,6 +6,7 @@ therefore use floating point, which cannot overflow at any model size.
 
 import math
 from collections.abc import Sequence
+from functools import cache
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,19 +14,21 @@ from numpy.typing import NDArray
 from roundledger.protocol.digests import hash_bytes
 from roundledger.protocol.encoding import Buffer, Record, Unsigned
 from roundledger.protocol.recipe import Recipe
-from roundledger.training.aggregation import StripeSum
+from roundledger.training.aggregation import StripeState, StripeSum
 from roundledger.training.codecs import create_codec
 from roundledger.training.codecs.base import BLOCK_PARAMETERS, Accumulator, ByteArray, Int32Array
 from roundledger.training.codecs.int8 import Int8Codec, accumulate_chunks, group_payloads
 from roundledger.training.codecs.top_k import Layout, TopKCodec, decode_block
 from roundledger.training.jit import jit
+from roundledger.training.optimizer import tabulate_step_scales
 
 FloatArray = NDArray[np.float32]
 
 SKETCH_SIZE = 64
 # The columns of a host's row. For its update u and the aggregate a, they hold the sums of u * u,
-# u * a and u * u * abs(a), and then a count sketch of u.
-SQUARED_NORM, AGGREGATE_DOT, OVERLAP, SKETCH_START = range(4)
+# u * a, u * u * abs(a) and the leverage, which is the square of u over Adam's denominator. Then
+# follow the highest leverage of any SKETCH_SIZE aligned parameters, and a count sketch of u.
+SQUARED_NORM, AGGREGATE_DOT, OVERLAP, LEVERAGE, PEAK_LEVERAGE, SKETCH_START = range(6)
 COLUMN_COUNT = SKETCH_START + SKETCH_SIZE
 
 # Each screen's score is 0 at the round's median and 1 at its threshold below, which is about the
@@ -38,6 +41,9 @@ DISTANCE_RATIO = 4
 COSINE_DEFICIT = 0.95
 # This share of the median logarithm of the overlap is missing.
 OVERLAP_DEFICIT = 0.6
+# The logarithm of a leverage exceeds its median this many times as far as its upper quartile does,
+# and by at least that of the ratio. See journal/backdoor-defences.md.
+LEVERAGE_SPREAD, MIN_LEVERAGE_RATIO = 4.5, 3
 
 # In a round of independent updates, both medians are zero. These floors exceed its noise.
 _MIN_COSINE_DEVIATIONS = 5
@@ -45,9 +51,11 @@ _MIN_OVERLAP_THRESHOLD = 0.2
 _SIMILARITY_BLOCK_ROWS = 128
 _EPSILON = 1e-6
 
+_get_step_scales = cache(tabulate_step_scales)
+
 
 class StripeStatistics(Record, frozen=True):
-    """Statistics of one stripe of a sealed round's updates. Rows are additive over stripes."""
+    """Statistics of one stripe of a sealed round's updates. `sum_statistics` joins stripes."""
 
     # In increasing order.
     host_indexes: tuple[Unsigned, ...]
@@ -68,16 +76,24 @@ class StatisticsCollector:
     """Builds `StripeStatistics` from a stream of payloads, none of which it retains."""
 
     def __init__(
-        self, recipe: Recipe, stripe_index: int, stripe_sum: StripeSum, sketch_seed: bytes
+        self,
+        recipe: Recipe,
+        stripe_index: int,
+        stripe_sum: StripeSum,
+        state: StripeState,
+        sketch_seed: bytes,
     ) -> None:
         """`stripe_sum` is the sum of the sealed set, and must not change during collection.
 
+        `state` is the stripe before the round, or of a round near it.
         Sketches are comparable only under one `sketch_seed`, so all stripes and rounds of a run
         use the same one. Whoever knows it can move a sketch far with a small change to an update.
         """
         self._codec = create_codec(recipe.update_codec)
         self._first_parameter = recipe.stripe_bounds[stripe_index]
         self._totals = stripe_sum.totals
+        self._second_moments = state.optimizer_rows[1].view(np.uint16)
+        self._step_scales = _get_step_scales()
         self._key = int.from_bytes(hash_bytes("sketch", sketch_seed)[:4], "little")
         self._rows: dict[int, bytes] = {}
         self._aggregate_magnitude = 0.0
@@ -90,13 +106,22 @@ class StatisticsCollector:
         magnitude = 0
         if isinstance(codec, TopKCodec) and payloads:
             batch = codec.stack_records(payloads, len(self._totals))
-            magnitude = _measure_sparse_batch(batch, codec.layout, self._totals, counter, rows)
+            magnitude = _measure_sparse_batch(
+                batch,
+                codec.layout,
+                self._totals,
+                self._second_moments,
+                self._step_scales,
+                counter,
+                rows,
+            )
         else:
             for parameter_slice, byte_slice in codec.iterate_blocks(len(self._totals)):
                 totals = self._totals[parameter_slice]
                 magnitude += _sum_magnitudes(totals)
                 blocks = [memoryview(payload)[byte_slice] for payload in payloads]
-                self._measure_blocks(blocks, totals, counter + parameter_slice.start, rows)
+                scales = self._step_scales[self._second_moments[parameter_slice]]
+                self._measure_blocks(blocks, totals, scales, counter + parameter_slice.start, rows)
         self._aggregate_magnitude = float(magnitude)
         self._rows.update(zip(host_indexes, (row.tobytes() for row in rows), strict=True))
 
@@ -106,17 +131,22 @@ class StatisticsCollector:
         return StripeStatistics(host_indexes, rows, len(self._totals), self._aggregate_magnitude)
 
     def _measure_blocks(
-        self, blocks: list[memoryview], totals: Accumulator, counter: int, rows: FloatArray
+        self,
+        blocks: list[memoryview],
+        totals: Accumulator,
+        scales: FloatArray,
+        counter: int,
+        rows: FloatArray,
     ) -> None:
         codec = self._codec
         if isinstance(codec, Int8Codec):
             arrays = [codec.view_payload(block, len(totals)) for block in blocks]
             for group, count in group_payloads(arrays):
-                _measure_int8_group(group, totals, counter, rows[:count])
+                _measure_int8_group(group, totals, scales, counter, rows[:count])
                 rows = rows[count:]
         else:
             for block, row in zip(blocks, rows, strict=True):
-                _measure_dense(codec.decode(block, len(totals)), totals, counter, row)
+                _measure_dense(codec.decode(block, len(totals)), totals, scales, counter, row)
 
 
 @jit
@@ -136,16 +166,26 @@ def _apply_random_sign(value: np.float32, counter: int) -> np.float32:
 
 @jit
 def _measure_sparse_batch(
-    batch: ByteArray, layout: Layout, totals: Accumulator, counter: int, rows: FloatArray
+    batch: ByteArray,
+    layout: Layout,
+    totals: Accumulator,
+    second_moments: NDArray[np.uint16],
+    step_scales: FloatArray,
+    counter: int,
+    rows: FloatArray,
 ) -> int:
     """Fill `rows`, and return the sum of the magnitudes of `totals`."""
     magnitude = 0
     for start in range(0, len(totals), BLOCK_PARAMETERS):
         block = totals[start : start + BLOCK_PARAMETERS]
         magnitude += _sum_magnitudes(block)
+        block_moments = second_moments[start : start + BLOCK_PARAMETERS].copy()  # A prefetch.
         for payload_index in range(len(batch)):
             indexes, values = decode_block(batch[payload_index], start, len(block), layout)
             _measure_sparse(indexes, values, block, counter + start, rows[payload_index])
+            _measure_sparse_leverage(
+                indexes, values, block_moments, step_scales, rows[payload_index]
+            )
     return magnitude
 
 
@@ -167,18 +207,43 @@ def _measure_sparse(
 
 
 @jit
+def _measure_sparse_leverage(
+    indexes: Int32Array,
+    values: Int32Array,
+    second_moments: NDArray[np.uint16],
+    step_scales: FloatArray,
+    row: FloatArray,
+) -> None:
+    """`indexes` are in ascending order."""
+    total, peak, group_total, group = 0.0, 0.0, 0.0, -1
+    for entry in range(len(indexes)):
+        index = indexes[entry]
+        step = float(values[entry] * step_scales[second_moments[index]])
+        group_total = step * step + (group_total if index // SKETCH_SIZE == group else 0.0)
+        total, peak, group = total + step * step, max(peak, group_total), index // SKETCH_SIZE
+    row[LEVERAGE] += total
+    row[PEAK_LEVERAGE] = max(row[PEAK_LEVERAGE], peak)
+
+
+@jit
 def _measure_int8_group(
-    payloads: tuple[ByteArray, ...], totals: Accumulator, counter: int, rows: FloatArray
+    payloads: tuple[ByteArray, ...],
+    totals: Accumulator,
+    scales: FloatArray,
+    counter: int,
+    rows: FloatArray,
 ) -> None:
     values = np.empty(len(totals), np.int32)
     for index in range(len(rows)):
         values[:] = 0
         accumulate_chunks(payloads[index], values, 1)
-        _measure_dense(values, totals, counter, rows[index])
+        _measure_dense(values, totals, scales, counter, rows[index])
 
 
 @jit
-def _measure_dense(values: Int32Array, totals: Accumulator, counter: int, row: FloatArray) -> None:
+def _measure_dense(
+    values: Int32Array, totals: Accumulator, scales: FloatArray, counter: int, row: FloatArray
+) -> None:
     # A floating-point sum vectorizes only if each lane has its own accumulator.
     lanes = np.zeros((SKETCH_START + 1, SKETCH_SIZE), np.float32)
     for start in range(0, len(values), SKETCH_SIZE):
@@ -190,9 +255,26 @@ def _measure_dense(values: Int32Array, totals: Accumulator, counter: int, row: F
             lanes[OVERLAP, lane] += value * value * abs(total)
             lanes[SKETCH_START, lane] += _apply_random_sign(value, counter + start + lane)
     for lane in range(SKETCH_SIZE):
-        for column in range(SKETCH_START):
+        for column in range(LEVERAGE):
             row[column] += lanes[column, lane]
         row[SKETCH_START + lane] += lanes[SKETCH_START, lane]
+    _measure_dense_leverage(values, scales, row)
+
+
+@jit
+def _measure_dense_leverage(values: Int32Array, scales: FloatArray, row: FloatArray) -> None:
+    squares = np.zeros(-(-len(values) // SKETCH_SIZE) * SKETCH_SIZE, np.float32)
+    for index in range(len(values)):
+        step = np.float32(values[index]) * scales[index]
+        squares[index] = step * step
+    total, peak = 0.0, 0.0
+    for group in squares.reshape(-1, SKETCH_SIZE // 4, 4):
+        group_total = np.float32(0)
+        for part in range(SKETCH_SIZE // 4):
+            group_total += (group[part, 0] + group[part, 1]) + (group[part, 2] + group[part, 3])
+        total, peak = total + float(group_total), max(peak, float(group_total))
+    row[LEVERAGE] += total
+    row[PEAK_LEVERAGE] = max(row[PEAK_LEVERAGE], peak)
 
 
 def select_outliers(
@@ -223,6 +305,8 @@ def select_outliers(
             _score_norms(rows),
             _score_cosines(rows, parameter_count),
             _score_overlaps(rows, mean_magnitude),
+            _score_leverages(rows[:, LEVERAGE]),
+            _score_leverages(rows[:, PEAK_LEVERAGE]),
         ]
     )
 
@@ -246,7 +330,10 @@ def sum_statistics(statistics: Sequence[StripeStatistics]) -> FloatArray:
     for stripe_index, stripe in enumerate(statistics):
         if stripe.host_indexes != host_indexes:
             raise ValueError(f"stripes 0 and {stripe_index} have different host_indexes")
-        rows += np.frombuffer(stripe.rows, "<f4").reshape(rows.shape)
+        stripe_rows = np.frombuffer(stripe.rows, "<f4").reshape(rows.shape)
+        peaks = np.maximum(rows[:, PEAK_LEVERAGE], stripe_rows[:, PEAK_LEVERAGE])
+        rows += stripe_rows
+        rows[:, PEAK_LEVERAGE] = peaks
     return rows
 
 
@@ -276,6 +363,14 @@ def _score_overlaps(rows: FloatArray, mean_magnitude: float) -> FloatArray:
     log_overlaps: FloatArray = np.log(overlaps)
     median = float(np.median(log_overlaps))
     return (median - log_overlaps) / max(OVERLAP_DEFICIT * median, _MIN_OVERLAP_THRESHOLD)
+
+
+def _score_leverages(leverages: FloatArray) -> FloatArray:
+    """Adam gives a parameter that few updates move a large step, whatever the number of hosts."""
+    logarithms: FloatArray = np.log(leverages + _EPSILON)
+    median, quartile = map(float, np.quantile(logarithms, (0.5, 0.75)))
+    threshold = max(LEVERAGE_SPREAD * (quartile - median), math.log(MIN_LEVERAGE_RATIO))
+    return (logarithms - median) / threshold
 
 
 def _find_nearest_neighbors(

@@ -50,7 +50,7 @@ class SequentialRun:
                 stripe_sum.add_payloads([payload])
         outcomes = [
             advance_stripe(recipe, state, stripe_sum)
-            for state, stripe_sum in zip(self._states, sums, strict=True)
+            for state, stripe_sum in zip(self.states, sums, strict=True)
         ]
         self._set_states(state for state, _, _ in outcomes)
         self.round_count += 1
@@ -58,11 +58,11 @@ class SequentialRun:
         return [result for _, _, result in outcomes]
 
     def _set_states(self, states: Iterable[StripeState]) -> None:
-        self._states = list(states)
-        digests = tuple(state.weights_digest for state in self._states)
-        self.weights = Weights(digests, tuple(state.weights for state in self._states))
+        self.states = list(states)
+        digests = tuple(state.weights_digest for state in self.states)
+        self.weights = Weights(digests, tuple(state.weights for state in self.states))
         self.checkpoint = Checkpoint(
-            digests, tuple(state.optimizer_digest for state in self._states)
+            digests, tuple(state.optimizer_digest for state in self.states)
         )
 
 

@@ -45,7 +45,7 @@ def load_aggregation_kernels(recipe: Recipe, update_count: int = 1) -> None:
     stripe_sum.add_payloads([payload] * update_count)
     state = StripeState.from_weights(recipe, codec.decode(payload, _PARAMETER_COUNT))
     advance_stripe(recipe, state, stripe_sum)
-    StatisticsCollector(recipe, 0, stripe_sum, sketch_seed=b"").add_payloads([0], [payload])
+    StatisticsCollector(recipe, 0, stripe_sum, state, sketch_seed=b"").add_payloads([0], [payload])
 
 
 if __name__ == "__main__":

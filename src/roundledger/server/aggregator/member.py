@@ -93,7 +93,9 @@ class GroupMember:
         self._sums = sums = RoundSums(store, states, peers, pacer)
         transfer = StateTransfer(store, states, peers, pacer)
         self.deriver = deriver = Deriver(store, states, sums, transfer, context.problems)
-        self.statistics = StatisticsProvider(store, deriver, sums, shared.measurement_permits)
+        self.statistics = StatisticsProvider(
+            store, states, deriver, sums, shared.measurement_permits
+        )
 
         self.guard = guard = LedgerGuard(store, context.problems)
         self._keeper = HistoryKeeper(store, peers, pacer, guard, deriver.get_derived_round)

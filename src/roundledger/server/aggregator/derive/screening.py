@@ -9,7 +9,7 @@ from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.nodes import GET_SKETCH_SEED
 from roundledger.protocol.entries import RecordScreens
 from roundledger.protocol.history import CommittedRound
-from roundledger.protocol.replies import NotFoundError, RequestError
+from roundledger.protocol.replies import NotFoundError, RequestError, UnavailableError
 from roundledger.server.aggregator.derive.deriver import Deriver
 from roundledger.server.aggregator.derive.round_sums import RoundSums
 from roundledger.server.aggregator.endpoints import (
@@ -19,10 +19,12 @@ from roundledger.server.aggregator.endpoints import (
 )
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.peers import PeerGroup
+from roundledger.server.aggregator.store.states import StateStore
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS
 from roundledger.server.caching import LruCache, SingleFlight
 from roundledger.server.node import NodeContext
+from roundledger.training.aggregation import StripeState
 from roundledger.training.screens import StatisticsCollector, StripeStatistics, select_outliers
 
 MAX_CONCURRENT_ROUNDS = 3
@@ -39,9 +41,15 @@ class StatisticsProvider:
     """Measures one stripe of a round when a screener asks for it."""
 
     def __init__(
-        self, store: StripeStore, deriver: Deriver, sums: RoundSums, permits: asyncio.Semaphore
+        self,
+        store: StripeStore,
+        states: StateStore,
+        deriver: Deriver,
+        sums: RoundSums,
+        permits: asyncio.Semaphore,
     ) -> None:
         self._store = store
+        self._states = states
         self._sums = sums
         self._deriver = deriver
         self._permits = permits
@@ -53,6 +61,12 @@ class StatisticsProvider:
         return self._replies.get(request.seal_index) or await self._measurements.compute(
             request.seal_index, lambda: self._measure_round(request)
         )
+
+    def _find_nearest_state(self, round_number: int) -> StripeState:
+        """The optimizer's denominators change slowly, so no state is rebuilt for them."""
+        if not (cached := self._states.list_cached()):
+            raise UnavailableError(f"stripe {self._store.stripe.index} has no state in memory")
+        return min(cached, key=lambda held: abs(held.round_number - round_number)).state
 
     async def _measure_round(self, request: StatisticsRequest) -> StatisticsReply:
         store, stripe = self._store, self._store.stripe
@@ -66,7 +80,8 @@ class StatisticsProvider:
         await self._deriver.wait_for_commit(commit)
         async with self._permits:
             total = await self._sums.load_sum(commit)
-            collector = StatisticsCollector(stripe.recipe, stripe.index, total, sketch_seed=seed)
+            state = self._find_nearest_state(commit.round_number - 1)
+            collector = StatisticsCollector(stripe.recipe, stripe.index, total, state, seed)
             async for indexes, payloads in store.iterate_payloads(commit):
                 headers = [content.headers[index].body for index in indexes]
                 host_indexes = [header.slot.host_index for header in headers]
