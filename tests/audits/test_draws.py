@@ -236,6 +236,14 @@ def test_a_sampled_round_that_drew_nothing_gets_one_audit_at_its_seal():
     assert [audit.reason for audit in script.state.audits.pending.values()] == [AuditReason.SAMPLE]
 
 
+def test_a_share_of_the_blocks_is_drawn_at_every_seal():
+    script = AuditScript(60, 2, sample_ppm=0, coverage=Coverage.BLOCK, coverage_rounds=3)
+    for round_number in (1, 2, 3):
+        script.run_rounds()
+        contributions = script.state.rounds[round_number].contributions.values()
+        assert 10 < sum(item.audits.block_audit_id is not None for item in contributions) < 30
+
+
 @pytest.fixture(scope="module")
 def settled_script():
     script = AuditScript(

@@ -38,6 +38,8 @@ class AcceptanceDrawPlanner(AuditPlanner):
         self._tracker = AuditorTracker(state, self._capacities.keys())
         self._idle_work = IdleWork(state, self._dealer, self._tracker, self._capacities.keys())
         self._last_draw_ms = state.time_ms
+        # The log index of the latest draw of blocks. Some hosts' blocks end at every seal.
+        self._block_draw_index = 0
         # By seal index: the round's unselected hosts, in a secret order.
         self._best_effort_hosts: dict[int, list[int]] = {}
 
@@ -46,6 +48,8 @@ class AcceptanceDrawPlanner(AuditPlanner):
             self._tracker.observe_command(outcome.command)
         if isinstance(outcome.command, DrawAudits):
             self._last_draw_ms = self._state.time_ms
+            if outcome.command.block_seed and outcome.rejection is None:
+                self._block_draw_index = self._state.log_index
         return super().observe_entry(outcome) or isinstance(outcome.command, Accept)
 
     def find_finality_blocker(self, round_: Round) -> None:
@@ -75,7 +79,11 @@ class AcceptanceDrawPlanner(AuditPlanner):
             free_counts = self._count_free_capacities(time_ms, counts_optional=False)
             selected += self._list_additions(time_ms, free_counts, len(selected))
         undrawn_rounds = list_undrawn_rounds(state)
-        has_due_block = any(is_coverage_due(state, round_, time_ms) for round_ in undrawn_rounds)
+        has_due_block = any(
+            (round_.seal_index or 0) > self._block_draw_index
+            or is_coverage_due(state, round_, time_ms)
+            for round_ in undrawn_rounds
+        )
         has_undrawn = any(round_.audits.undrawn_hosts for round_ in rounds)
         is_urgent = has_undrawn or selected or has_due_block or state.audits.unassigned_ids
         if not is_urgent and time_ms < self._last_draw_ms + compute_batch_interval_ms(state):
