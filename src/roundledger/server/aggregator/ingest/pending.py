@@ -8,12 +8,19 @@ from roundledger.ledger.admission import Admission, judge_header
 from roundledger.ledger.transition import Outcome
 from roundledger.protocol import entries as commands
 from roundledger.protocol.contributions import SignedHeader, Slot
+from roundledger.protocol.draws import DrawAudits, UpdateAuditors
 from roundledger.server.aggregator.ingest.equivocation import EquivocationDetector
 from roundledger.server.aggregator.ledger_view import LedgerView
 from roundledger.server.waiting import ChangeNotifier
 
 # Frequent commands that cannot change whether a header is admissible.
-_NEUTRAL_COMMANDS = (commands.Tick, commands.AssignAudits, commands.RecordPasses)
+_NEUTRAL_COMMANDS = (
+    commands.Tick,
+    commands.AssignAudits,
+    commands.RecordPasses,
+    DrawAudits,
+    UpdateAuditors,
+)
 
 # A slot and an executor index.
 _Key = tuple[Slot, int]

@@ -66,7 +66,10 @@ class StatusService:
         cluster, state, presence = self._cluster, self._applier.state, self._liveness.presence
         log_status = cluster.log.get_status()
         nodes = self._assess_nodes(log_status)
-        waiting_for, finality_waiting_for = self._explain_waits(log_status, nodes)
+        waiting_for, finality_waiting_for = (
+            item and replace(item, causes=tuple(iterate_causes(item.code, state, presence, nodes)))
+            for item in self._measure_waits(log_status)
+        )
         online_hosts = presence.online_indexes.intersection(state.active_hosts)
         online_auditors = presence.auditing_indexes.intersection(state.active_auditors)
         return Status(
@@ -108,7 +111,7 @@ class StatusService:
             self._sample_due_ms = now_ms + SAMPLE_INTERVAL_MS
             log_status = self._cluster.log.get_status()
             nodes = self._assess_nodes(log_status)
-            self._explain_waits(log_status, nodes)
+            self._measure_waits(log_status)
             self._list_run_problems(nodes)
 
     def _assess_nodes(self, log_status: LogStatus) -> tuple[NodeHealth, ...]:
@@ -131,28 +134,23 @@ class StatusService:
         duration_ms = self._durations.measure_ms(name, state, now_ms)
         return NodeHealth(name, state, node.durable_index, duration_ms, problems)
 
-    def _explain_waits(
-        self, log_status: LogStatus, nodes: Sequence[NodeHealth]
-    ) -> tuple[Blocker | None, Blocker | None]:
+    def _measure_waits(self, log_status: LogStatus) -> tuple[Blocker | None, Blocker | None]:
         state, liveness, now_ms = self._applier.state, self._liveness, get_monotonic_ms()
         view, time_ms = liveness.view, self._applier.estimate_time_ms()
 
-        def explain_wait(
+        def measure_wait(
             subject: str, round_number: int, blocker: Blocker | None
         ) -> Blocker | None:
             value = round_number, blocker.code if blocker else None
             duration_ms = self._durations.measure_ms(subject, value, now_ms)
-            if blocker is None:
-                return None
-            causes = tuple(iterate_causes(blocker.code, state, liveness.presence, nodes))
-            return replace(blocker, duration_ms=duration_ms, causes=causes)
+            return blocker and replace(blocker, duration_ms=duration_ms)
 
         stall = Blocker("quorum", log_status.stall_reason) if log_status.stall_reason else None
         round_blocker = stall or view.round_blocker or _find_round_blocker(state, time_ms)
         finality_blocker = view.finality_blocker or _find_finality_blocker(state, time_ms)
         return (
-            explain_wait("round", state.head_round, round_blocker),
-            explain_wait("finality", state.final_round, finality_blocker),
+            measure_wait("round", state.head_round, round_blocker),
+            measure_wait("finality", state.final_round, finality_blocker),
         )
 
     def _list_run_problems(self, nodes: Sequence[NodeHealth]) -> tuple[Problem, ...]:
