@@ -15,12 +15,17 @@ from roundledger.protocol.entries import Command, RecordPasses
 from roundledger.protocol.errors import ConfigurationError
 
 AUDITORS_PER_BATCH_MS = 15
+HOSTS_PER_BATCH_MS = 40
 MAX_BATCH_INTERVAL_MS = 50
 
 
 def compute_batch_interval_ms(state: LedgerState) -> int:
     """Return the spacing of entries that no verdict waits for, since each one wakes every node."""
-    return min(MAX_BATCH_INTERVAL_MS, len(state.active_auditors) // AUDITORS_PER_BATCH_MS)
+    interval_ms = max(
+        len(state.active_auditors) // AUDITORS_PER_BATCH_MS,
+        len(state.active_hosts) // HOSTS_PER_BATCH_MS,
+    )
+    return min(MAX_BATCH_INTERVAL_MS, interval_ms)
 
 
 class AuditPlanner(ABC):

@@ -8,6 +8,7 @@ from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.api.nodes import REPORT_STRIPES, AggregatorReport
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.ingest.pending import Stage
+from roundledger.server.aggregator.ingest.relay import compute_spacing_ms
 from roundledger.server.aggregator.member import GroupMember, SharedComponents
 from roundledger.server.aggregator.settings import AggregatorSettings
 
@@ -98,3 +99,7 @@ class Reporter:
         if reply.leadership_id > leadership_id:
             self._leadership_id = reply.leadership_id
             self._changes.notify()
+        elif unreported:
+            due_ms = now_ms + compute_spacing_ms(self._ledger.state)
+            if (delay_ms := due_ms - get_monotonic_ms()) > 0:
+                await asyncio.sleep(delay_ms / 1000)

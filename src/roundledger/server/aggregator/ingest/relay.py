@@ -7,6 +7,7 @@ from functools import partial
 from itertools import chain, repeat
 from typing import NamedTuple, NoReturn
 
+from roundledger.ledger.state import LedgerState
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.encoding import MEBIBYTE
 from roundledger.server.aggregator.endpoints import (
@@ -24,6 +25,16 @@ MAX_QUEUE_BYTES = 512 * MEBIBYTE
 MAX_QUEUE_COUNT = 16_384
 # A batch takes about ten iterations of two busy event loops, during which the next ones must leave.
 MAX_CONCURRENT_BATCHES = 4
+HOSTS_PER_SPACING_MS = 400
+MAX_SPACING_MS = 15
+
+
+def compute_spacing_ms(state: LedgerState) -> int:
+    """Return the least time between two partial batches of updates, or of reported headers.
+
+    Otherwise each upload of a large fleet costs its own calls and fsyncs on every member.
+    """
+    return min(MAX_SPACING_MS, len(state.active_hosts) // HOSTS_PER_SPACING_MS)
 
 
 class RelayedUpdate(NamedTuple):
@@ -67,30 +78,45 @@ class _QuorumWrite:
 
 
 class _MemberQueue:
-    def __init__(self, stripe: Stripe, store_batch: StoreBatch) -> None:
+    def __init__(self, stripe: Stripe, ledger: LedgerView, store_batch: StoreBatch) -> None:
         self._stripe = stripe
+        self._ledger = ledger
         self._store_batch = store_batch
         max_count = MAX_QUEUE_BYTES // (stripe.held_stripe_count * stripe.payload_bytes)
         self._max_count = max(stripe.batch_count, min(MAX_QUEUE_COUNT, max_count))
-        self._has_writes = asyncio.Event()
+        self._is_batch_due = asyncio.Event()
+        # While it runs, only a full batch leaves.
+        self._spacing_timer: asyncio.TimerHandle | None = None
         self.writes: deque[_QuorumWrite] = deque()
 
     def enqueue(self, write: _QuorumWrite) -> None:
         if len(self.writes) >= self._max_count:
             self.writes.popleft().record_vote(False)
         self.writes.append(write)
-        self._has_writes.set()
+        if self._has_due_batch():
+            self._is_batch_due.set()
 
     async def run_sender(self) -> NoReturn:
         while True:
-            while not self.writes:
-                self._has_writes.clear()
-                await self._has_writes.wait()
+            while not self._has_due_batch():
+                self._is_batch_due.clear()
+                await self._is_batch_due.wait()
+            if not self._spacing_timer and (spacing_ms := compute_spacing_ms(self._ledger.state)):
+                loop = asyncio.get_running_loop()
+                self._spacing_timer = loop.call_later(spacing_ms / 1000, self._end_spacing)
             if not await self._send_batch():
                 await asyncio.sleep(self._stripe.settings.retry_interval_ms / 1000)
                 # A failing member is sent only what still needs its vote, or else one probe.
                 undecided = [write for write in self.writes if not write.is_decided]
                 self.writes = deque(undecided or list(self.writes)[-1:])
+
+    def _has_due_batch(self) -> bool:
+        return len(self.writes) >= (self._stripe.batch_count if self._spacing_timer else 1)
+
+    def _end_spacing(self) -> None:
+        self._spacing_timer = None
+        if self.writes:
+            self._is_batch_due.set()
 
     async def _send_batch(self) -> bool:
         stripe = self._stripe
@@ -121,8 +147,8 @@ class Relay:
             return (await peers.call(name, RELAY_UPDATES, request)).is_stored
 
         self._majority = peers.majority
-        self._queues = [_MemberQueue(stripe, store_locally)] + [
-            _MemberQueue(stripe, partial(send_batch, name)) for name in peers.peer_names
+        self._queues = [_MemberQueue(stripe, ledger, store_locally)] + [
+            _MemberQueue(stripe, ledger, partial(send_batch, name)) for name in peers.peer_names
         ]
 
     async def run(self) -> None:
