@@ -37,6 +37,8 @@ from roundledger.training.weights import Weights
 
 # How long a pass may wait for others that are about to end, to share their ledger entry.
 PASS_BATCH_DELAY_MS = 50
+# In hedge delays. The reply to a pass waits for a batch and for its commit.
+PASS_HEDGE_FACTOR = 4
 # The reply to an answer may arrive this long after the duties that no longer list its audit.
 ANSWER_GRACE_MS = 2_000
 # The least time between two answers to one audit, as a share of a round.
@@ -238,10 +240,12 @@ class Auditor:
         await wait_for_event(self._batch_event, PASS_BATCH_DELAY_MS)
         batch, self._unsent_passes = self._unsent_passes, []
         passes = tuple(presented_pass for presented_pass, _ in batch)
+        session = self._context.session
+        hedge_ms = PASS_HEDGE_FACTOR * session.min_hedge_ms
         for start in range(0, len(passes), MAX_PASSES_PER_REQUEST):
             request = PassesRequest(passes[start : start + MAX_PASSES_PER_REQUEST])
             try:
-                await self._context.session.call_replica(SUBMIT_PASSES, request)
+                await session.call_replica(SUBMIT_PASSES, request, hedge_ms)
             except RequestError as error:
                 self._context.emit_event(RequestFailed(f"audit passes were refused: {error}"))
         for _, sent_event in batch:

@@ -74,9 +74,15 @@ class Session:
             lambda: deque(maxlen=LATENCY_SAMPLE_COUNT)
         )
 
-    async def call_replica(self, endpoint: Endpoint[RequestT, ReplyT], request: RequestT) -> ReplyT:
+    async def call_replica(
+        self, endpoint: Endpoint[RequestT, ReplyT], request: RequestT, hedge_ms: float | None = None
+    ) -> ReplyT:
         return await self.call(
-            self.replica_names, endpoint, request, rotation=self._replica_rotation
+            self.replica_names,
+            endpoint,
+            request,
+            hedge_ms=hedge_ms,
+            rotation=self._replica_rotation,
         )
 
     async def call(
