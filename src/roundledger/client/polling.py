@@ -44,6 +44,7 @@ class DutyPoller:
         if session.pause_count != pause_count:
             # Its round and its remaining time may be from before the pause.
             duties = await session.call_replica(POLL_DUTIES, replace(request, wait_ms=0))
+        session.busy_node_name = duties.busy_replica_name
         self._known_version, self._wait_ms = duties.version, self._choose_wait_ms(duties)
         return duties
 

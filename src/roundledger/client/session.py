@@ -62,6 +62,8 @@ class Session:
         self.max_backoff_ms: float = MAX_BACKOFF_MS
         # A node that failed or is overdue is tried last for one to two times this long.
         self.suspicion_ms = DEFAULT_SUSPICION_MS
+        # It is tried after the other nodes, but before suspect ones.
+        self.busy_node_name: str | None = None
         self.position = Position(epoch=0, log_index=0)
         # Increases when a call notices a pause. A reply that was read after one may be old.
         self.pause_count = 0
@@ -135,11 +137,13 @@ class Session:
         return HEDGE_LATENCY_FACTOR * median_low(samples) if samples else 0
 
     def _order_nodes(self, node_names: Sequence[str], rotation: int) -> list[str]:
-        """Decode the affinity as a permutation, then move suspect nodes to the end."""
+        """Decode the affinity as a permutation, then move busy and suspect nodes to the end."""
         remaining, ordered, code = list(node_names), [], self._affinity + rotation
         while remaining:
             code, index = divmod(code, len(remaining))
             ordered.append(remaining.pop(index))
+        if self.busy_node_name:
+            ordered.sort(key=lambda name: name == self.busy_node_name)
         if self._suspect_until_ms:
             now_ms = get_monotonic_ms()
             ordered.sort(key=lambda name: max(now_ms, self._suspect_until_ms.get(name, 0)))

@@ -83,6 +83,8 @@ class Duties(Reply, frozen=True):
     deltas: tuple[memoryview, ...] = ()
     # The head, if the assignment's base is another commit. The next base will descend from it.
     head_commit: CommittedRound | None = None
+    # The replica to call only if the others fail: the leader of a large fleet.
+    busy_replica_name: str | None = None
     # The round length, if the owner has amended it.
     round_ms: Unsigned | None = None
     # Set once the run is complete, if it has a successor.

@@ -35,6 +35,8 @@ class LeaderView(Message, frozen=True):
     # Aggregators and referees.
     nodes: tuple[NodeHealth, ...] = ()
     online: OnlineSets | None = None
+    # See `Duties.busy_replica_name`.
+    busy_replica_name: str | None = None
 
 
 class CosignReply(Message, frozen=True):

@@ -150,4 +150,5 @@ class DutyService:
             if assignment and open_slots
             else (),
             head_commit=state.head_commit if is_head_new else None,
+            busy_replica_name=self._liveness.view.busy_replica_name,
         )

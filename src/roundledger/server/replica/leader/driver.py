@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from roundledger.concurrency import get_monotonic_ms
+from roundledger.consensus.status import ReplicaState
 from roundledger.ledger.audits.dealer import compute_beacon_value
 from roundledger.ledger.audits.draw_check import DrawChecker
 from roundledger.ledger.disputes import check_assigned_limit, check_challenge
@@ -31,6 +32,9 @@ from roundledger.server.replica.peer_api import PEER_TIMEOUT_MS, LeaderView, Liv
 from roundledger.server.replica.presence import PresenceCollector
 from roundledger.server.replica.settings import ReplicaSettings
 from roundledger.server.replica.state.applier import Applier
+
+# From this size on, the followers serve the polls and passes of all participants.
+MIN_SHEDDING_HOST_COUNT = 1_000
 
 logger = logging.getLogger(__name__)
 
@@ -163,6 +167,15 @@ class Leader:
                 if name not in self._cluster.replica_names
             ),
             online=self._presences.merge_presences(report.presences, now_ms),
+            busy_replica_name=self._cluster.node_name if self._can_shed_participants() else None,
+        )
+
+    def _can_shed_participants(self) -> bool:
+        """A single follower that served the whole fleet would be busier than the leader."""
+        if len(self._applier.state.active_hosts) < MIN_SHEDDING_HOST_COUNT:
+            return False
+        return (
+            sum(item.state is ReplicaState.ACTIVE for item in self._log.get_status().replicas) > 2
         )
 
     def _is_leading(self, planner: Planner) -> bool:
