@@ -53,7 +53,7 @@ def measure_dispute(fixture: GameFixture, transcript: Transcript) -> dict[str, f
     exchanges = transcript.exchanges
     start = time.thread_time()
     game = Game(fixture.run, program, transcript.challenge, fixture.public_keys)
-    credentials = GameCredentials(run_id, game, fixture.public_keys, is_strict=False)
+    credentials = GameCredentials(run_id, fixture.public_keys)
     for bodies in exchanges:
         moves = {index: decode(body, MoveRequest) for index, body in bodies.items()}
         for move in moves.values():

@@ -91,7 +91,7 @@ def test_cheater_is_convicted_by_one_operation_before_a_slow_reexecution_ends():
     assert (verdict.reexecution, metrics["roundledger_referee_reexecutions_total"]) == (None, 0)
 
 
-def test_game_that_ends_in_a_proof_verifies_one_signature(monkeypatch):
+def test_game_that_ends_in_a_proof_verifies_each_credential_once_and_one_claim(monkeypatch):
     domains = []
 
     def record_verification(run_id, signed, public_key):
@@ -106,7 +106,7 @@ def test_game_that_ends_in_a_proof_verifies_one_signature(monkeypatch):
         return await wait_for_offences(cluster, 1)
 
     assert Scenario(faulty_step=2).run(play_scenario) == {0: Offence.FALSE_OPERATION}
-    assert domains == ["trace-claim"]
+    assert domains == [disputes.PartyCredential.DOMAIN] * 2 + ["trace-claim"]
 
 
 @pytest.mark.parametrize(
@@ -283,12 +283,7 @@ def test_only_a_party_can_make_its_move():
     assert Scenario(faulty_step=2).run(play_scenario) == {0: Offence.FALSE_OPERATION}
 
 
-@pytest.mark.parametrize(
-    ("timeout_share", "expected"), [(0, Offence.FALSE_OPERATION), (0.6, Offence.FALSE_HEADER)]
-)
-def test_game_that_a_forged_credential_aborted_is_repeated_unless_it_was_slow(
-    timeout_share, expected
-):
+def test_outsider_that_executed_the_slot_cannot_open_a_commitment():
     async def play_scenario(cluster, auditor):
         task = await auditor.open_challenge(1, 0)
         slot, referees = task.header.body.slot, ["referee-0"]
@@ -304,20 +299,13 @@ def test_game_that_a_forged_credential_aborted_is_repeated_unless_it_was_slow(
             move = disputes.MoveRequest(signed, question, disputes.CommitmentAnswer(step_digests))
             await auditor.session.call(referees, disputes.SUBMIT_MOVE, move)
 
-        await asyncio.sleep(timeout_share * MOVE_TIMEOUT_SECONDS)
-        await submit_move(CHALLENGER - 1)
         with pytest.raises(InvalidRequestError, match="signature is not valid"):
-            await submit_move(CHALLENGER - 2)
-        await asyncio.sleep(timeout_share * MOVE_TIMEOUT_SECONDS)
-        # This answer has the wrong type, which aborts the game.
-        await submit_move(CHALLENGER - 1)
-        if not timeout_share:
-            with pytest.raises(InvalidRequestError, match="signature is not valid"):
-                await submit_move(CHALLENGER - 1)
+            await submit_move(CHALLENGER - 1)
         auditor.start_responding(task)
         return await wait_for_offences(cluster, 1)
 
-    assert Scenario(faulty_step=2, referee_seconds=SLOW_SECONDS).run(play_scenario) == {0: expected}
+    scenario = Scenario(faulty_step=2, referee_seconds=SLOW_SECONDS)
+    assert scenario.run(play_scenario) == {0: Offence.FALSE_OPERATION}
 
 
 def test_lost_bytes_are_recomputed_unless_the_header_is_false():

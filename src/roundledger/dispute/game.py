@@ -121,7 +121,7 @@ class Game:
         except VerificationError as error:
             self.question, self.abort_reason = None, str(error)
 
-    def is_opening(self, party_index: int, answer: Answer) -> bool:
+    def _is_opening(self, party_index: int, answer: Answer) -> bool:
         """Return whether `answer` presents the step digests behind the party's commitment."""
         return (
             isinstance(answer, CommitmentAnswer)
@@ -133,7 +133,7 @@ class Game:
     def _open_commitment(self, party_index: int, answers: Answers) -> tuple[Digest, ...]:
         """Return the party's states between steps, from the base weights to the update."""
         answer = _get_answer(answers, party_index, CommitmentAnswer)
-        if not self.is_opening(party_index, answer):
+        if not self._is_opening(party_index, answer):
             raise VerificationError(f"party {party_index} cannot open its trace commitment")
         update_digest = self._results[party_index].update_digest
         return (self._slot.base_digest, *answer.step_digests, update_digest)

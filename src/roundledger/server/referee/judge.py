@@ -128,14 +128,9 @@ class Judge:
             index: get_public_key(self._follower.state, index)
             for index in (header.executor_index, challenge.challenger_index)
         }
-        # A party can forge its own credential, so only a short game is played again.
-        replay_deadline_ms = get_monotonic_ms() + run.manifest.policy.move_timeout_ms
-        for is_strict in (False, True):
-            game = Game(run, program, challenge, public_keys)
-            credentials = GameCredentials(run.run_id, game, public_keys, is_strict)
-            await self.router.play_game(hash_header(run.run_id, header), game, credentials)
-            if get_monotonic_ms() > replay_deadline_ms or not credentials.was_aborted_by_outsider():
-                break
+        game = Game(run, program, challenge, public_keys)
+        credentials = GameCredentials(run.run_id, public_keys)
+        await self.router.play_game(hash_header(run.run_id, header), game, credentials)
         self.counts["games"] += 1
         if game.abort_reason:
             self.counts["aborted_games"] += 1
