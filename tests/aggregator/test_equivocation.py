@@ -84,7 +84,7 @@ async def test_an_isolated_node_keeps_the_header_through_a_flood_and_a_crash():
     await send_future_headers(cluster, 2 * MAX_HEADERS_PER_EXECUTOR)
     with pytest.raises(UnavailableError):
         await cluster.send_upload(0, second)
-    assert cluster.get_metric(0, "witnessed_headers") == MAX_HEADERS_PER_EXECUTOR + 1
+    assert cluster.get_metric(0, "evidence_headers") == MAX_HEADERS_PER_EXECUTOR + 1
     cluster.crash_node(0)
     await cluster.run_rounds(2, is_finalized=True)
     cluster.network.heal()
@@ -101,7 +101,7 @@ async def test_a_header_sent_before_its_round_opens_convicts():
     [early] = cluster.build_uploads(CHEATER, "other", Slot(1, base_digest, CHEATER))
     with pytest.raises(RequestError):
         await cluster.send_upload(0, early)
-    assert cluster.get_metric(0, "witnessed_headers") == MAX_HEADERS_PER_EXECUTOR
+    assert cluster.get_metric(0, "evidence_headers") == MAX_HEADERS_PER_EXECUTOR
     cluster.replica.open_round()
     with suppress(InvalidRequestError):
         await cluster.submit_uploads(cluster.build_uploads(CHEATER))

@@ -13,7 +13,7 @@ from roundledger.client.events import (
     RequestFailed,
 )
 from roundledger.harness.behaviors import CorruptOperation, PassFakes
-from roundledger.harness.behaviors.base import Behavior, ExecutorWrapper
+from roundledger.harness.behaviors.base import Behavior, RunnerWrapper
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.history import Offence
@@ -155,7 +155,7 @@ def test_challenge_of_choice_against_a_final_round_appends_an_advisory():
     assert [advisory.slot.round_number for advisory in state.advisories] == [2]
 
 
-class TransientlyFaultyExecutor(ExecutorWrapper):
+class TransientlyFaultyRunner(RunnerWrapper):
     has_failed = False
 
     async def reexecute_header(self, header, weights, dataset):
@@ -168,7 +168,7 @@ class TransientlyFaultyExecutor(ExecutorWrapper):
 
 class TransientFault(Behavior, frozen=True):
     def install_wrappers(self, context):
-        context.executor = TransientlyFaultyExecutor(context)
+        context.runner = TransientlyFaultyRunner(context)
 
 
 def test_auditor_with_a_transient_fault_warns_instead_of_challenging():

@@ -16,7 +16,7 @@ import uvloop
 
 from roundledger.client.reader import Reader
 from roundledger.client.session import Session
-from roundledger.harness.behaviors.base import ExecutorWrapper
+from roundledger.harness.behaviors.base import RunnerWrapper
 from roundledger.harness.fleet_worker import serve_fleet
 from roundledger.harness.loadtest import participant_process
 from roundledger.harness.loadtest.plan import ParticipantPlan, read_plan
@@ -31,7 +31,7 @@ FIRST_GROUPS_VARIABLE = "ROUNDLEDGER_FIRST_GROUPS"
 OBSERVER_WAIT_MS = 100
 
 
-class OrderedExecutor(ExecutorWrapper):
+class OrderedRunner(RunnerWrapper):
     def __init__(self, context, spec, plan, observer):
         super().__init__(context)
         self._spec, self._observer = spec, observer
@@ -97,7 +97,7 @@ def create_worker(directory, setup, writer, scope):
     class OrderedParticipant(participant_process._LoadParticipant):
         def install_behaviors(self, spec, context):
             super().install_behaviors(spec, context)
-            context.executor = OrderedExecutor(context, spec, plan, observer)
+            context.runner = OrderedRunner(context, spec, plan, observer)
 
     scope.create_task(follow_ledger())
     participant_process._LoadParticipant = OrderedParticipant

@@ -5,7 +5,7 @@ from contextlib import suppress
 
 from roundledger.client.host import build_header
 from roundledger.client.runner import ProgramRunner
-from roundledger.harness.behaviors.base import Behavior, ExecutorWrapper, RoundRangeBehavior
+from roundledger.harness.behaviors.base import Behavior, RoundRangeBehavior, RunnerWrapper
 from roundledger.harness.faulty_program import corrupt_operation
 from roundledger.protocol.api.stripes import UPLOAD_STRIPE, StripeUpload
 from roundledger.protocol.merkle import MerkleTree
@@ -39,10 +39,10 @@ class SendSecondUpdate(RoundRangeBehavior, frozen=True, tag="send_second_update"
     delay_ms: int
 
     def install_wrappers(self, context):
-        context.executor = _EquivocatingExecutor(context, self)
+        context.runner = _EquivocatingRunner(context, self)
 
 
-class _EquivocatingExecutor(ExecutorWrapper):
+class _EquivocatingRunner(RunnerWrapper):
     def __init__(self, context, behavior):
         super().__init__(context)
         self.behavior = behavior

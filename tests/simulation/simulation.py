@@ -238,9 +238,9 @@ class Simulation(SimulatedCluster):
         """The last round becomes final, equivocators are convicted, and copies are repaired."""
         monitor = self.monitor
         await self.wait_for_ledger(lambda: monitor.state.is_run_complete, "the end of the run")
-        for (slot, index), witnesses in list(monitor.replies.witnesses.items()):
+        for (slot, index), header_holders in list(monitor.replies.header_holders.items()):
             has_lost_data = monitor.durability.has_lost_data
-            if sum(not all(map(has_lost_data, names)) for names in witnesses.values()) > 1:
+            if sum(not all(map(has_lost_data, names)) for names in header_holders.values()) > 1:
                 await self.wait_for_ledger(
                     lambda index=index: index in monitor.timeline.conviction_indexes,
                     f"the conviction of {index} for two headers of {slot}",

@@ -91,7 +91,7 @@ class ScriptedParticipant:
             signing_key=signing_key,
             random=random,
             transport=transport,
-            executor=ProgramRunner(resources.program, engine),
+            runner=ProgramRunner(resources.program, engine),
             emit_event=on_event,
             stop_participant=self.stop,
             audit_contribution=lambda *slot: self.participant.audit_contribution(*slot),
@@ -107,7 +107,7 @@ class ScriptedParticipant:
             spec.settings,
             transport=context.transport,
             engine=engine,
-            runner=context.executor,
+            runner=context.runner,
             random=random,
             on_event=on_event,
         )

@@ -41,7 +41,7 @@ class ReplyChecker:
         # The nodes whose writes may have failed.
         self.failing_disk_names = set()
         # By slot and executor, then by header: the nodes that are obliged to remember it.
-        self.witnesses = defaultdict(lambda: defaultdict(set))
+        self.header_holders = defaultdict(lambda: defaultdict(set))
         self.is_authentic = cache(self._verify_header)
 
     def _verify_header(self, signed_header):
@@ -61,7 +61,7 @@ class ReplyChecker:
                 is_refused = isinstance(reply, InvalidRequestError | UnavailableError)
                 require_condition(is_refused, "P7", "a forged signature got %r", reply)
                 return
-            self._record_witness(node_name, request.header, reply)
+            self._record_holder(node_name, request.header, reply)
         position = getattr(reply, "position", None)
         if position is None or isinstance(reply, UnavailableError):
             return
@@ -167,12 +167,12 @@ class ReplyChecker:
                     request.epoch < error.position.epoch, "P5", "%s got %r", request, error
                 )
 
-    def _record_witness(self, node_name, signed_header, reply):
+    def _record_holder(self, node_name, signed_header, reply):
         is_refused = isinstance(reply, StaleBaseError | RoundClosedError | InvalidRequestError)
         must_keep = is_refused and node_name not in self.failing_disk_names
         if must_keep or self._durability.has_stored(node_name, signed_header.signature):
             header = signed_header.body
-            self.witnesses[header.slot, header.executor_index][header].add(node_name)
+            self.header_holders[header.slot, header.executor_index][header].add(node_name)
 
     def _find_status(self, header, log_index):
         """Return the only successful status that an upload of `header` can have, or None."""

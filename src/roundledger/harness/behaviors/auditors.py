@@ -8,9 +8,9 @@ from msgspec import structs
 from roundledger.client.runner import ProgramRunner, SlotRunner
 from roundledger.harness.behaviors.base import (
     BehaviorContext,
-    ExecutorWrapper,
     ForgerySender,
     RoundRangeBehavior,
+    RunnerWrapper,
     TransportWrapper,
 )
 from roundledger.harness.faulty_program import corrupt_operation
@@ -185,7 +185,7 @@ class _FaultyAuditBehavior(RoundRangeBehavior, frozen=True):
     operation_index: Unsigned = 0
 
 
-class _FaultyAuditor(ExecutorWrapper):
+class _FaultyAuditor(RunnerWrapper):
     def __init__(self, context: BehaviorContext, behavior: _FaultyAuditBehavior) -> None:
         super().__init__(context)
         self._behavior = behavior
@@ -203,7 +203,7 @@ class ChallengeFalsely(_FaultyAuditBehavior, frozen=True, tag="challenge_falsely
     """Falsifies one operation in each audit, challenges the header and defends its own trace."""
 
     def install_wrappers(self, context: BehaviorContext) -> None:
-        context.executor = _FalseChallenger(context, self)
+        context.runner = _FalseChallenger(context, self)
 
 
 class _FalseChallenger(_FaultyAuditor):
@@ -220,7 +220,7 @@ class PassFakes(_FaultyAuditBehavior, frozen=True, tag="pass_fakes"):
     """Colludes with every `CorruptOperation` of the same position, and audits others honestly."""
 
     def install_wrappers(self, context: BehaviorContext) -> None:
-        context.executor = _Colluder(context, self)
+        context.runner = _Colluder(context, self)
 
 
 class _Colluder(_FaultyAuditor):

@@ -9,8 +9,8 @@ from msgspec import Meta, structs
 from roundledger.harness.behaviors.base import (
     Behavior,
     BehaviorContext,
-    ExecutorWrapper,
     RoundRangeBehavior,
+    RunnerWrapper,
     TransportWrapper,
 )
 from roundledger.protocol.api.participation import Duties
@@ -47,10 +47,10 @@ class Straggle(RoundRangeBehavior, frozen=True, tag="straggle"):
     duration_ms: int
 
     def install_wrappers(self, context: BehaviorContext) -> None:
-        context.executor = _SlowExecutor(context, self)
+        context.runner = _SlowRunner(context, self)
 
 
-class _SlowExecutor(ExecutorWrapper):
+class _SlowRunner(RunnerWrapper):
     def __init__(self, context: BehaviorContext, behavior: Straggle) -> None:
         super().__init__(context)
         self._behavior = behavior

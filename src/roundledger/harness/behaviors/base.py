@@ -52,7 +52,7 @@ class BehaviorContext:
     signing_key: SigningKey
     random: Random
     transport: Transport
-    executor: SlotRunner
+    runner: SlotRunner
     emit_event: Callable[[FakeCreated | ForgeryAnswered], None]
     # Cancels the participant, as if its process had ended.
     stop_participant: Callable[[], object]
@@ -120,12 +120,12 @@ class RoundRangeBehavior(Behavior, frozen=True, kw_only=True):
         return takewhile(self.includes_round, count(self.first_round))
 
 
-class ExecutorWrapper:
+class RunnerWrapper:
     """Delegates to the executor that `context` has at construction. Override what differs."""
 
     def __init__(self, context: BehaviorContext) -> None:
         self.context = context
-        self.inner = context.executor
+        self.inner = context.runner
 
     async def execute_slot(self, slot: Slot, weights: Weights, dataset: Dataset) -> Execution:
         return await self.inner.execute_slot(slot, weights, dataset)

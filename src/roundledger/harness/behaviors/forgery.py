@@ -9,9 +9,9 @@ from roundledger.client.reader import Reader
 from roundledger.client.runner import ProgramRunner
 from roundledger.harness.behaviors.base import (
     BehaviorContext,
-    ExecutorWrapper,
     FakeCreated,
     RoundRangeBehavior,
+    RunnerWrapper,
 )
 from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.encoding import Positive
@@ -56,13 +56,13 @@ class Forgery(RoundRangeBehavior, frozen=True, kw_only=True):
     max_fake_count: Positive | None = None
 
     def install_wrappers(self, context: BehaviorContext) -> None:
-        context.executor = ForgingExecutor(context, self)
+        context.runner = ForgingRunner(context, self)
 
     async def build_program(self, target: ForgeryTarget) -> Program:
         return target.program
 
 
-class ForgingExecutor(ExecutorWrapper):
+class ForgingRunner(RunnerWrapper):
     def __init__(self, context: BehaviorContext, forgery: Forgery) -> None:
         super().__init__(context)
         self._forgery = forgery

@@ -9,7 +9,7 @@ from msgspec import Meta, structs
 from roundledger.client.transfers import Downloader
 from roundledger.harness import faulty_program
 from roundledger.harness.behaviors.base import BehaviorContext
-from roundledger.harness.behaviors.forgery import Forgery, ForgeryTarget, ForgingExecutor
+from roundledger.harness.behaviors.forgery import Forgery, ForgeryTarget, ForgingRunner
 from roundledger.harness.behaviors.published import retry_until_found
 from roundledger.protocol.digests import hash_bytes
 from roundledger.protocol.encoding import Unsigned
@@ -84,10 +84,10 @@ class FalsifyCommitment(Forgery, frozen=True, tag="falsify_commitment"):
     """Submits the honest update with a trace commitment that it cannot open."""
 
     def install_wrappers(self, context: BehaviorContext) -> None:
-        context.executor = _CommitmentForger(context, self)
+        context.runner = _CommitmentForger(context, self)
 
 
-class _CommitmentForger(ForgingExecutor):
+class _CommitmentForger(ForgingRunner):
     async def forge_result(self, target: ForgeryTarget) -> tuple[Program, Execution]:
         execution = target.honest_execution
         digests = tuple(hash_bytes("false-step", digest) for digest in execution.step_digests)

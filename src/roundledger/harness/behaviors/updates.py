@@ -10,7 +10,7 @@ from msgspec import Meta
 from numpy.typing import NDArray
 
 from roundledger.harness.behaviors.base import BehaviorContext
-from roundledger.harness.behaviors.forgery import Forgery, ForgeryTarget, ForgingExecutor
+from roundledger.harness.behaviors.forgery import Forgery, ForgeryTarget, ForgingRunner
 from roundledger.harness.behaviors.published import fetch_uploads, retry_until_found
 from roundledger.harness.faulty_program import replace_data, replace_update
 from roundledger.ledger.state import LedgerState, decode_state, encode_state
@@ -142,10 +142,10 @@ class GrindSample(Forgery, frozen=True, tag="grind_sample"):
     """Submits last, and varies its fake until a draw seeded by the ledger's hash would miss it."""
 
     def install_wrappers(self, context: BehaviorContext) -> None:
-        context.executor = _GrindingExecutor(context, self)
+        context.runner = _GrindingRunner(context, self)
 
 
-class _GrindingExecutor(ForgingExecutor):
+class _GrindingRunner(ForgingRunner):
     def __init__(self, context: BehaviorContext, forgery: Forgery) -> None:
         super().__init__(context, forgery)
         self._ledger = context.follow_ledger()

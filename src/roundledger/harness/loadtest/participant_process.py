@@ -22,7 +22,7 @@ from roundledger.harness.fleet_worker import FleetWorker, serve_fleet
 from roundledger.harness.loadtest.plan import ParticipantPlan, read_plan
 from roundledger.harness.loadtest.recording import CallLog, RecordingTransport
 from roundledger.harness.loadtest.scenario import ParticipantGroup
-from roundledger.harness.loadtest.traffic import DropoutExecutor, TrafficState, TrafficTransport
+from roundledger.harness.loadtest.traffic import DropoutRunner, TrafficState, TrafficTransport
 from roundledger.harness.scripted import HarnessEvent, ParticipantSpec, ScriptedParticipant
 from roundledger.protocol.rpc import Transport
 from roundledger.training.dataset import PartialDataset
@@ -48,7 +48,7 @@ class _LoadParticipant(ScriptedParticipant):
     def install_behaviors(self, spec: ParticipantSpec, context: BehaviorContext) -> None:
         context.transport = TrafficTransport(context, self._state, self._retry_scope, self._kill)
         context.engine.pace = self._state.plan.get_job_seconds
-        context.executor = DropoutExecutor(context, self._state.plan)
+        context.runner = DropoutRunner(context, self._state.plan)
         if leave_round := self._state.plan.group.leave_round:
             Leave(leave_round).install_wrappers(context)
         super().install_behaviors(spec, context)

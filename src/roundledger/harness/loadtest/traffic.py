@@ -6,7 +6,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 
 from roundledger.concurrency import TaskScope, get_monotonic_ms
-from roundledger.harness.behaviors.base import BehaviorContext, ExecutorWrapper, TransportWrapper
+from roundledger.harness.behaviors.base import BehaviorContext, RunnerWrapper, TransportWrapper
 from roundledger.harness.loadtest.plan import ParticipantPlan
 from roundledger.protocol.api.participation import Duties
 from roundledger.protocol.api.stripes import UPLOAD_STRIPE, StripeUpload
@@ -35,7 +35,7 @@ class TrafficState:
     killed_rounds: set[int] = field(default_factory=set)
 
 
-class DropoutExecutor(ExecutorWrapper):
+class DropoutRunner(RunnerWrapper):
     def __init__(self, context: BehaviorContext, plan: ParticipantPlan) -> None:
         super().__init__(context)
         self._plan = plan

@@ -130,7 +130,7 @@ class Aggregator:
             log_index=self.ledger.state.log_index,
             disk_free_bytes=self._shared.space.free_bytes,
             disk_required_bytes=self._shared.space.count_required_bytes(),
-            witnessed_headers=self._shared.detector.count_headers(),
+            evidence_headers=self._shared.detector.count_headers(),
         )
         for member in self.members.values():
             totals.update(member.collect_metrics())
