@@ -9,7 +9,9 @@ from dataclasses import replace
 from functools import cache
 
 from roundledger.ledger.admission import Admission, judge_header
+from roundledger.ledger.audits.dealer import build_draw, compute_input_checksum
 from roundledger.ledger.audits.duties import list_referee_audits
+from roundledger.ledger.audits.pool import hash_draw_inputs
 from roundledger.ledger.conditions import find_finality_blocker, find_open_blocker
 from roundledger.ledger.disputes import check_challenge
 from roundledger.ledger.duties import list_struck_checks
@@ -19,7 +21,7 @@ from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.digests import hash_values
-from roundledger.protocol.draws import Draw, DrawAudits, DrawKind, RepeatDraw, UpdateAuditors
+from roundledger.protocol.draws import DrawAudits, DrawKind, RepeatDraw, UpdateAuditors
 from roundledger.protocol.evidence import EquivocationProof, Verdict
 from roundledger.protocol.manifest import MILLION, PolicyV2, Rederivation
 from roundledger.protocol.merkle import compute_merkle_root
@@ -148,6 +150,10 @@ class Comparison:
         self.script.apply(entries.Tick())
         return ("advance_time",)
 
+    def apply_draws(self, **fields):
+        version, digest = self.state.audits.pool.version, hash_draw_inputs(self.state)
+        self.script.apply(DrawAudits(version, input_digest=digest, **fields))
+
     def record_pass(self, header, auditor, needs_repeat):
         state, signed, index = self.state, self.convert_header(header), self.keys.index(auditor)
         audits = [item for item in state.audits.pending.values() if item.signed_header == signed]
@@ -156,13 +162,11 @@ class Comparison:
             # Production audits each acceptance of a header, and the specification only the header.
             return self.record_verdict(header)
         key, contribution = audits[0].contribution_id, state.get_audited_contribution(audits[0])
-        target = (header.round_number, signed.body.slot.host_index, key)
-        draw = Draw(*target, contribution.audits.attempt, DrawKind.FRESH, (index,))
-        self.script.apply(DrawAudits(state.audits.pool.version, draws=(draw,)))
+        self.apply_draws(draws=(build_draw(state, contribution, DrawKind.FRESH, index),))
         self.script.pass_audit(audits[0], index)
         assert index in contribution.audits.auditor_indexes
-        repeat = RepeatDraw(key, needs_repeat)
-        self.script.apply(DrawAudits(state.audits.pool.version, repeats=(repeat,)))
+        checksum = compute_input_checksum(state, contribution)
+        self.apply_draws(repeats=(RepeatDraw(key, needs_repeat, checksum),))
         return "record_pass", header, auditor, key in state.audits.pending
 
     def open_dispute(self, header, challenger):

@@ -81,7 +81,9 @@ class StatisticsProvider:
         async with self._permits:
             total = await self._sums.load_sum(commit)
             state = self._find_nearest_state(commit.round_number - 1)
-            collector = StatisticsCollector(stripe.recipe, stripe.index, total, state, seed)
+            collector = StatisticsCollector(
+                stripe.recipe, stripe.index, total, state, sketch_seed=seed
+            )
             async for indexes, payloads in store.iterate_payloads(commit):
                 headers = [content.headers[index].body for index in indexes]
                 host_indexes = [header.slot.host_index for header in headers]
