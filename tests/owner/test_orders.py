@@ -89,6 +89,8 @@ def test_withdrawn_rounds_are_refused_and_shown(tmp_path, policy_type):
     async def play_scenario(cluster, submit_order):
         session, run = cluster.create_session("user"), cluster.run
         await submit_order(1, orders.Withdraw(2, None, "bad data", 1, None))
+        await cluster.wait_for_state(lambda state: state.head_round == 1)
+        await fetch_checkpoint(session, run, tmp_path / "head", Selection(1, allow_non_final=True))
         await cluster.wait_for_state(lambda state: state.head_round == 2)
         for selection in (Selection(allow_non_final=True), Selection()):
             with pytest.raises(CheckpointRefusedError, match=r"bad data.*Use round 1"):

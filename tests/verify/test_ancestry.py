@@ -37,8 +37,11 @@ def build_child(finished_run, monkeypatch):
     async def connect_run(urls, owner_key, **_):
         if owner_key != finished_run.owner_key:
             raise VerificationError("another owner")
-        run = finished_run.cluster.run if "parent.invalid" in urls else build_test_run().run
-        yield SimpleNamespace(run=run, session=finished_run.cluster.create_session("user"))
+        cluster = finished_run.cluster
+        if "parent.invalid" in urls:
+            yield SimpleNamespace(run=cluster.run, session=cluster.create_session("user"))
+        else:
+            yield SimpleNamespace(run=build_test_run().run, session=None)
 
     def build_run(round_number, owner=OTHER_OWNER, checkpoint_digest=None, **fields):
         parent = finished_run.query_cluster(fetch_verified_certificate, round_number)

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from roundledger.client.lineage import Lineage
 from roundledger.protocol.audits import get_claimed_result
 from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.contributions import Header, Slot
@@ -17,6 +18,7 @@ from roundledger.protocol.history import (
 )
 from roundledger.protocol.signatures import Signed
 from roundledger.verify.bases import RetainedCommit, RoundBases, TaintCheck, describe_bases
+from roundledger.verify.ledger_scan import find_base_path
 from tests.support.runs import build_test_run
 
 ZERO = bytes(32)
@@ -66,3 +68,8 @@ def test_round_must_rest_on_checked_work_only():
     ]:
         with pytest.raises(VerificationError, match=expected):
             check_round(**fields)
+
+
+def test_verdict_on_a_base_that_no_commit_produced_is_refused():
+    with pytest.raises(VerificationError, match="no commit produced"):
+        find_base_path(build_test_run().run.manifest, Lineage(), None, Slot(2, ZERO, 0))

@@ -138,6 +138,10 @@ def forge_command(case, command):
             return entries.RecordVerdict(replace(verdict, reexecution=result))
         case "final_slot", entries.OpenDispute(challenge, final_slot) if final_slot:
             return entries.OpenDispute(challenge, replace(final_slot, auditor_indexes=(100,)))
+        case "challenge signature", entries.OpenDispute(challenge, final_slot):
+            return entries.OpenDispute(replace(challenge, signature=bytes(64)), final_slot)
+        case "does not describe", entries.RecordVerdict(verdict):
+            return entries.RecordVerdict(verdict, entries.FinalSlot((), ()))
         case "do not give the checkpoint", entries.Commit(seal_index, (first, second)):
             return entries.Commit(seal_index, (first, replace(second, optimizer=bytes(32))))
     return command
@@ -151,6 +155,8 @@ def forge_command(case, command):
         "has no state at",
         "referee's re-execution",
         "final_slot",
+        "challenge signature",
+        "does not describe",
         "do not give the checkpoint",
     ],
 )
@@ -369,3 +375,31 @@ def test_export_keeps_an_advisory_and_follows_a_newer_certificate(
         )
     root = shutil.copytree(finished_run.early_export, tmp_path / "early")
     assert finished_run.query_cluster(export_run, root).finalization.advisories
+
+
+@pytest.mark.parametrize("segment_bytes", [1, 10**6])
+def test_advisory_in_a_later_segment_is_found(finished_run, tmp_path, monkeypatch, segment_bytes):
+    root = shutil.copytree(finished_run.early_export, tmp_path / "export")
+    monkeypatch.setattr(export_ledger, "SEGMENT_BYTES", segment_bytes)
+    finished_run.query_cluster(export_run, root)
+    open_export(root, None).write_segment(10**6, [b""])
+    shutil.copy(finished_run.early_export / "certificate.proof", root)
+    with pytest.raises(VerificationError, match="stored ledger has a later advisory"):
+        replay_export(root)
+
+
+def test_export_resumes_after_entries_beyond_its_certificate(finished_run, tmp_path):
+    root = shutil.copytree(finished_run.early_export, tmp_path / "export")
+    early, late = open_export(root, None), open_export(finished_run.export, None)
+    log_index = early.read_certificate().finalization.as_of.log_index
+    ledger = list(late.iterate_entries(late.read_certificate().finalization.as_of))
+    early.write_segment(log_index + 1, [ledger[log_index]])
+    assert finished_run.query_cluster(export_run, root).finalization.advisories
+
+
+def test_certificate_of_a_fork_is_not_replaced_silently(finished_run, export_copy, tmp_path):
+    fork = shutil.copytree(finished_run.early_export, tmp_path / "fork")
+    forge_export(finished_run.cluster.keyed_run, fork, change_loss)
+    shutil.copy(fork / "certificate.proof", export_copy)
+    with pytest.raises(ForkError):
+        finished_run.query_cluster(export_run, export_copy)

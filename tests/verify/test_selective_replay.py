@@ -148,6 +148,12 @@ def test_another_release_of_the_program_accuses_nobody():
         load_verified_program(manifest)
 
 
+def test_draws_are_checked_across_spans(selective_run, tmp_path, monkeypatch):
+    monkeypatch.setattr("roundledger.verify.export_ledger.SEGMENT_BYTES", 500)
+    selective_run.query_cluster(export_run, tmp_path)
+    assert replay_export(tmp_path) == replay_export(selective_run.export)
+
+
 def prune_round_2(endpoint, request, reply):
     if endpoint is GET_UPDATES and request.round_number == 2:
         raise NotFoundError("pruned")

@@ -3,19 +3,23 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from roundledger.harness.behaviors import CorruptOperation, PassFakes
+from roundledger.ledger.state import decode_state
 from roundledger.protocol.api.reads import GET_ROUND, RoundRead
-from roundledger.protocol.manifest import MILLION, AuditPolicy
+from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.manifest import MILLION, AuditPolicy, PolicyV2
 from roundledger.verify.export import export_run
 from roundledger.verify.fetch import CheckpointRefusedError, Selection, fetch_checkpoint
 from roundledger.verify.replay import replay_export
 from tests.client.scenarios import create_cluster, wait_for_completion
 from tests.referee.scenarios import ManualAuditor
+from tests.support.runs import build_test_run
 from tests.verify.test_replay import forge_export
 
 
-def test_fake_that_convicted_colluders_finalized_is_not_fully_verified(tmp_path):
+def test_fake_that_convicted_colluders_finalized_is_not_fully_verified(tmp_path, monkeypatch):
     audit = AuditPolicy(sample_ppm=MILLION, repeat_ppm=0)
     cluster = create_cluster(last_round=2, audit=audit)
     selection, root = Selection(1, fully_verified=True), tmp_path / "export"
@@ -52,3 +56,10 @@ def test_fake_that_convicted_colluders_finalized_is_not_fully_verified(tmp_path)
     }
     forge_export(cluster.keyed_run, root, **released_counts)
     assert replay_export(root).unaudited_count == 2
+
+    def decode_as_version_2(data):
+        return replace(decode_state(data), manifest=build_test_run(PolicyV2()).run.manifest)
+
+    monkeypatch.setattr("roundledger.verify.replay.decode_state", decode_as_version_2)
+    with pytest.raises(VerificationError, match="contradicts the fields reexecuted_count"):
+        replay_export(root)
