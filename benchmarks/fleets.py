@@ -8,6 +8,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from benchmarks.detection import CONSPICUOUS_CHEATS, SUBTLE_CHEATS
 from benchmarks.reporting import print_result
 from benchmarks.scenarios import create_scenario_parser, measure_scenario
 from roundledger.harness import behaviors
@@ -93,6 +94,12 @@ class FleetBuilder:
         for index, number in enumerate(self._list_incident_rounds(interval_rounds)):
             self._add_key(_build_fake(number), speed_class=index % len(self._classes))
 
+    def add_catalogue(self) -> None:
+        """Every second round, one key for each kind of cheat uses it once."""
+        for number in self._list_incident_rounds(2):
+            for cheat in (SUBTLE_CHEATS | CONSPICUOUS_CHEATS).values():
+                self._add_key(replace(cheat, first_round=number, max_fake_count=1))
+
     def add_accusations(self) -> None:
         for number in self._list_incident_rounds(3):
             self._add_key(behaviors.ChallengeFalsely(first_round=number), behaviors.DelayMoves())
@@ -131,6 +138,15 @@ class FleetBuilder:
             )
             self._add_key(behaviors.FlipBit(first_round=number, max_fake_count=1), exposure)
 
+    def slow_down(self, factor: float) -> None:
+        """Lengthen rounds and executions alike, so that fewer cores can carry the fleet."""
+        self._rounds = replace(self._rounds, round_seconds=factor * self._rounds.round_seconds)
+        get_seconds = self._scenario.get_compute_seconds
+        self._classes, self._groups = (
+            [replace(group, compute_seconds=factor * get_seconds(group)) for group in groups]
+            for groups in (self._classes, self._groups)
+        )
+
     def lengthen_window(self, round_count: int) -> None:
         self._rounds = replace(
             self._rounds, window_seconds=round_count * self._rounds.round_seconds
@@ -166,6 +182,7 @@ def _build_fake(round_number: int) -> behaviors.CorruptOperation:
 
 CASES: dict[str, Callable[[FleetBuilder], None]] = {
     "honest": lambda fleet: None,
+    "half-speed": lambda fleet: fleet.slow_down(2),
     "half-leave": lambda fleet: fleet.change_half(lambda number: {"leave_round": number}),
     "half-silent": lambda fleet: fleet.change_half(
         lambda number: {"behaviors": (behaviors.IgnoreAudits(first_round=number),)}
@@ -180,6 +197,7 @@ CASES: dict[str, Callable[[FleetBuilder], None]] = {
     "long-window": lambda fleet: fleet.lengthen_window(14),
     "history-bound": lambda fleet: fleet.lengthen_window(15),
     "accidents": FleetBuilder.add_accidents,
+    "catalogue": FleetBuilder.add_catalogue,
     "accusations": FleetBuilder.add_accusations,
     "equivocations": FleetBuilder.add_equivocations,
     "late-fakes": FleetBuilder.add_attackers,
