@@ -1,9 +1,11 @@
 """A few fixed seeds, and the runner. `.ci/run` runs many more seeds."""
 
+import dataclasses
 import json
 import os
 import subprocess
 import sys
+from functools import partial
 from pathlib import Path
 from unittest.mock import patch
 
@@ -30,6 +32,22 @@ def run_simulator(*arguments, hash_seed=0):
 @pytest.mark.parametrize("seed", range(12))
 def test_seed_keeps_every_promise(seed):
     Scenario(seed).run()
+
+
+@pytest.mark.parametrize(
+    ("feature_name", "pattern", "seed"),
+    [
+        # A wrong draw was logged, and a volunteer left when its poll was called invalid.
+        ("wrong_cache", "Replica.state.run_id", 0),
+        ("wrong_cache", "Replica.state.run_id", 3),
+        ("wrong_message", "^aggregator.*Report.stripes.stripe_index", 0),
+    ],
+)
+def test_wrong_value_does_no_harm(feature_name, pattern, seed):
+    set_pattern = partial(dataclasses.replace, corruption_pattern=pattern)
+    scenario = Scenario(seed, adjust_configuration=set_pattern, feature_name=feature_name)
+    scenario.run()
+    assert scenario.simulation.monitor.wrong_value_description
 
 
 def test_history_checker_reports_a_bug_that_only_a_client_can_see():

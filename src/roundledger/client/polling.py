@@ -1,6 +1,7 @@
 """The long poll for a participant's duties, and how long each request may wait."""
 
 from collections import deque
+from contextlib import suppress
 
 from msgspec.structs import replace
 
@@ -9,6 +10,7 @@ from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.api.common import MAX_WAIT_MS
 from roundledger.protocol.api.participation import POLL_DUTIES, Duties, PollRequest, Presence
 from roundledger.protocol.digests import Digest
+from roundledger.protocol.replies import InvalidRequestError
 from roundledger.protocol.signatures import Signed
 
 # In hedge delays: the longest poll while no deadline is known.
@@ -40,10 +42,10 @@ class DutyPoller:
             wait_ms=self._wait_ms,
             held_weights_digest=held_weights_digest,
         )
-        duties = await session.call_replica(POLL_DUTIES, request)
+        duties = await self._send_poll(request)
         if session.pause_count != pause_count:
             # Its round and its remaining time may be from before the pause.
-            duties = await session.call_replica(POLL_DUTIES, replace(request, wait_ms=0))
+            duties = await self._send_poll(replace(request, wait_ms=0))
         session.busy_node_name = duties.busy_replica_name
         self._known_version, self._wait_ms = duties.version, self._choose_wait_ms(duties)
         return duties
@@ -53,6 +55,16 @@ class DutyPoller:
         if round_number == self._round_number + 1:
             self._opening_delays_ms.append(now_ms - self._deadline_ms)
         self._round_number, self._deadline_ms = round_number, now_ms + remaining_ms
+
+    async def _send_poll(self, request: PollRequest) -> Duties:
+        """One replica with a wrong key in memory must not end a volunteer, so ask the others."""
+        session, names = self._session, self._session.replica_names
+        with suppress(InvalidRequestError):
+            return await session.call_replica(POLL_DUTIES, request)
+        for rotation in range(len(names) - 1):
+            with suppress(InvalidRequestError):
+                return await session.call(names, POLL_DUTIES, request, rotation=rotation)
+        return await session.call(names, POLL_DUTIES, request, rotation=len(names) - 1)
 
     def _choose_wait_ms(self, duties: Duties) -> int:
         assignment, hedge_ms = duties.assignment, self._session.min_hedge_ms

@@ -16,7 +16,7 @@ from roundledger.storage.settings_files import convert_settings, read_settings
 
 MAX_CLIENT_COUNT = 100_000
 MAX_SLOT_COUNT = 10_000_000
-MAX_GROUP_COUNT = 100
+MAX_GROUP_COUNT = 1_000
 MAX_FAULT_COUNT = 1_000
 MAX_COPY_COUNT = 100
 DEFAULT_COMPUTE_ROUND_FRACTION = 0.1

@@ -101,6 +101,7 @@ def hash_draw_inputs(state: LedgerState) -> Digest:
         for item in map(round_.contributions.__getitem__, round_.audits.undrawn_hosts)
     ]
     values = (
+        state.run_id,
         audits.beacon_position,
         audits.block_draw_count,
         undrawn,
