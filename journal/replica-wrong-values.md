@@ -1,0 +1,48 @@
+# One wrong value in a replica or a follower
+
+## Problem
+
+An independent check flipped one bit in one process. In a reported header it convicted an honest host.
+In the leader's commit it was certified against all five aggregators, and nothing committed again. In a
+replica's state nobody noticed it, and snapshots and repair spread it.
+
+## Decisions
+
+| Question | Chosen | Alternative, not built |
+|---|---|---|
+| A wrong entry | The leader decodes and checks it before logging it | A trailing check and an entry that voids it. Released ledgers cannot gain an entry, and a logged bad signature fails replay for good |
+| Who verifies signatures | One replica, against the signer's key, with checksums from there to every disk | Every follower before it acknowledges: the same work on five nodes, in series with each commit |
+| After a wrong plan | The leader yields | Repairing the planner in place. A new term already rebuilds it from the log and from fresh reports |
+| Where states are compared | At empty entries, which the leader times | At every Nth index or each finalization. A wrong value that stops the run never reaches either, and both can fall between a seal and its commit |
+| A diverged replica | It replaces its process and starts from its confirmed snapshot | Swapping the state in place. A dozen parts hold values derived from it, and each later part would need a reset hook |
+| Wrong records of final rounds | A hash chain over them is part of the compared digest | Comparing copies at repair. A value that leaves the state at a finalization would otherwise escape the next check |
+| Versions of the state | A digest of its fields' names and types | A number to raise. A forgotten one decodes an old snapshot with defaults, and replicas diverge |
+| Replicas that all lost their data | Followers keep an index and the nonce of the latest `Rejoin` before it | The chain digest at that index, which no replica stores. A log forks only through restarts, so the nonce identifies it as well |
+
+## Cost
+
+`python -m benchmarks.round_overhead --hosts 600 --rounds 30`, alternating on a 32-core virtual machine
+whose host was busy, before and after the commit that added the checks:
+
+| | Before | After |
+|---|---|---|
+| Median round, s | 0.457, 0.421, 0.583, 0.622 | 0.398, 0.670, 0.547, 0.630 |
+| Seconds that the run's CPUs waited for the host | 27, 21, 80, 94 | 11, 109, 65, 82 |
+| Seal to commit, ms | 15, 20, 16, 19 | 25, 36, 24, 24 |
+| CPU of three replicas per round, s | 0.51, 0.49, 0.56, 0.59 | 0.53, 0.72, 0.63, 0.68 |
+
+The round time follows the host's interference, and shows no cost beyond that noise. The replicas use
+about 0.1 s more per round, of which the 600 signatures should be a third. The last batch's signatures
+and the check of the commit are on the critical path. Hashing a state of 0.8 MB took 7 to 14 ms on a
+loaded machine, at most once in 2 s.
+
+## What the first version missed
+
+| Found by | Fault | Fix |
+|---|---|---|
+| The simulator | A verdict or pass that changed in the leader after its request's checksum was verified was logged | The entry's bytes are compared with the verified command |
+| The simulator | A flipped `replica_index` in the core's own incarnation raised an error that the run did not survive | The incarnation and the term are compared with a hash at every read |
+| The simulator | With two voters, a tie restarted the healthy replica too | Each applies its log again, and only the one with another result restarts |
+| Real processes | Empty replicas answered "not enrolled", and the volunteers left | A poll waits for its `min_log_index` first |
+| Real processes | The cause of a restart was still in the log queue at `exec` | The log is flushed |
+| A test for a mutant | A restarted follower could call a replica before it had read its anchor | It calls none until then |
