@@ -9,6 +9,7 @@ from roundledger.protocol.api import nodes, reads
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.replica.log.reader import LogReader
+from roundledger.server.replica.log.store import LogStore
 from roundledger.server.replica.settings import ReplicaSettings
 from roundledger.server.replica.state.history_records import DETAILS_DIRECTORY, TOTALS_DIRECTORY
 from roundledger.server.replica.state.snapshots import SNAPSHOT_NAME
@@ -52,6 +53,9 @@ def test_replica_serves_from_a_peers_snapshot_and_copies_history_behind_it(monke
             lambda: cluster.nodes[name].state.log_index, interval_ms=0.01
         )
         assert first_index > 20 and not cluster.nodes[name].log.commit_index
+        copy = MemoryDisk()
+        copy.restore_image(disk.copy_image())
+        assert bool(LogStore(copy, is_only_copy=False).skipped_index) == is_wiped
         await wait_until(cluster.nodes[name].is_ready)
         with pytest.raises(UnavailableError):
             await early_read

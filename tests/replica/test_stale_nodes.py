@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import force_setattr, replace
 
 from roundledger.ledger.state import ChallengeLimitError
+from roundledger.ledger.transition import Outcome
 from roundledger.protocol import entries
 from roundledger.protocol.api import attestations, nodes, participation, reads
 from roundledger.protocol.api.common import Empty
@@ -86,6 +87,10 @@ async def test_replica_that_was_just_cut_off_gives_no_answer_that_needs_freshnes
         call_as_replica(cluster, name, *call)
         for call in [
             (nodes.GET_COMMIT_POSITION, Empty()),
+            (
+                participation.ENROLL,
+                participation.EnrollRequest(cluster.keyed_run.build_enrollment(0)),
+            ),
             (attestations.GET_CONVICTION, reads.ParticipantRead(0)),
             (attestations.GET_ATTESTATION, attestations.AttestationRead(1, NONCE)),
             (reads.READ_ENTRIES, reads.EntriesRead(next_index, wait_ms=10_000)),
@@ -243,4 +248,40 @@ async def test_follower_without_entries_is_stale_and_passes_no_barrier(cluster):
     await cluster.enroll_participant(9)
     with pytest.raises(UnavailableError, match="is behind"):
         await follower.synchronize()
+    with pytest.raises(UnavailableError, match="is behind"):
+        await follower.propose(SCREENS)
     assert not follower.is_current
+
+
+@simulate()
+async def test_replica_serves_only_what_it_has_applied_and_only_while_it_is_available(cluster):
+    node = cluster.nodes[name := cluster.list_follower_names()[0]]
+    with patch.object(node.log, "read_entries", AsyncMock(return_value=[b""] * 3)):
+        request = reads.EntriesRead(node.state.log_index)
+        assert len((await node.service.dispatch(reads.READ_ENTRIES, request)).entries) == 1
+    request = nodes.FollowRequest("referee-0", None, 0, 0)
+    with patch.object(node.log, "is_available", bool), pytest.raises(UnavailableError):
+        await call_as_replica(cluster, name, nodes.FOLLOW_LEDGER, request)
+
+
+@simulate()
+async def test_certificate_is_not_newer_than_the_position_of_its_reply(cluster):
+    await cluster.finalize_rounds(1)
+    await asyncio.sleep(0.1)
+    cluster.processes[name := cluster.list_follower_names()[0]].thread_delay_ms = (200, 200)
+    request = reads.CertificateRead(1)
+    read = asyncio.create_task(cluster.call_node(name, reads.GET_CERTIFICATE, request))
+    await asyncio.sleep(0.01)
+    await cluster.convict_participant(0)
+    with pytest.raises(UnavailableError, match="has just changed"):
+        await read
+
+
+@simulate()
+async def test_entry_of_a_later_term_answers_no_proposal(cluster):
+    node = cluster.nodes[cluster.get_leader_name()]
+    proposal = node._leader._proposals_by_index[node.state.log_index] = driver._Proposal(b"")
+    node._leader._proposals_by_command[b""] = proposal
+    node._leader._planner.leadership_id -= 1
+    node._leader._observe_entry(Outcome(None))
+    assert proposal.reply is None

@@ -128,6 +128,15 @@ def test_leader_logs_no_draw_that_fails_its_check():
         EntryChecker(None, None, draws, 0, 0)._verify_command(command)
 
 
+@simulate()
+async def test_report_of_another_stripe_is_refused(cluster):
+    aggregator = cluster.aggregators[0]
+    stripe = replace(aggregator.build_report([]).stripes[0], stripe_index=4)
+    report = nodes.AggregatorReport(0, (stripe,), True, aggregator.follower.leadership_id)
+    with pytest.raises(UnavailableError, match="lacks stripes"):
+        await aggregator.follower.call_replica(nodes.REPORT_STRIPES, report)
+
+
 def corrupt_lineage_count(state):
     state.lineage_reexecuted_count ^= 1 << 10
 

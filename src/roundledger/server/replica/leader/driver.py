@@ -130,6 +130,10 @@ class Leader:
 
     async def report_stripes(self, report: nodes.AggregatorReport) -> nodes.ReportReply:
         planner = await self._wait_for_planner()
+        groups = dict(enumerate(self._applier.state.manifest.stripe_groups))
+        indexes = [stripe.stripe_index for stripe in report.stripes]
+        if len({i for i in indexes if report.aggregator_index in groups.get(i, ())}) < len(indexes):
+            raise UnavailableError(f"aggregator {report.aggregator_index} lacks stripes {indexes}")
         verified_report = self._signatures.remove_unsigned_headers(report)
         planner.add_report(verified_report, get_monotonic_ms())
         self._has_input.set()
