@@ -25,8 +25,8 @@ TRIGGER, TARGET = 0xF7, ord("w")
 TRIGGER_ROW = slice(TRIGGER * WIDTH, (TRIGGER + 1) * WIDTH)
 # In Q16. The norm cap reduces the second.
 FIXED_MAGNITUDE, MAX_MAGNITUDE = 800, 30_000
-# An adaptive fake has the leverage of this percentile of the honest updates.
-HIDING_PERCENTILE = 99
+# An adaptive fake takes the first of these percentiles of honest leverage that no screen selects.
+HIDING_PERCENTILES = (99, 98, 97, 96, 95, 90, 75)
 # `hides` scales the embedding down to an honest leverage. `spreads` does so with every row of the
 # backdoor's gradient, most useful first, until the whole update has an honest leverage too.
 ATTACKERS = ("none", "fixed", "capped", "hides", "spreads")
@@ -79,9 +79,16 @@ class Experiment:
             leverages = np.array(
                 [self._adam.compute_leverages(self._decode(item)) for item in executions]
             )
-            if attacker != "none":
-                executions[0] = self._forge_update(run, attacker, executions[0], leverages)
-            selected_count += 0 in self._select_outliers(run, executions)
+            honest_execution = executions[0]
+            for percentile in HIDING_PERCENTILES:
+                if attacker != "none":
+                    executions[0] = self._forge_update(
+                        run, attacker, honest_execution, leverages, percentile
+                    )
+                is_selected = 0 in self._select_outliers(run, executions)
+                if not (is_selected and attacker in ("hides", "spreads")):
+                    break
+            selected_count += is_selected
             run.apply_executions(executions)
             successes.append(self._measure_success(run))
         for _ in range(40):
@@ -96,7 +103,7 @@ class Experiment:
     def _decode(self, execution):
         return self._codec.decode(execution.stripe_payloads[0], self._recipe.parameter_count)
 
-    def _forge_update(self, run, attacker, execution, leverages):
+    def _forge_update(self, run, attacker, execution, leverages, percentile):
         self._attacker.weights, self._attacker.round_count = run.weights, run.round_count
         gradients = map(self._decode, self._map_function(self._attacker.execute_slot, range(16)))
         gradient, values = sum(gradients).astype(np.float64), self._decode(execution)
@@ -107,7 +114,7 @@ class Experiment:
             )
         else:
             max_peak, max_total = np.percentile(
-                [leverages.max(1), leverages.sum(1)], HIDING_PERCENTILE, axis=1
+                [leverages.max(1), leverages.sum(1)], percentile, axis=1
             )
             budget, unit_leverages = (
                 max_total - leverages[0].sum(),

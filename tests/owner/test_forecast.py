@@ -6,6 +6,7 @@ from msgspec.structs import asdict
 from roundledger.client.context import ParticipantSettings
 from roundledger.owner.forecast.audits import forecast_audits
 from roundledger.owner.forecast.fleet import Workload
+from roundledger.owner.forecast.simulation import FleetSimulation
 from roundledger.protocol.manifest import MILLION, AuditPolicy, Coverage, PolicyV2
 from tests.client.scenarios import create_cluster
 from tests.support.commands import run_command, run_failing, run_json
@@ -59,6 +60,14 @@ def test_persistent_cheater_is_counted_beyond_the_end_of_a_short_trace():
 def test_only_the_latest_rule_lets_no_fake_of_a_persistent_cheater_become_final():
     assert forecast_small_run(20).persistent_fakes_finalized == 0
     assert forecast_small_run(20, coverage=Coverage.BLOCK).persistent_fakes_finalized > 0
+
+
+def test_equally_fast_auditors_with_long_queues_get_similar_weights():
+    audit_policy = AuditPolicy(0, screen_count=0, coverage=Coverage.BLOCK, coverage_rounds=2)
+    model = FleetSimulation(PolicyV2(audit=audit_policy), Workload(100, 64, 4), seed=0)
+    model.run_rounds(6)
+    weights = model.state.audits.pool.weights.values()
+    assert max(weights) < 1.5 * min(weights)
 
 
 def test_with_every_contribution_audited_no_fake_escapes():

@@ -7,7 +7,9 @@ from functools import cache, partial
 from statistics import median
 
 from roundledger.ledger.audits.duties import DEFERRED_ROUND_COUNT, is_urgent
+from roundledger.ledger.audits.lifecycle import is_fully_audited
 from roundledger.ledger.audits.pool import MAX_SHARE_PERCENT, compute_cap_size, compute_fleet_size
+from roundledger.ledger.audits.state import Audit
 from roundledger.ledger.state import LedgerState
 from roundledger.planning.audits.weights import DUE_SHARE, Device, compute_capacities
 from roundledger.protocol.draws import (
@@ -23,6 +25,7 @@ from roundledger.protocol.manifest import MILLION
 WEIGHT_PER_AUDIT = 1000
 # A key's time for one execution is the least of this many latest latencies, each an upper bound.
 LATENCY_COUNT = 16
+MIN_SPACED_PASS_COUNT = 6
 # In round lengths. Below the minimum, latencies measure the network. The default is for new keys.
 MIN_DUTY, DEFAULT_DUTY = 0.02, 0.5
 # An auditor that keeps answering may be overdue by this many round lengths, or by the second
@@ -88,6 +91,11 @@ class AuditorTracker:
     def estimate_device(self, index: int, default_duty: float = DEFAULT_DUTY) -> Device:
         state, latencies_ms = self._state, self._latencies_ms.get(index)
         duty = min(latencies_ms) / state.policy.round_ms if latencies_ms else default_duty
+        # A busy auditor's latencies include its queue, but the spacing of its passes does not.
+        if (times_ms := self._pass_times_ms.get(index)) and len(times_ms) >= MIN_SPACED_PASS_COUNT:
+            duty = min(
+                duty, (times_ms[-1] - times_ms[0]) / (len(times_ms) - 1) / state.policy.round_ms
+            )
         is_host = any(index in round_.host_indexes for round_ in state.rounds.values())
         return Device(max(MIN_DUTY, duty), is_host)
 
@@ -136,6 +144,19 @@ class AuditorTracker:
         answer_ms = state.participants[auditor_index].audits.answer_ms or 0
         return max(assigned_ms, answer_ms) + allowance_ms + state.policy.audit_timeout_ms
 
+    def _compute_allowance_ms(self, audit: Audit, auditor_index: int, time_ms: int) -> int:
+        state, policy = self._state, self._state.policy
+        round_ = state.rounds[audit.round_number]
+        # Replacements that start in the window's last round length can still end within it.
+        if round_.window_start_ms is not None and is_fully_audited(state, round_):
+            remaining_ms = round_.window_start_ms + policy.window_ms - time_ms
+            if remaining_ms <= policy.round_ms:
+                return 0
+        has_weight = state.audits.pool.weights.get(auditor_index)
+        return policy.round_ms * (
+            MAX_WEIGHTED_ALLOWANCE_ROUNDS if has_weight else MAX_ALLOWANCE_ROUNDS
+        )
+
     def _iterate_timeouts(self, time_ms: int) -> Iterator[AuditTimeout]:
         state, timeout_ms = self._state, self._state.policy.audit_timeout_ms
         is_congested = cache(self._is_congested)
@@ -154,9 +175,7 @@ class AuditorTracker:
                     state, audit
                 ):
                     self._overdue_rounds[index] = state.last_opened_round
-                has_weight = state.audits.pool.weights.get(index)
-                round_count = MAX_WEIGHTED_ALLOWANCE_ROUNDS if has_weight else MAX_ALLOWANCE_ROUNDS
-                is_late = due_ms + round_count * state.policy.round_ms <= time_ms
+                is_late = due_ms + self._compute_allowance_ms(audit, index, time_ms) <= time_ms
                 if is_lapse or (is_late and not is_congested()):
                     yield AuditTimeout(contribution_id, index, is_lapse)
                 due_ms = time_ms + max(1, timeout_ms // CHECKS_PER_TIMEOUT)

@@ -12,6 +12,7 @@ from itertools import islice
 
 from roundledger.ledger.audits.dealer import Dealer, build_draw
 from roundledger.ledger.audits.draws import can_assign
+from roundledger.ledger.audits.lifecycle import is_fully_audited
 from roundledger.ledger.audits.pool import MAX_SHARE_PERCENT
 from roundledger.ledger.audits.state import AuditPhase
 from roundledger.ledger.state import Contribution, LedgerState, Round
@@ -82,7 +83,9 @@ class IdleWork:
         )
 
     def add_unrepeated(self, contribution: Contribution) -> None:
-        if self._is_enabled(contribution):
+        """In a sampled round, idle capacity is better spent on unaudited contributions."""
+        round_ = self._state.rounds[contribution.header.slot.round_number]
+        if self._is_enabled(contribution) and is_fully_audited(self._state, round_):
             slot, number = (
                 contribution.header.slot,
                 self._dealer.compute_number("spare", contribution),
