@@ -99,6 +99,16 @@ def test_weights_are_hashed_after_each_delta(keyed_run, round_number):
     assert chain.cache.get_newest_stripe(0) is None
 
 
+def test_weights_are_hashed_after_a_step_back_to_round_0(keyed_run):
+    chain = DeltaChain(keyed_run.run.manifest.recipe)
+    chain.cache.discard_stripe(0)
+    chain.cache.add_stripe(0, chain.versions[1], chain.initial_values)
+    with pytest.raises(VerificationError, match="after applying a delta"):
+        asyncio.run(
+            chain.cache.load_weights(chain.downloader, 0, [hash_weights(chain.initial_values)])
+        )
+
+
 def test_cache_evicts_the_least_recently_used_version(keyed_run):
     chain = DeltaChain(keyed_run.run.manifest.recipe)
     chain.load_round(2)

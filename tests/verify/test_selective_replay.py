@@ -127,7 +127,10 @@ def test_replay_exposes_a_draw_that_the_beacon_does_not_give(selective_run, tmp_
     def swap_auditors(command):
         if not isinstance(command, DrawAudits):
             return command
-        draws = (replace(item, auditor_indexes=(OFFENDER,)) for item in command.draws)
+        draws = (
+            replace(item, auditor_indexes=(OFFENDER,)) if item.round_number == ROUND_COUNT else item
+            for item in command.draws
+        )
         return replace(command, draws=tuple(draws))
 
     root = shutil.copytree(selective_run.export, tmp_path / "export")
