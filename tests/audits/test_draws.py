@@ -152,6 +152,20 @@ def test_a_timeout_draws_three_replacements_of_which_two_must_pass():
     assert (facts.phase, script.state.audits.queues) == (AuditPhase.STANDING, {})
 
 
+def test_a_short_absence_does_not_cost_a_working_auditor_its_queue():
+    script = AuditScript(20, 2)
+    script.run_rounds()
+    for step in range(6):
+        if step == 5:
+            script.disconnect_auditors([1000])
+            script.advance_time(750)
+            script.connect_auditors([1000])
+        script.advance_time(500)
+        for index, tasks in group_audit_tasks(script.state).items():
+            script.pass_audit(script.state.audits.pending[tasks[0].contribution_id], index)
+    assert not script.list_draws(DrawKind.REPLACEMENT)
+
+
 def test_consecutive_silent_auditors_lapse_until_they_answer_their_one_probe():
     script = AuditScript(200, 40)
     silent = script.auditors[:10]

@@ -38,6 +38,8 @@ MIN_IDLE_SHARE, MAX_AUDIT_ROUNDS = 0.1, 6
 CHECKS_PER_TIMEOUT = 8
 # A fleet is congested if this share of its keys is busy, or the second if it lacks fast keys.
 CONGESTED_SHARE, MIN_BUSY_SHARE = 0.75, 0.25
+# It lacks them if their capacity and the cap leave them less than this share of the audits.
+MIN_FAST_SHARE = 0.8
 # Every node does work for each auditor when the pool changes, so updates are spaced by its size.
 AUDITORS_PER_UPDATE_MS = 4
 
@@ -52,6 +54,7 @@ class AuditorTracker:
         self._pass_times_ms = defaultdict[int, deque[int]](partial(deque, maxlen=LATENCY_COUNT))
         # By auditor index: the newest round at the time of its latest overdue audit.
         self._overdue_rounds: dict[int, int] = {}
+        self._departure_times_ms: dict[int, int] = {}
         # A heap of (time of the next check, contribution id, auditor index).
         self._timers = sorted(
             (item.assigned_ms + state.policy.audit_timeout_ms, contribution_id, index)
@@ -79,6 +82,10 @@ class AuditorTracker:
                     if (auditor := state.participants[index].audits).answer_ms == state.time_ms:
                         self._latencies_ms[index].append(auditor.latency_ms)
                         self._pass_times_ms[index].append(state.time_ms)
+            case UpdateAuditors(online, offline):
+                self._departure_times_ms |= dict.fromkeys(offline, state.time_ms)
+                for index in online:
+                    self._departure_times_ms.pop(index, None)
             case DrawAudits():
                 due_ms = state.time_ms + state.policy.audit_timeout_ms
                 for draw in command.draws:
@@ -169,7 +176,11 @@ class AuditorTracker:
             # A best-effort audit can become required, and the ledger can skip a timeout.
             due_ms = (assignment.assigned_ms if audit.is_required else time_ms) + timeout_ms
             if due_ms <= time_ms:
-                is_lapse = index not in self._live_indexes
+                # A key that misses one round returns, and still has its progress.
+                absence_ms = time_ms - self._departure_times_ms.get(index, time_ms)
+                is_lapse = 2 * absence_ms >= timeout_ms and (
+                    absence_ms >= timeout_ms or not is_congested()
+                )
                 is_lapse |= self._compute_silence_end_ms(index, assignment.assigned_ms) <= time_ms
                 if audit.round_number + DEFERRED_ROUND_COUNT < state.last_opened_round or is_urgent(
                     state, audit
@@ -221,8 +232,10 @@ class AuditorTracker:
         )
         # The keys that this leader has not measured keep their weights, and their part of the work.
         audit_count *= len(devices) / len(pool.ready)
-        fast_counts = (item.compute_capacity(1) for item in devices.values() if item.is_fast)
-        self._lacks_capacity = sum(fast_counts) < audit_count
+        fast_counts = (
+            min(max_count, item.compute_capacity(1)) for item in devices.values() if item.is_fast
+        )
+        self._lacks_capacity = sum(fast_counts) < MIN_FAST_SHARE * audit_count
         capacities = compute_capacities(devices, audit_count, max_count)
         weights = {index: round(WEIGHT_PER_AUDIT * count) for index, count in capacities.items()}
         logged_weights = pool.weights | pool.next_weights
