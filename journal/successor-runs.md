@@ -36,6 +36,10 @@ outcome, and without the first no released run could move. A ledger that holds o
 Everything that can be refused, including the tokenizing of a dataset, runs before the order is sent. The
 optimizer's step count carries over, so a learning-rate schedule continues instead of warming up again.
 
+With the default decoder, three replicas, three `join` processes and 5 s rounds on one busy machine, a
+`hand-over` followed by `up` delayed the next commit by 22.8 s, in one trial. The target, the window plus two
+rounds, was 30 s.
+
 Volunteers download the initial weights although they hold them less one delta. At 1.2 billion parameters
 and 100 Mbit/s that is 6 minutes, more than the target of two rounds. Reusing them is open.
 
