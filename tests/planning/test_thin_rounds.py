@@ -1,6 +1,6 @@
 """The first seal of a round with far fewer contributions than the one before."""
 
-from roundledger.planning.thin_rounds import MAX_RETURN_COUNT, ThinRoundGuard
+from roundledger.planning.thin_rounds import MAX_RETURN_COUNT, MAX_STALE_PRESENCE_MS, ThinRoundGuard
 from roundledger.protocol.api.participation import Presence
 from roundledger.protocol.entries import Seal
 from tests.ledger.script import LedgerScript
@@ -42,6 +42,32 @@ def test_update_from_before_an_outage_does_not_seal_the_round():
     assert wait_for_seal(leader, [], 15_000) is None
     leader.script.accept_hosts(range(1, HOST_COUNT))
     assert wait_for_seal(leader, range(HOST_COUNT), ROUND_MS) == STEP_MS
+
+
+def test_open_polls_of_hosts_that_are_cut_off_do_not_start_the_wait():
+    leader = create_leader()
+    leader.script.accept_hosts([0])
+    assert wait_for_seal(leader, range(HOST_COUNT), 15_000) is None
+    leader.script.accept_hosts(range(1, HOST_COUNT - 1))
+    assert wait_for_seal(leader, range(HOST_COUNT), ROUND_MS) == ROUND_MS
+
+
+def test_hosts_that_stay_online_without_contributing_delay_the_seal_for_a_bounded_time():
+    leader = create_leader()
+    leader.script.accept_hosts([0])
+    assert wait_for_seal(leader, range(HOST_COUNT), MAX_STALE_PRESENCE_MS + 2 * ROUND_MS)
+
+
+def test_overdue_round_after_a_thin_one_does_not_seal_on_the_first_arrival():
+    script = create_leader().script
+    script.accept_hosts([0])
+    script.seal_round()
+    script.apply(script.build_commit())
+    script.open_round()
+    leader = ScriptedLeader(script)
+    assert wait_for_seal(leader, [], 15_000) is None
+    script.accept_hosts([0])
+    assert wait_for_seal(leader, [0], ROUND_MS // 2) is None
 
 
 def test_fleet_that_shrank_loses_one_round_length_once():

@@ -8,10 +8,13 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from roundledger.ledger.state import LedgerState, Round
+from roundledger.protocol.api.common import MAX_WAIT_MS
 from roundledger.protocol.api.reads import Blocker
 
 # Bounds the delay that a key can cause by disconnecting and returning.
 MAX_RETURN_COUNT = 12
+# A host that is cut off counts as live until its open poll ends and the leader learns of that.
+MAX_STALE_PRESENCE_MS = MAX_WAIT_MS + 5_000
 
 
 @dataclass
@@ -41,7 +44,7 @@ class ThinRoundGuard:
         live_count = count_live_hosts()
         extension, end_ms = self._extension, time_ms + state.policy.round_ms
         if extension is None or extension.open_index != round_.open_index:
-            if 100 * filled_count >= self._min_share_percent * expected_count:
+            if not self._is_thin(filled_count, expected_count):
                 return None
             extension = self._extension = _Extension(round_.open_index, end_ms, live_count)
         has_returned = live_count >= max(1, 2 * extension.live_count)
@@ -51,11 +54,29 @@ class ThinRoundGuard:
         elif not (live_count and filled_count):
             # Nobody is back, or hosts reach the replicas but no aggregator.
             extension.end_ms = end_ms
+        elif (
+            not extension.return_count
+            and time_ms < round_.deadline_ms + MAX_STALE_PRESENCE_MS
+            and self._is_thin(filled_count, min(live_count, expected_count))
+        ):
+            # Most live hosts have neither delivered nor reconnected, so they may be cut off.
+            extension.end_ms = end_ms
         extension.live_count = min(extension.live_count, live_count)
-        if filled_count >= expected_count or time_ms >= extension.end_ms:
+        usual_count = max(expected_count, self._count_usual_contributions())
+        if filled_count >= usual_count or time_ms >= extension.end_ms:
             return None
         return Blocker(
             "thin_round",
-            f"round {round_.round_number} has {filled_count} of the usual {expected_count} "
+            f"round {round_.round_number} has {filled_count} of the usual {usual_count} "
             f"contributions and {live_count} hosts are online; it waits one round length for more",
         )
+
+    def _is_thin(self, filled_count: int, expected_count: int) -> bool:
+        return 100 * filled_count < self._min_share_percent * expected_count
+
+    def _count_usual_contributions(self) -> int:
+        """Use all recent rounds, because the outage may have thinned the previous one too."""
+        state = self._state
+        commits = [state.final_commit, *(round_.commit for round_ in state.rounds.values())]
+        max_count = max((commit.contribution_count for commit in commits if commit), default=0)
+        return min(max_count, len(state.active_hosts))
