@@ -25,7 +25,13 @@ the open round's seal is gone: a selective rollback keeps that round open.
 
 One confirmation is too few for a plug-in. A result that depends on set order is constant within a process, and
 with two equally likely values, two processes agree half the time. Plug-ins get eight, and their fraud proofs
-never decide alone. A value that only a rare hash seed gives still convicts the host that had that seed.
+never decide alone. With random seeds, a value that only a rare seed gives convicted the host that had that seed.
+Volunteers of a plug-in therefore use one of eight seeds, by participant index, and the referee tries all eight.
+One seed for everybody would hide the defect from audits until `replay --reexecute` failed on a final round.
+
+A restarted host could sign a second value of a random slot, which is an equivocation. It now stores each header
+before it signs, at one file sync per slot, for plug-ins only. Two machines with one key share no such file.
+Sparing them would need the referee's trials before every equivocation, also for bases that never existed.
 
 A result that equals the header and convicts nobody gets no worker: the executor's execution is the
 independent one. That halves the work of a referee that runs a run's audits.
@@ -38,8 +44,9 @@ must also reach the referee. Taking every audit that two working auditors let ti
 in 30 rounds of an honest but congested fleet (64 hosts, 8 auditors, simulated); requiring four timeouts gave it 1.
 
 **Pinning behaviour.** A hash of the source would reject harmless releases and miss a changed dependency. The
-manifest holds a digest of four probe contributions instead. Version 1 runs use audited final contributions as
-their pin, three of them, since one could be a fake that a colluder passed.
+manifest holds a digest of four probe contributions instead. A release that differed only outside those four
+convicted an honest host on real processes, so every plug-in is also tested against audited final contributions,
+three of them, since one could be a fake that a colluder passed. They are the only pin of a version 1 run.
 
 ## Mistakes on the way
 

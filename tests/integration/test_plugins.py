@@ -1,11 +1,18 @@
 """Plug-ins with mistakes, on real processes. Nobody is convicted, and status names the cause."""
 
+import asyncio
+import os
+import subprocess
 import sys
-from contextlib import ExitStack
+import time
+from contextlib import ExitStack, suppress
+from functools import partial
+from unittest.mock import patch
 
 import pytest
 
 from roundledger.client.invitation import format_invitation
+from roundledger.harness.cluster import LocalCluster
 from roundledger.owner.creation import create_run
 from roundledger.owner.settings import (
     AuditSettings,
@@ -16,11 +23,19 @@ from roundledger.owner.settings import (
 )
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.training.registry import compute_known_answer
-from tests.support.commands import start_cluster, start_command, wait_for_status
+from tests.support.commands import (
+    TIMEOUT_SECONDS,
+    run_json,
+    start_cluster,
+    start_command,
+    wait_for_status,
+)
 from tests.support.runs import TEST_TEXT
 
 HOST_COUNT = 3
+RARE_ENVIRONMENT = {"PYTHONHASHSEED": "123456"}
 PLUGIN_SOURCE = """
+import os
 import numpy as np
 from roundledger.training.graph import Operation, Step, ValueType
 from roundledger.training.program import Program, build_encode_step, build_load_operation
@@ -64,20 +79,25 @@ def install_plugin(tmp_path, monkeypatch):
     return install_release
 
 
-def create_toy_run(path):
+def create_toy_run(path, host_count=HOST_COUNT, replica_count=1):
     settings = RunSettings(
         training=TrainingSettings("toy"),
         rounds=RoundSettings(
-            round_seconds=1, start_host_count=HOST_COUNT, min_contributions=HOST_COUNT - 1
+            round_seconds=1,
+            start_host_count=host_count,
+            min_contributions=max(1, host_count - 1),
         ),
         audits=AuditSettings(audit_rate=1),
-        cluster=ClusterSettings(replica_count=1, beacon_length=4096),
+        cluster=ClusterSettings(replica_count=replica_count, beacon_length=4096),
     )
     return create_run(path, settings, text=TEST_TEXT)
 
 
-def start_volunteer(path, owner):
-    [invitation] = owner.create_invitations(1, is_auditor=True)
+def start_volunteer(path, owner, is_auditor=True):
+    return start_join(path, *owner.create_invitations(1, is_auditor=is_auditor))
+
+
+def start_join(path, invitation):
     directory = path / f"volunteer-{invitation.invite.body.participant_index}"
     arguments = ("join", format_invitation(invitation), "--state-directory", directory)
     return start_command(path / "volunteers.log", *arguments)
@@ -85,6 +105,13 @@ def start_volunteer(path, owner):
 
 def get_problems(status):
     return {item["code"]: item["message"] for node in status["nodes"] for item in node["problems"]}
+
+
+def wait_for_finality(path, round_number):
+    """Return the status once `round_number` is final or somebody is convicted."""
+    return wait_for_status(
+        path, lambda item: item["final_round"] >= round_number or item["conviction_count"]
+    )
 
 
 def test_init_refuses_a_dependence_on_set_order_in_4_percent_of_slots(tmp_path, install_plugin):
@@ -99,9 +126,7 @@ def test_slot_that_depends_on_set_order_is_struck(tmp_path, install_plugin):
     owner = create_toy_run(path := tmp_path / "run")
     with start_cluster(path), ExitStack() as stack:
         volunteers = [stack.enter_context(start_volunteer(path, owner)) for _ in range(HOST_COUNT)]
-        status = wait_for_status(
-            path, lambda item: item["final_round"] > 7 or item["conviction_count"]
-        )
+        status = wait_for_finality(path, 8)
         assert [volunteer.get_exit_status() for volunteer in volunteers] == [None] * HOST_COUNT
     assert status["conviction_count"] == 0
     assert "'toy' is not deterministic" in get_problems(status)["varying_result"]
@@ -122,3 +147,104 @@ def test_another_release_stops_the_referee_and_new_volunteers_only(tmp_path, ins
         status = wait_for_status(path, lambda item: item["head_round"] > 5)
     assert status["conviction_count"] == 0
     assert "program_mismatch" in get_problems(status)
+
+
+def test_value_of_a_rare_hash_seed_convicts_nobody(tmp_path, install_plugin):
+    """Only the hash seed in the environment of host 0 gives another value."""
+    code = "print(hash('toy'))"
+    rare_hash = int(subprocess.check_output([sys.executable, "-c", code], env=RARE_ENVIRONMENT))
+    install_plugin(f"101 if hash('toy') == {rare_hash} and round_number == 3 else 100")
+    owner = create_toy_run(path := tmp_path / "run")
+    with start_cluster(path), ExitStack() as stack:
+        with patch.dict("os.environ", RARE_ENVIRONMENT):
+            stack.enter_context(start_volunteer(path, owner))
+        for _ in range(1, HOST_COUNT):
+            stack.enter_context(start_volunteer(path, owner))
+        assert wait_for_finality(path, 5)["conviction_count"] == 0
+
+
+def test_value_of_one_volunteer_hash_seed_is_struck(tmp_path, install_plugin):
+    install_plugin("101 if os.getenv('PYTHONHASHSEED') == '1' and round_number in (3, 4) else 100")
+    owner = create_toy_run(path := tmp_path / "run")
+    with start_cluster(path), ExitStack() as stack:
+        for _ in range(HOST_COUNT):
+            stack.enter_context(start_volunteer(path, owner))
+        status = wait_for_finality(path, 5)
+    assert status["conviction_count"] == 0
+    assert "gave 2 different results" in get_problems(status)["varying_result"]
+
+
+def test_slot_that_raises_everywhere_but_on_its_host_is_struck(tmp_path, install_plugin):
+    is_affected = "round_number in (3, 4) and host_index == 0 and not os.getenv('TOY_SUCCEEDS')"
+    install_plugin(f"[][0] if {is_affected} else 100")
+    owner = create_toy_run(path := tmp_path / "run")
+    with start_cluster(path), ExitStack() as stack:
+        with patch.dict("os.environ", TOY_SUCCEEDS="1"):
+            stack.enter_context(start_volunteer(path, owner))
+        auditors = [stack.enter_context(start_volunteer(path, owner)) for _ in range(1, HOST_COUNT)]
+        status = wait_for_finality(path, 5)
+        assert [auditor.get_exit_status() for auditor in auditors] == [None] * len(auditors)
+    assert status["conviction_count"] == 0
+    assert "IndexError" in get_problems(status)["varying_result"]
+
+
+def test_release_that_passes_the_self_test_convicts_nobody(tmp_path, install_plugin):
+    """The releases differ only in slots that the manifest's `program_digest` does not cover."""
+    install_plugin("100")
+    owner = create_toy_run(path := tmp_path / "run")
+
+    async def upgrade_referee():
+        async with LocalCluster(path) as cluster:
+            with ExitStack() as stack:
+                for _ in range(HOST_COUNT):
+                    stack.enter_context(start_volunteer(path, owner, is_auditor=False))
+                await asyncio.to_thread(wait_for_finality, path, 2)
+                install_plugin(f"200 if round_number > 1 and host_index <= {HOST_COUNT} else 100")
+                cluster.restart_nodes("referee-0")
+                status = await asyncio.to_thread(
+                    wait_for_status,
+                    path,
+                    lambda item: (
+                        "program_mismatch" in get_problems(item) or item["conviction_count"]
+                    ),
+                )
+                assert status["conviction_count"] == 0
+                volunteer = stack.enter_context(start_volunteer(path, owner))
+                await asyncio.wait_for(volunteer.wait_for_exit(), TIMEOUT_SECONDS)
+                await asyncio.to_thread(stack.close)
+
+    asyncio.run(upgrade_referee())
+    assert "install the release of program 'toy'" in (path / "volunteers.log").read_text()
+
+
+def test_restarted_host_signs_no_second_value_of_a_varying_slot(tmp_path, install_plugin):
+    """The slot reads its value from a FIFO. Its first header reaches one aggregator of three."""
+    os.mkfifo(fifo_path := tmp_path / "value")
+    is_affected = "(round_number, host_index) == (2, 0)"
+    install_plugin(f"int(open('{fifo_path}').read()) if {is_affected} else 100")
+    owner = create_toy_run(path := tmp_path / "run", host_count=1, replica_count=3)
+
+    def open_fifo(host):
+        while True:
+            assert host.get_exit_status() is None
+            with suppress(OSError):  # The slot has not opened the other end yet.
+                return os.fdopen(os.open(fifo_path, os.O_WRONLY | os.O_NONBLOCK), "w")
+            time.sleep(0.05)
+
+    def compute_slot(cluster, invitation, value, expected_text):
+        with start_join(path, invitation) as host:
+            with open_fifo(host) as fifo:
+                cluster.kill_nodes("aggregator-1", "aggregator-2")
+                fifo.write(str(value))
+            endings = (b"not stored on a majority", b"signed another", b"convicted")
+            line = next(line for line in host.stdout if any(text in line for text in endings))
+        assert expected_text in line
+
+    async def restart_host():
+        async with LocalCluster(path) as cluster:
+            compute = partial(compute_slot, cluster, *owner.create_invitations(1))
+            await asyncio.to_thread(compute, 50, b"not stored on a majority")
+            await asyncio.to_thread(compute, 200, b"this key signed another result")
+            return await asyncio.to_thread(run_json, "status", path)
+
+    assert asyncio.run(restart_host())["conviction_count"] == 0

@@ -18,7 +18,7 @@ class SimulatedConfirmer:
     async def run(self):
         await asyncio.Event().wait()
 
-    async def execute_slot(self, program, slot, weights, dataset):
+    async def execute_slot(self, program, slot, weights, dataset, worker_index):
         inputs = program, slot, weights, dataset
         try:
             execution = await asyncio.to_thread(execute_contribution, *inputs)

@@ -17,6 +17,7 @@ from roundledger.client.events import (
     WeightsLoaded,
 )
 from roundledger.client.priorities import DevicePriorities, LoadPriorities
+from roundledger.client.signing_history import SigningHistory
 from roundledger.client.uploads import Upload
 from roundledger.concurrency import TaskScope, get_monotonic_ms
 from roundledger.protocol.api.participation import Duties
@@ -56,11 +57,13 @@ class Host:
         priorities: DevicePriorities,
         loads: LoadPriorities,
         scope: TaskScope,
+        signing_history: SigningHistory | None = None,
     ) -> None:
         self._context = context
         self._priorities = priorities
         self._loads = loads
         self._scope = scope
+        self._signing_history = signing_history
         self._duties: Duties | None = None
         self._deadline_ms: float | None = None
         # A finished job stays for as long as the latest duties list its slot.
@@ -140,6 +143,13 @@ class Host:
         if self._deadline_ms is not None:
             self._priorities.expect_slot(self._deadline_ms / 1000)
         header = build_header(context.run.run_id, job.slot, context.participant_index, execution)
+        if self._signing_history and not await self._signing_history.register_header(header):
+            message = (
+                f"this key signed another result for host {job.slot.host_index} in round "
+                f"{job.slot.round_number}; the program is not deterministic, or memory is faulty"
+            )
+            context.emit_event(RequestFailed(message))
+            return SlotOutcome.INVALID
         signed_header = context.sign_statement(header)
         context.emit_event(HeaderSigned(header))
         start_ms = get_monotonic_ms()

@@ -1,7 +1,7 @@
 """One participant: it enrolls, polls for its duties and hands each to the role that performs it.
 
-It stores nothing but its key. Contributions and signatures are deterministic, so a restarted or
-cloned participant signs the same bytes again.
+Contributions and signatures are deterministic, so a restarted or cloned participant signs the same
+bytes again. Only a plug-in, which may have a defect, needs a `SigningHistory`.
 """
 
 import asyncio
@@ -28,6 +28,7 @@ from roundledger.client.reference import verify_against_references
 from roundledger.client.responder import DisputeResponder
 from roundledger.client.runner import ProgramRunner, SlotRunner
 from roundledger.client.session import Session
+from roundledger.client.signing_history import SigningHistory
 from roundledger.client.transfers import Downloader
 from roundledger.concurrency import TaskScope, wait_for_event
 from roundledger.protocol.api.participation import ENROLL, Duties, EnrollRequest, Presence
@@ -73,6 +74,7 @@ class Participant:
         runner: SlotRunner,
         random: Random,
         on_event: Callable[[ParticipantEvent], None],
+        signing_history: SigningHistory | None = None,
     ) -> None:
         manifest, index = resources.run.manifest, enrollment.invite.body.participant_index
         session = Session(transport, manifest.list_replica_names(), random, affinity=index)
@@ -93,6 +95,8 @@ class Participant:
         # Set when `run` returns, if the run has a successor.
         self.handover: HandOver | None = None
         self._enrollment = enrollment
+        self._is_release_known = is_built_in(manifest.recipe.program.name)
+        self._signing_history = signing_history
         self._is_auditor = settings.is_auditor and enrollment.invite.body.is_auditor
         self._progress: ProgressChanged | None = None
         self._dispute_tasks: dict[Header, tuple[DisputeResponder, asyncio.Task[None]]] = {}
@@ -136,7 +140,7 @@ class Participant:
         context, settings = self._context, self._context.settings
         round_ms, loads = self.manifest.policy.round_ms, LoadPriorities()
         priorities = DevicePriorities(context.engine, context.participant_index, round_ms)
-        host = Host(context, priorities, loads, scope)
+        host = Host(context, priorities, loads, scope, self._signing_history)
         auditor = Auditor(context, loads, scope) if self._is_auditor else None
         if auditor:
             scope.create_task(auditor.run())
@@ -183,9 +187,9 @@ class Participant:
             await wait_for_event(responder.recomputed_event, self.manifest.policy.round_ms)
 
     async def _verify_release(self) -> None:
-        """A version 1 manifest does not pin a plug-in's behaviour, but its final rounds show it."""
-        context, manifest = self._context, self.manifest
-        if manifest.program_digest or is_built_in(manifest.recipe.program.name):
+        """The self-test has no real inputs, but final rounds show a plug-in's results on those."""
+        context = self._context
+        if self._is_release_known:
             return
 
         async def execute_slot(slot: Slot, stripe_weights: tuple[Digest, ...]) -> Execution:
@@ -195,7 +199,9 @@ class Participant:
 
         reader = Reader(context.session)
         final_round = (await reader.fetch_status()).final_round
-        await verify_against_references(context.run, reader, final_round, execute_slot)
+        self._is_release_known = await verify_against_references(
+            context.run, reader, final_round, execute_slot
+        )
 
     def _report_progress(self, duties: Duties) -> None:
         progress = ProgressChanged(

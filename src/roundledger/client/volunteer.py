@@ -16,6 +16,7 @@ from roundledger.client.invitation import Invitation, parse_invitation
 from roundledger.client.node_urls import UrlFollower, read_node_urls
 from roundledger.client.participant import Participant
 from roundledger.client.runner import ProgramRunner
+from roundledger.client.signing_history import SigningHistory
 from roundledger.client.state_directory import (
     create_key,
     get_key_path,
@@ -34,7 +35,7 @@ from roundledger.protocol.replies import InvalidRequestError
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import SigningKey
 from roundledger.storage.disk import FileDisk
-from roundledger.training.registry import load_program
+from roundledger.training.registry import is_built_in, load_program
 from roundledger.training.self_test import verify_program
 
 
@@ -84,6 +85,10 @@ async def join_run(
         resources = await _prepare_resources(run, node_urls, limits, device)
         # The key is durable before the invite, which works only once, is redeemed for it.
         signing_key = saved_key or await asyncio.to_thread(create_key, key_path)
+        signing_history = None
+        if not is_built_in(run.manifest.recipe.program.name):
+            history_path = key_path.with_suffix(".headers")
+            signing_history = await asyncio.to_thread(SigningHistory, history_path)
         invite_key = SigningKey(invitation.invite_key_seed)
         engine = ComputeEngine(
             limits.thread_count, duty_cycle=limits.cpu_cores / limits.thread_count
@@ -117,6 +122,7 @@ async def join_run(
                 runner=ProgramRunner(resources.program, engine),
                 random=Random(),
                 on_event=handle_event,
+                signing_history=signing_history,
             )
             await _enroll_key(participant, key_path, is_new=saved_key is None)
             yield participant

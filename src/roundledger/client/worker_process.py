@@ -1,8 +1,7 @@
-"""Starts and calls a `worker`, under another hash seed and thread count than this process's."""
+"""Starts and calls a `worker`, under a volunteer's hash seed and another thread count."""
 
 import asyncio
 import os
-import secrets
 import sys
 from asyncio.subprocess import PIPE, Process
 from collections.abc import Iterable
@@ -10,6 +9,7 @@ from contextlib import suppress
 from typing import Self, cast
 
 from roundledger.client import worker
+from roundledger.client.hash_seeds import HASH_SEED_VARIABLE, select_hash_seed
 from roundledger.client.worker import LENGTH_BYTES, Setup, Task, WorkerReply, WorkerRequest
 from roundledger.network.runtime import SINGLE_THREAD_ENVIRONMENT
 from roundledger.protocol.digests import Digest
@@ -26,12 +26,12 @@ class WorkerProcess:
         self._reader = cast(asyncio.StreamReader, process.stdout)
 
     @classmethod
-    async def start(cls, setup: Setup) -> Self:
+    async def start(cls, setup: Setup, worker_index: int) -> Self:
         thread_count = "3" if os.environ.get("OMP_NUM_THREADS") == "2" else "2"
         environment = {
             **os.environ,
             **dict.fromkeys(SINGLE_THREAD_ENVIRONMENT, thread_count),
-            "PYTHONHASHSEED": str(secrets.randbits(32)),
+            HASH_SEED_VARIABLE: str(select_hash_seed(worker_index)),
         }
         # In its own session, it does not receive the terminal's Ctrl-C. -P ignores the directory.
         process = await asyncio.create_subprocess_exec(

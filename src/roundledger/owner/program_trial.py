@@ -27,8 +27,8 @@ def verify_plugin(manifest: Manifest) -> None:
 async def _compare_processes(manifest: Manifest) -> None:
     async with AsyncExitStack() as stack:
         workers = []
-        for _ in range(PROCESS_COUNT):
-            workers.append(await WorkerProcess.start(Setup(manifest, "cpu")))
+        for worker_index in range(PROCESS_COUNT):
+            workers.append(await WorkerProcess.start(Setup(manifest, "cpu"), worker_index))
             stack.push_async_callback(workers[-1].stop)
         deadline_ms = None
         for slot_index in range(MAX_SLOT_COUNT):

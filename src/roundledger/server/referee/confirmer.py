@@ -32,8 +32,9 @@ class Confirmer(Protocol):
     async def run(self) -> None: ...
 
     async def execute_slot(
-        self, program: Program, slot: Slot, weights: Weights, dataset: Dataset
-    ) -> SlotResult: ...
+        self, program: Program, slot: Slot, weights: Weights, dataset: Dataset, worker_index: int
+    ) -> SlotResult:
+        """`worker_index` selects the hash seed of a new process."""
 
     async def verify_proof(self, program: Program, proof: FraudProof, key: PublicKey) -> None: ...
 
@@ -42,7 +43,7 @@ class Confirmer(Protocol):
 
 
 class ProcessConfirmer:
-    """A plug-in gets a new process, and so a new hash seed, for every call."""
+    """A plug-in gets a new process, with the requested hash seed, for every call."""
 
     def __init__(self, run: Run, settings: RefereeSettings) -> None:
         self._run_id = run.run_id
@@ -62,13 +63,14 @@ class ProcessConfirmer:
             await self.discard_state()
 
     async def execute_slot(
-        self, program: Program, slot: Slot, weights: Weights, dataset: Dataset
+        self, program: Program, slot: Slot, weights: Weights, dataset: Dataset, worker_index: int
     ) -> SlotResult:
         byte_ranges = program.get_data_ranges(slot.round_number, slot.host_index)
         chunks = tuple(map(dataset.get_chunk, list_chunk_indexes(dataset.spec, byte_ranges)))
         task = ExecuteSlot(self._run_id, slot, weights.stripe_digests, chunks)
         stripes = weights.get_stripes() if program.reads_weights else ()
-        return SlotResult(*await self._call_worker(task, map(serialize_value, stripes)))
+        digests = await self._call_worker(task, map(serialize_value, stripes), worker_index)
+        return SlotResult(*digests)
 
     async def verify_proof(self, program: Program, proof: FraudProof, key: PublicKey) -> None:
         await self._call_worker(VerifyProof(self._run_id, proof, key))
@@ -77,10 +79,16 @@ class ProcessConfirmer:
         while self._idle_workers:
             await self._idle_workers.pop().stop()
 
-    async def _call_worker(self, task: Task, stripes: Iterable[Buffer] = ()) -> tuple[Digest, ...]:
+    async def _call_worker(
+        self, task: Task, stripes: Iterable[Buffer] = (), worker_index: int = 0
+    ) -> tuple[Digest, ...]:
         async with self._permits:
             idle_workers, is_reusable = self._idle_workers, False
-            worker = idle_workers.pop() if idle_workers else await WorkerProcess.start(self._setup)
+            worker = (
+                idle_workers.pop()
+                if idle_workers
+                else await WorkerProcess.start(self._setup, worker_index)
+            )
             try:
                 digests = await worker.call(task, stripes)
                 is_reusable = self._reuses_processes

@@ -34,10 +34,8 @@ class ConvictionGuard:
         self._run = context.run
         self._problems = context.problems
         self._evaluator = evaluator
-        # Without a pinned behaviour, nothing else shows that a plug-in is the run's release.
-        self._is_release_known = bool(manifest.program_digest) or is_built_in(
-            manifest.recipe.program.name
-        )
+        # `program_digest` covers four slots, so another release of a plug-in can match it.
+        self._is_release_known = is_built_in(manifest.recipe.program.name)
         self._check_lock = asyncio.Lock()
         self._check_expiry_ms = -math.inf
         self._check_failure: str | None = None

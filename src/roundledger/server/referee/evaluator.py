@@ -123,7 +123,7 @@ class Evaluator:
                 if index == 0:
                     return await compute_result()
                 program = self.resources.program
-                return await self._confirmer.execute_slot(program, slot, weights, dataset)
+                return await self._confirmer.execute_slot(program, slot, weights, dataset, index)
             except ExecutionFailedError as error:
                 failures.append(error)
                 return str(error)

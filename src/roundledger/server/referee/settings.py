@@ -2,6 +2,7 @@
 
 from msgspec import Struct
 
+from roundledger.client.hash_seeds import HASH_SEED_COUNT
 from roundledger.protocol.encoding import Positive, Unsigned
 
 
@@ -10,7 +11,8 @@ class RefereeSettings(Struct, frozen=True, forbid_unknown_fields=True):
     max_reexecutions: Positive = 2
     # How many new processes must reproduce a plug-in's result before it convicts. A result with two
     # equally likely values convicts with probability 2 ** -n. Built-in programs need one.
-    plugin_confirmations: Positive = 8
+    # Fewer than the default omit some volunteers' hash seeds.
+    plugin_confirmations: Positive = HASH_SEED_COUNT
     # A finished re-execution waits for the game's small proof until the dispute is this old.
     # Default: a twentieth of the move timeout, and at most 5 seconds.
     prompt_game_ms: Unsigned | None = None
