@@ -19,7 +19,6 @@ from benchmarks.scenarios import create_scenario_parser, measure_scenario
 from roundledger.harness.loadtest.scenario import read_scenario
 from roundledger.protocol.encoding import convert_to_json
 from roundledger.protocol.rpc import NodeRole
-from roundledger.server import process as node_process
 from roundledger.server.config import NodeDirectory
 
 SAMPLE_INTERVAL_SECONDS = 5
@@ -39,9 +38,9 @@ def iterate_samples() -> Iterator[tuple[int, NodeSample]]:
     """Yield the process id and a sample of each node of this benchmark that answers."""
     for process in psutil.Process().children():
         with suppress(psutil.Error, OSError):
-            if node_process.__name__ not in (arguments := process.cmdline()):
+            paths = (path for path in map(Path, process.cmdline()) if path.parent.name == "nodes")
+            if (path := next(paths, None)) is None:
                 continue
-            path = Path(arguments[arguments.index(node_process.__name__) + 1])
             config, metrics = NodeDirectory(path).read_config(), {}
             if config.role is NodeRole.REPLICA:
                 url = f"http://{config.addresses.listen}/metrics"
