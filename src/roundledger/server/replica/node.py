@@ -80,7 +80,13 @@ class Replica:
             known_commit_index=snapshot.known_link.log_index,
         )
         peer_indexes = [i for i in range(len(run.manifest.replica_keys)) if i != context.node_index]
-        self._handover = Handover(self.log, peer_indexes, context.transport, self.service)
+        self._handover = Handover(
+            self.log,
+            peer_indexes,
+            context.transport,
+            self.service,
+            lambda: len(self.state.active_hosts),
+        )
         signatures = SignatureCache(run, self.state)
         cluster = self._cluster = Cluster(context, self.log, self.service)
         checker = self._checker = StateChecker(snapshot, cluster, context.disk)

@@ -129,6 +129,7 @@ class Leader:
         return proposal.reply
 
     async def report_stripes(self, report: nodes.AggregatorReport) -> nodes.ReportReply:
+        await self._signatures.cache_signatures(report)
         planner = await self._wait_for_planner()
         groups = dict(enumerate(self._applier.state.manifest.stripe_groups))
         indexes = [stripe.stripe_index for stripe in report.stripes]

@@ -4,6 +4,7 @@ The transition rejects a wrong index or round number on every replica. It trusts
 digests and times, and a logged entry stays for good, so those are checked here.
 """
 
+import asyncio
 from collections.abc import Sequence
 from typing import Any
 
@@ -29,6 +30,7 @@ from roundledger.server.caching import LruCache
 from roundledger.server.replica.leader.reports import GroupReports
 
 CACHED_SIGNATURE_COUNT = 32_768
+SIGNATURES_PER_ITERATION = 64
 
 
 class SignatureCache:
@@ -51,6 +53,14 @@ class SignatureCache:
                 self.verify_statement(signed, signer_index)
         else:
             verify_command_signatures(self._run, self._state, command)
+
+    async def cache_signatures(self, report: AggregatorReport) -> None:
+        """Verify a long report in slices. At once, it could outlast the election timeout."""
+        headers = [header for stripe in report.stripes for header in stripe.durable_headers]
+        for count, header in enumerate(headers[SIGNATURES_PER_ITERATION:], 1):
+            self._is_signed(header)
+            if count % SIGNATURES_PER_ITERATION == 0:
+                await asyncio.sleep(0)
 
     def remove_unsigned_headers(self, report: AggregatorReport) -> AggregatorReport:
         """Return `report` itself if every header is signed by its executor."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
 from contextlib import suppress
 from statistics import median_low
 
@@ -19,6 +20,8 @@ SAMPLE_INTERVAL_MS = 100
 # The leader's latency must exceed the successor's by this factor plus this margin.
 LATENCY_FACTOR = 1.5
 LATENCY_MARGIN_MS = 15
+# The margin grows with the fleet, which occupies any leader more than its followers.
+HOSTS_PER_MARGIN_MS = 40
 # Load makes any leader slow. A handover that soon leads to another has gained nothing, so the
 # next tenure is this many times longer.
 TENURE_FACTOR = 4
@@ -32,11 +35,17 @@ logger = logging.getLogger(__name__)
 
 class Handover:
     def __init__(
-        self, log: ReplicatedLog, peer_indexes: list[int], transport: Transport, service: Service
+        self,
+        log: ReplicatedLog,
+        peer_indexes: list[int],
+        transport: Transport,
+        service: Service,
+        count_hosts: Callable[[], int],
     ) -> None:
         self._log = log
         self._peer_names = {index: NodeRole.REPLICA.format_name(index) for index in peer_indexes}
         self._transport = transport
+        self._count_hosts = count_hosts
         # The term that this replica was last asked to lead, and that term's minimum length.
         self._requested_tenure = (0, 0)
         service.bind(endpoints.PING, self._answer_ping)
@@ -57,7 +66,7 @@ class Handover:
         while log.is_leader and log.term == term:
             await asyncio.sleep(PROBE_INTERVAL_MS / 1000)
             tenure_ms = get_monotonic_ms() - start_ms
-            if tenure_ms < min_tenure_ms or await self._ping_majority() <= LATENCY_MARGIN_MS:
+            if tenure_ms < min_tenure_ms or await self._ping_majority() <= self._get_margin_ms():
                 continue
             if (successor_index := await self._find_successor()) is not None:
                 next_tenure_ms = min(TENURE_FACTOR * min_tenure_ms, MAX_TENURE_MS)
@@ -67,12 +76,15 @@ class Handover:
                     successor_index, endpoints.TakeOverRequest(term, next_tenure_ms)
                 )
 
+    def _get_margin_ms(self) -> int:
+        return max(LATENCY_MARGIN_MS, self._count_hosts() // HOSTS_PER_MARGIN_MS)
+
     async def _find_successor(self) -> int | None:
         own_ms, *peer_latencies_ms = await run_concurrently(
             [self._measure_latency(), *map(self._fetch_latency, self._peer_names.values())]
         )
         best_ms, best_index = min(zip(peer_latencies_ms, self._peer_names, strict=True))
-        if own_ms <= LATENCY_FACTOR * best_ms + LATENCY_MARGIN_MS:
+        if own_ms <= LATENCY_FACTOR * best_ms + self._get_margin_ms():
             return None
         logger.warning(
             "handing over to replica %d, which reaches a majority in %d ms instead of %d ms",
