@@ -14,18 +14,17 @@ from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.entries import Command, RecordPasses
 from roundledger.protocol.errors import ConfigurationError
 
-AUDITORS_PER_BATCH_MS = 15
-HOSTS_PER_BATCH_MS = 40
-MAX_BATCH_INTERVAL_MS = 50
+KEYS_PER_BATCH_MS = 15
+# The interval of a large fleet is the longer of these two.
+BATCH_INTERVAL_MS = 50
+BATCHES_PER_ROUND = 400
 
 
 def compute_batch_interval_ms(state: LedgerState) -> int:
     """Return the spacing of entries that no verdict waits for, since each one wakes every node."""
-    interval_ms = max(
-        len(state.active_auditors) // AUDITORS_PER_BATCH_MS,
-        len(state.active_hosts) // HOSTS_PER_BATCH_MS,
-    )
-    return min(MAX_BATCH_INTERVAL_MS, interval_ms)
+    key_count = max(len(state.active_auditors), len(state.active_hosts))
+    max_interval_ms = max(BATCH_INTERVAL_MS, state.policy.round_ms // BATCHES_PER_ROUND)
+    return min(max_interval_ms, key_count // KEYS_PER_BATCH_MS)
 
 
 class AuditPlanner(ABC):
