@@ -1,5 +1,6 @@
 """Run 6,000 fully audited hosts, and report goodput beside the servers' cores and memory."""
 
+import json
 import re
 import statistics
 import threading
@@ -38,12 +39,12 @@ def iterate_samples() -> Iterator[tuple[int, NodeSample]]:
     """Yield the process id and a sample of each node of this benchmark that answers."""
     for process in psutil.Process().children():
         with suppress(psutil.Error, OSError):
-            paths = (path for path in map(Path, process.cmdline()) if path.parent.name == "nodes")
-            if (path := next(paths, None)) is None:
+            if "--addresses" not in (arguments := process.cmdline()):
                 continue
-            config, metrics = NodeDirectory(path).read_config(), {}
+            path, _, addresses = arguments[-3:]
+            config, metrics = NodeDirectory(Path(path)).read_config(), {}
             if config.role is NodeRole.REPLICA:
-                url = f"http://{config.addresses.listen}/metrics"
+                url = f"http://{json.loads(addresses)['listen']}/metrics"
                 with urllib.request.urlopen(url, timeout=SAMPLE_INTERVAL_SECONDS) as reply:
                     lines = _METRIC_LINE.findall(reply.read().decode())
                 metrics = {name: float(value) for name, value in lines}
