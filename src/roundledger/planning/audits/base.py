@@ -27,6 +27,11 @@ def compute_batch_interval_ms(state: LedgerState) -> int:
     return min(max_interval_ms, key_count // KEYS_PER_BATCH_MS)
 
 
+def compute_plan_interval_ms(state: LedgerState) -> int:
+    """Return the spacing of even urgent draws, which lets several acceptances share an entry."""
+    return min(state.policy.round_ms // BATCHES_PER_ROUND, compute_batch_interval_ms(state))
+
+
 class AuditPlanner(ABC):
     """Plans the entries about audits during one term. Times are ledger time."""
 

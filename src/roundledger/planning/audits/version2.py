@@ -17,7 +17,6 @@ from roundledger.ledger.state import Contribution, LedgerState, Round
 from roundledger.ledger.transition import Outcome
 from roundledger.planning.audits.auditors import AuditorTracker
 from roundledger.planning.audits.base import (
-    BATCHES_PER_ROUND,
     AuditPlanner,
     compute_batch_interval_ms,
     describe_depleted_pool,
@@ -38,7 +37,7 @@ class AcceptanceDrawPlanner(AuditPlanner):
         self._dealer = Dealer(state, self._get_beacon_value)
         self._tracker = AuditorTracker(state, self._capacities.keys())
         self._idle_work = IdleWork(state, self._dealer, self._tracker, self._capacities.keys())
-        self._last_draw_ms = self._next_plan_ms = state.time_ms
+        self._last_draw_ms = state.time_ms
         # The log index of the latest draw of blocks. Some hosts' blocks end at every seal.
         self._block_draw_index = 0
         # By seal index: the round's unselected hosts, in a secret order.
@@ -75,11 +74,6 @@ class AcceptanceDrawPlanner(AuditPlanner):
 
     def _plan_draws(self, time_ms: int) -> DrawAudits | None:
         state, dealer, rounds = self._state, self._dealer, self._state.rounds.values()
-        # Even urgent draws wait for this share of a round, since a plan scans every contribution.
-        if time_ms < self._next_plan_ms:
-            return None
-        interval_ms = state.policy.round_ms // BATCHES_PER_ROUND
-        self._next_plan_ms = time_ms + min(interval_ms, compute_batch_interval_ms(state))
         selected, free_counts = list(self._iterate_sampled()), Counter[int]()
         if not all(is_fully_audited(state, round_) for round_ in rounds):
             free_counts = self._count_free_capacities(time_ms, counts_optional=False)

@@ -13,6 +13,7 @@ from roundledger.ledger import conditions
 from roundledger.ledger.state import Contribution, LedgerState, Round
 from roundledger.ledger.transition import Outcome
 from roundledger.planning.audit_planner import create_audit_planner
+from roundledger.planning.audits.base import compute_plan_interval_ms
 from roundledger.planning.audits.pacing import find_pace_blocker
 from roundledger.planning.slow_storage import SlowStorageGuard
 from roundledger.planning.substitutes import SubstitutePlanner
@@ -80,7 +81,7 @@ class Planner:
         self._last_scheduling_time_ms = state.time_ms
         self._needs_scheduling = True
         self._commit_wait_end_ms = 0
-        self._next_accept_ms = 0
+        self._next_accept_ms = self._next_audit_plan_ms = 0
 
     def add_report(self, report: AggregatorReport, now_ms: int) -> None:
         for stripe in report.stripes:
@@ -233,6 +234,11 @@ class Planner:
         if (
             oldest is not None
             and oldest.seal_index is not None
+            # The audit planner checks every contribution, and only then reveals the secret.
+            and (
+                state.audits.revealed_round > state.final_round
+                or not state.audits.draws_at_acceptance
+            )
             and conditions.find_finality_blocker(state, oldest, time_ms) is None
         ):
             storage_blocker = self.reports.find_storage_blocker(oldest.seal_index)
@@ -246,7 +252,10 @@ class Planner:
             del expiries_ms[presence]
             self._audits.remove_presence(presence)
         candidates = (item.participant_index for item in expiries_ms if item.accepts_substitution)
-        yield from self._audits.plan_commands(self.clock.time_ms, now_ms < self._reconnect_end_ms)
+        if now_ms >= self._next_audit_plan_ms:
+            self._next_audit_plan_ms = now_ms + compute_plan_interval_ms(self._state)
+            is_reconnecting = now_ms < self._reconnect_end_ms
+            yield from self._audits.plan_commands(self.clock.time_ms, is_reconnecting)
         self.finality_blocker = self._audits.blocker or self.finality_blocker
         live_indexes: Set[int] = self._state.participants.keys()
         if now_ms >= self._reconnect_end_ms and self._substitutes.list_incomplete_rounds():
