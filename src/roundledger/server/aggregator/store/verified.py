@@ -46,7 +46,8 @@ async def select_verified_updates(
                 verified.append(verify_update(stripe, *update))
         return verified
 
-    return await compute_by_size(len(updates) * stripe.payload_bytes, verify_updates)
+    # A thread would take the interpreter lock from the event loop after each short payload.
+    return await compute_by_size(stripe.payload_bytes, verify_updates)
 
 
 async def verify_record(stripe: Stripe, header: SignedHeader, record: Buffer) -> StoredObject:
