@@ -19,7 +19,7 @@ SAMPLE_COUNT = 11
 SAMPLE_INTERVAL_MS = 100
 # The leader's latency must exceed the successor's by this factor plus this margin.
 LATENCY_FACTOR = 1.5
-LATENCY_MARGIN_MS = 15
+LATENCY_MARGIN_MS = 40
 # The margin grows with the fleet, which occupies any leader more than its followers.
 HOSTS_PER_MARGIN_MS = 40
 # Load makes any leader slow. A handover that soon leads to another has gained nothing, so the
