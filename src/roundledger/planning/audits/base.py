@@ -15,6 +15,8 @@ from roundledger.protocol.entries import Command, RecordPasses
 from roundledger.protocol.errors import ConfigurationError
 
 KEYS_PER_BATCH_MS = 15
+# Fewer hosts cause too few audits for a delay to save entries.
+MIN_BATCHING_HOST_COUNT = 100
 # The interval of a large fleet is the longer of these two.
 BATCH_INTERVAL_MS = 50
 BATCHES_PER_ROUND = 400
@@ -22,7 +24,9 @@ BATCHES_PER_ROUND = 400
 
 def compute_batch_interval_ms(state: LedgerState) -> int:
     """Return the spacing of entries that no verdict waits for, since each one wakes every node."""
-    key_count = max(len(state.active_auditors), len(state.active_hosts))
+    key_count = len(state.active_auditors)
+    if len(state.active_hosts) >= MIN_BATCHING_HOST_COUNT:
+        key_count = max(key_count, len(state.active_hosts))
     max_interval_ms = max(BATCH_INTERVAL_MS, state.policy.round_ms // BATCHES_PER_ROUND)
     return min(max_interval_ms, key_count // KEYS_PER_BATCH_MS)
 
