@@ -8,7 +8,6 @@ from roundledger.protocol.api.nodes import AggregatorReport, DiskReservation
 from roundledger.protocol.api.reads import Blocker
 from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.manifest import Manifest, compute_majority
-from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.rpc import NodeRole
 
 
@@ -31,10 +30,7 @@ class GroupReports:
 
     def add_report(self, report: AggregatorReport, now_ms: int) -> bool:
         """Replace the aggregator's earlier report. Return whether it holds other seals now."""
-        has_changed, index = False, report.aggregator_index
-        own_indexes = {number for number, group in enumerate(self._groups) if index in group}
-        if foreign_indexes := {stripe.stripe_index for stripe in report.stripes} - own_indexes:
-            raise UnavailableError(f"aggregator {index} does not hold stripes {foreign_indexes}")
+        has_changed = False
         self._reservations[report.aggregator_index] = report.file_system_id, report.reservation
         for stripe in report.stripes:
             confirmations = self._confirmations[stripe.stripe_index]
