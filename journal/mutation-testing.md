@@ -33,3 +33,7 @@ batching or messages, but these safety rules had no test of their own:
 
 Random schedules rarely reach these, because another rule usually hides the fault. Each now has a test
 that builds the one message or file that it needs.
+
+With 25 to 60 s per mutant, the tests then killed 628 of 827 and 410 of 523. Of those, 73 ended by a
+timeout. `tests/mutation/survivors/` gives a reason for the others, often one for a whole function that
+decides only timing. The reasons are arguments, not proofs.
