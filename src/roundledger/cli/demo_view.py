@@ -19,6 +19,9 @@ from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.encoding import encode
 from roundledger.protocol.evidence import Verdict
 from roundledger.protocol.history import FinalRound
+from roundledger.protocol.identifiers import (
+    RoundNumber,
+)
 from roundledger.protocol.manifest import Run
 
 _LOSS_BAR_WIDTH = 14
@@ -189,7 +192,7 @@ def _render_progress(state: LedgerState) -> Text:
     last_round = min(state.last_round or 0, max(_MAX_STRIP_ROUNDS, state.last_opened_round))
     text = Text()
     for round_number in range(max(0, last_round - _MAX_STRIP_ROUNDS) + 1, last_round + 1):
-        round_ = state.rounds.get(round_number)
+        round_ = state.rounds.get(RoundNumber(round_number))
         default_phase = Phase.FINAL if round_number <= state.final_round else None
         text.append(*_PHASE_SYMBOLS[round_.phase if round_ else default_phase])
     host_count = len(state.active_hosts)

@@ -13,6 +13,10 @@ import typer
 from roundledger.cli.options import JsonOption, RunDirectoryArgument, check_new_file
 from roundledger.cli.output import create_retry_printer, escape_text, print_report
 from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+    RoundNumber,
+)
 
 if TYPE_CHECKING:
     from roundledger.owner.signing import Owner
@@ -134,9 +138,9 @@ def withdraw_rounds(
         recommend_round,
         None if successor is None else parse_public_key(successor, "--successor"),
     )
-    if not action.includes_round(action.first_round):
+    if not action.includes_round(RoundNumber(action.first_round)):
         raise ConfigurationError(f"the range {rounds!r} is empty")
-    if recommend_round is not None and action.includes_round(recommend_round):
+    if recommend_round is not None and action.includes_round(RoundNumber(recommend_round)):
         raise ConfigurationError(f"--recommend-round {recommend_round} is itself withdrawn")
     issue_order(directory, action, output, as_json)
 
@@ -188,7 +192,7 @@ def save_orders(
     print_report(report, f"Wrote {output}. {next_step}", as_json=as_json)
 
 
-def parse_indexes(arguments: Sequence[str]) -> tuple[int, ...]:
+def parse_indexes(arguments: Sequence[str]) -> tuple[ParticipantIndex, ...]:
     from roundledger.owner.signing import MAX_PARTICIPANTS_PER_ORDER
 
     indexes: set[int] = set()
@@ -202,7 +206,7 @@ def parse_indexes(arguments: Sequence[str]) -> tuple[int, ...]:
             raise ConfigurationError(
                 f"one order can name at most {MAX_PARTICIPANTS_PER_ORDER} participants"
             )
-    return tuple(sorted(indexes))
+    return tuple(map(ParticipantIndex, sorted(indexes)))
 
 
 def _issue_and_report(owner: Owner, actions: Sequence[Action], as_json: bool) -> None:

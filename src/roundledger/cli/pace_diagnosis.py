@@ -6,6 +6,9 @@ from roundledger.client import events
 from roundledger.client.events import ParticipantEvent, SlotOutcome
 from roundledger.client.volunteer import ResourceLimits
 from roundledger.protocol.contributions import Slot
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 from roundledger.protocol.manifest import Manifest
 from roundledger.training.layout import get_delta_bytes, get_update_bytes
 
@@ -16,7 +19,9 @@ _PHASES = ("download", "computation", "upload")
 
 
 class PaceDiagnosis:
-    def __init__(self, manifest: Manifest, host_index: int, limits: ResourceLimits) -> None:
+    def __init__(
+        self, manifest: Manifest, host_index: ParticipantIndex, limits: ResourceLimits
+    ) -> None:
         self._recipe = manifest.recipe
         self._host_index = host_index
         self._limits = limits

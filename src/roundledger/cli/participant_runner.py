@@ -22,6 +22,9 @@ from roundledger.client.weights_cache import DEFAULT_CACHE_BYTES
 from roundledger.protocol.api.participation import MAX_AUDIT_CAPACITY
 from roundledger.protocol.encoding import MAX_INTEGER, MEBIBYTE
 from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 from roundledger.training.registry import is_built_in
 
 _BYTES_PER_MEGABIT = 125_000
@@ -82,7 +85,9 @@ class ParticipantRunner:
         if departure is Departure.CONVICTED:
             raise typer.Exit(1)
 
-    def audit_contribution(self, round_number: int, host_index: int, *, as_json: bool) -> None:
+    def audit_contribution(
+        self, round_number: int, host_index: ParticipantIndex, *, as_json: bool
+    ) -> None:
         if max(round_number, host_index) > MAX_INTEGER:
             raise ConfigurationError(f"--round and --host must not exceed {MAX_INTEGER}")
         is_correct = asyncio.run(self._run_audit(round_number, host_index))
@@ -124,7 +129,7 @@ class ParticipantRunner:
             if not await follow_successor(invitation, directory, participant.handover):
                 return departure
 
-    async def _run_audit(self, round_number: int, host_index: int) -> bool:
+    async def _run_audit(self, round_number: int, host_index: ParticipantIndex) -> bool:
         async with volunteer.join_run(
             self._invitation, self._directory, limits=self._limits, device=self._device
         ) as participant:

@@ -17,6 +17,9 @@ from roundledger.client.events import ParticipantEvent, ProgressChanged, SlotOut
 from roundledger.client.participant import Departure
 from roundledger.client.volunteer import ResourceLimits
 from roundledger.protocol.contributions import Slot
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 from roundledger.protocol.manifest import Manifest
 
 _MIN_FAILURE_LINE_INTERVAL_SECONDS = 10
@@ -53,7 +56,7 @@ class _OptionalOutput:
 
 
 class ParticipantView:
-    def __init__(self, participant_index: int) -> None:
+    def __init__(self, participant_index: ParticipantIndex) -> None:
         self._participant_index = participant_index
         self._console = Console(
             file=cast(TextIO, _OptionalOutput()), highlight=False, soft_wrap=True

@@ -7,6 +7,9 @@ import typer
 
 from roundledger.cli.options import JsonOption
 from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 
 DEFAULT_CPU_CORES = 1.0
 MAX_CPU_CORES = 64
@@ -90,4 +93,4 @@ def audit_run(
     if round_number is None or host_index is None:
         runner.perform_duties(max_audits_per_round, as_json=as_json)
     else:
-        runner.audit_contribution(round_number, host_index, as_json=as_json)
+        runner.audit_contribution(round_number, ParticipantIndex(host_index), as_json=as_json)

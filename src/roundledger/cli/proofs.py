@@ -18,6 +18,9 @@ from roundledger.cli.downstream import (
 from roundledger.cli.options import JsonOption, check_new_file, parse_owner_key
 from roundledger.cli.output import ExitStatus, print_error, print_report
 from roundledger.protocol.errors import ConfigurationError, ForkError, RoundledgerError
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 
 if TYPE_CHECKING:
     from roundledger.client.session import Session
@@ -137,12 +140,20 @@ def download_proof(
 
     async def fetch_evidence(session: Session, run: Run) -> Evidence:
         if is_credit:
-            return await downloads.fetch_credit_evidence(session, run, participant)
+            return await downloads.fetch_credit_evidence(
+                session, run, ParticipantIndex(participant)
+            )
         if round_number is None:
-            return await downloads.fetch_conviction_evidence(session, run, participant)
+            return await downloads.fetch_conviction_evidence(
+                session, run, ParticipantIndex(participant)
+            )
         if is_absent:
-            return await fetch_absence_evidence(session, run, round_number, participant)
-        return await downloads.fetch_inclusion_evidence(session, round_number, participant)
+            return await fetch_absence_evidence(
+                session, run, round_number, ParticipantIndex(participant)
+            )
+        return await downloads.fetch_inclusion_evidence(
+            session, round_number, ParticipantIndex(participant)
+        )
 
     if (is_absent and round_number is None) or (is_credit and round_number):
         raise ConfigurationError("--absent needs --round, and --credit excludes it")

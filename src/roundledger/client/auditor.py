@@ -30,6 +30,9 @@ from roundledger.protocol.audits import (
 )
 from roundledger.protocol.contributions import Header, SignedHeader, hash_header
 from roundledger.protocol.digests import Digest
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 from roundledger.protocol.replies import NotFoundError, RequestError
 from roundledger.training.dataset import Dataset
 from roundledger.training.execution import Execution, ExecutionFailedError
@@ -86,7 +89,7 @@ async def _submit_challenge(
 
 
 async def audit_contribution(
-    context: ParticipantContext, round_number: int, host_index: int
+    context: ParticipantContext, round_number: int, host_index: ParticipantIndex
 ) -> bool:
     """Return whether a contribution of the lineage is correct, and challenge it if it is not."""
     reader = Reader(context.session)

@@ -20,6 +20,9 @@ from roundledger.protocol.audits import SlotResult
 from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import ConfigurationError, VerificationError
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.replies import RequestError
 from roundledger.protocol.rpc import NodeRole
@@ -126,7 +129,7 @@ class RunResources:
 class ParticipantContext:
     resources: RunResources
     settings: ParticipantSettings
-    participant_index: int
+    participant_index: ParticipantIndex
     signing_key: SigningKey
     session: Session
     downloader: Downloader

@@ -26,6 +26,9 @@ from roundledger.protocol.contributions import Header, Slot, compute_trace_commi
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.history import CommittedRound
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 from roundledger.protocol.replies import Assignment, RequestError, RoundClosedError, StaleBaseError
 from roundledger.training.execution import Execution
 from roundledger.training.weights import Weights
@@ -34,7 +37,9 @@ from roundledger.training.weights import Weights
 UPLOAD_GRACE_MS = 2_000
 
 
-def build_header(run_id: Digest, slot: Slot, executor_index: int, execution: Execution) -> Header:
+def build_header(
+    run_id: Digest, slot: Slot, executor_index: ParticipantIndex, execution: Execution
+) -> Header:
     commitment = compute_trace_commitment(run_id, slot, execution.step_digests)
     return Header(slot, executor_index, execution.update_digest, commitment)
 

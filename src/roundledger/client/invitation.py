@@ -5,9 +5,12 @@ import re
 
 from roundledger.network.tls import ServerTrust, normalize_url
 from roundledger.protocol.digests import Digest, hash_bytes
-from roundledger.protocol.encoding import Record, Unsigned, decode, encode
+from roundledger.protocol.encoding import Record, decode, encode
 from roundledger.protocol.enrollment import Invite
 from roundledger.protocol.errors import ConfigurationError, VerificationError
+from roundledger.protocol.identifiers import (
+    ParticipantField,
+)
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import (
     KeySeed,
@@ -34,7 +37,7 @@ class _Payload(Record, frozen=True):
     run_id: Digest
     owner_key: PublicKey
     system_roots: bool
-    participant_index: Unsigned
+    participant_index: ParticipantField
     is_host: bool
     is_auditor: bool
     signature: Signature

@@ -35,6 +35,9 @@ from roundledger.protocol.api.participation import ENROLL, Duties, EnrollRequest
 from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.enrollment import Enrollment
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 from roundledger.protocol.orders import HandOver
 from roundledger.protocol.rpc import Transport
 from roundledger.protocol.signatures import SigningKey
@@ -114,7 +117,7 @@ class Participant:
             async with TaskScope() as scope:
                 return await self._poll_duties(scope)
 
-    async def audit_contribution(self, round_number: int, host_index: int) -> bool:
+    async def audit_contribution(self, round_number: int, host_index: ParticipantIndex) -> bool:
         """Re-execute any contribution, final or not. If it is wrong, challenge it and return False.
 
         The participant must be an enrolled auditor with no other challenge of its choice open.

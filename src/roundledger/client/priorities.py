@@ -22,6 +22,9 @@ from roundledger.client.compute import ComputeEngine, ComputeJob, Purpose, Rank
 from roundledger.protocol.api.participation import AuditTask
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.contributions import Slot
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 
 T = TypeVar("T")
 
@@ -37,7 +40,9 @@ MAX_OPENING_DELAY_ROUND_FRACTION = 0.1
 class DevicePriorities:
     """Ranks the jobs of `engine`. All times are the event loop's."""
 
-    def __init__(self, engine: ComputeEngine, participant_index: int, round_ms: int) -> None:
+    def __init__(
+        self, engine: ComputeEngine, participant_index: ParticipantIndex, round_ms: int
+    ) -> None:
         # The duration of the latest upload.
         self.upload_seconds = 0.0
         self._engine = engine

@@ -7,6 +7,10 @@ from roundledger.protocol.api import reads
 from roundledger.protocol.api.common import Empty, Read
 from roundledger.protocol.certificates import Certificate, InclusionProof
 from roundledger.protocol.checkpoints import Checkpoint, build_checkpoint
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+    RoundNumber,
+)
 from roundledger.protocol.manifest import Manifest, Run, verify_manifest
 from roundledger.protocol.replies import NotFoundError
 from roundledger.protocol.signatures import PublicKey
@@ -35,7 +39,7 @@ class Reader:
         return await self.session.call_replica(reads.GET_STATUS, Read())
 
     async def fetch_round(self, round_number: int, epoch: int | None = None) -> reads.RoundReply:
-        request = reads.RoundRead(round_number, epoch=epoch)
+        request = reads.RoundRead(RoundNumber(round_number), epoch=epoch)
         return await self.session.call_replica(reads.GET_ROUND, request)
 
     async def list_rounds(
@@ -66,7 +70,9 @@ class Reader:
                 return build_checkpoint(summary.commit.results)
         raise NotFoundError(f"round {round_number} is not committed")
 
-    async def fetch_participant(self, participant_index: int) -> reads.ParticipantReply:
+    async def fetch_participant(
+        self, participant_index: ParticipantIndex
+    ) -> reads.ParticipantReply:
         request = reads.ParticipantRead(participant_index)
         return await self.session.call_replica(reads.GET_PARTICIPANT, request)
 
@@ -78,9 +84,11 @@ class Reader:
         request = reads.CertificateRead(round_number)
         return (await self.session.call_replica(reads.GET_CERTIFICATE, request)).certificate
 
-    async def fetch_inclusion_proof(self, round_number: int, host_index: int) -> InclusionProof:
+    async def fetch_inclusion_proof(
+        self, round_number: int, host_index: ParticipantIndex
+    ) -> InclusionProof:
         """Return the unverified proof that a final round holds the contribution of a host."""
-        request = reads.InclusionRead(round_number, host_index)
+        request = reads.InclusionRead(RoundNumber(round_number), host_index)
         return (await self.session.call_replica(reads.GET_INCLUSION_PROOF, request)).proof
 
     async def follow_entries(

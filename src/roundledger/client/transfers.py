@@ -15,6 +15,9 @@ from roundledger.protocol.api.stripes import ByteRange, ObjectRead
 from roundledger.protocol.digests import Digest, hash_object
 from roundledger.protocol.encoding import Buffer, decode
 from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.identifiers import (
+    RoundNumber,
+)
 from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.replies import NotFoundError, UnavailableError
@@ -62,7 +65,7 @@ def plan_weights(recipe: Recipe, stripe_index: int, round_number: int, digest: D
     """Return an empty download of one stripe of the weights that `round_number` produced."""
     total_bytes = get_weights_bytes(recipe, stripe_index)
     range_bytes = max(MIN_SNAPSHOT_RANGE_BYTES, total_bytes // MIN_SNAPSHOT_RANGE_COUNT)
-    request = ObjectRead(stripe_index, round_number, digest)
+    request = ObjectRead(stripe_index, RoundNumber(round_number), digest)
     return Download(stripes.GET_WEIGHTS, request, total_bytes, min(range_bytes, MAX_RANGE_BYTES))
 
 
@@ -100,7 +103,7 @@ class Downloader:
         return plan_weights(self._recipe, stripe_index, round_number, digest)
 
     async def fetch_delta(self, stripe_index: int, round_number: int, digest: Digest) -> Buffer:
-        request = ObjectRead(stripe_index, round_number, digest)
+        request = ObjectRead(stripe_index, RoundNumber(round_number), digest)
         interrupted, total_bytes = (
             self._interrupted_deltas,
             get_delta_bytes(self._recipe, stripe_index),

@@ -5,11 +5,14 @@ from hmac import compare_digest
 
 from roundledger.protocol.api.disputes import MoveRequest
 from roundledger.protocol.digests import Digest
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 from roundledger.protocol.signatures import PublicKey, verify_signature
 
 
 class GameCredentials:
-    def __init__(self, run_id: Digest, public_keys: Mapping[int, PublicKey]) -> None:
+    def __init__(self, run_id: Digest, public_keys: Mapping[ParticipantIndex, PublicKey]) -> None:
         self._run_id = run_id
         self._public_keys = public_keys
         # By party index: the signature of its verified credential.

@@ -35,6 +35,9 @@ from roundledger.protocol.contributions import compute_trace_commitment
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.evidence import MAX_WITNESS_BYTES, FraudProof, TraceClaim
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.signatures import PublicKey, Signed, verify_signature
 from roundledger.training.program import Program
@@ -50,7 +53,9 @@ def split_interval(start: int, stop: int, arity: int) -> tuple[int, ...]:
     return tuple(start + (stop - start) * index // part_count for index in range(1, part_count))
 
 
-def _get_answer(answers: Answers, party_index: int, answer_type: type[AnswerT]) -> AnswerT:
+def _get_answer(
+    answers: Answers, party_index: ParticipantIndex, answer_type: type[AnswerT]
+) -> AnswerT:
     answer = answers.get(party_index)
     if not isinstance(answer, answer_type):
         raise VerificationError(f"party {party_index} sent no {answer_type.__name__}")
@@ -72,7 +77,7 @@ class Game:
         run: Run,
         program: Program,
         challenge: Challenge,
-        public_keys: Mapping[int, PublicKey],
+        public_keys: Mapping[ParticipantIndex, PublicKey],
     ) -> None:
         self.question: Question | None = CommitmentQuestion()
         self.exchange_count = 0
@@ -121,7 +126,7 @@ class Game:
         except VerificationError as error:
             self.question, self.abort_reason = None, str(error)
 
-    def _is_opening(self, party_index: int, answer: Answer) -> bool:
+    def _is_opening(self, party_index: ParticipantIndex, answer: Answer) -> bool:
         """Return whether `answer` presents the step digests behind the party's commitment."""
         return (
             isinstance(answer, CommitmentAnswer)
@@ -130,7 +135,9 @@ class Game:
             == self._results[party_index].trace_commitment
         )
 
-    def _open_commitment(self, party_index: int, answers: Answers) -> tuple[Digest, ...]:
+    def _open_commitment(
+        self, party_index: ParticipantIndex, answers: Answers
+    ) -> tuple[Digest, ...]:
         """Return the party's states between steps, from the base weights to the update."""
         answer = _get_answer(answers, party_index, CommitmentAnswer)
         if not self._is_opening(party_index, answer):
@@ -153,7 +160,7 @@ class Game:
         return ClaimsQuestion(step_index, (start, *split_points, stop))
 
     def _record_claim(
-        self, party_index: int, question: ClaimsQuestion, answers: Answers
+        self, party_index: ParticipantIndex, question: ClaimsQuestion, answers: Answers
     ) -> tuple[Digest, ...]:
         self._claims[party_index] = signed = _get_answer(answers, party_index, ClaimsAnswer).claim
         counts, digests = question.operation_counts, signed.body.state_digests

@@ -22,6 +22,9 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import encode
 from roundledger.protocol.errors import RoundledgerError
 from roundledger.protocol.evidence import MAX_WITNESS_BYTES, TraceClaim
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 from roundledger.protocol.signatures import Signed, SigningKey
 from roundledger.training.dataset import Dataset
 from roundledger.training.execution import (
@@ -47,7 +50,7 @@ class Party:
     """
 
     run_id: Digest
-    party_index: int
+    party_index: ParticipantIndex
     signing_key: SigningKey
     program: Program
     slot: Slot

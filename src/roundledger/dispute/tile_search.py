@@ -16,6 +16,9 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import decode_canonical, encode
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.evidence import MAX_WITNESS_BYTES
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 from roundledger.training.hash_tree import list_descendants
 from roundledger.training.program import Program
 from roundledger.training.tiles import TileInputs, TileWitness, ValueTree, execute_leaf
@@ -47,7 +50,7 @@ class TileSearch:
     def narrow_node(self, answers: Mapping[int, SubtreeAnswer]) -> SubtreeQuestion | LeafQuestion:
         nodes = list_descendants(self._node, SUBTREE_DEPTH)
         for party_index, answer in answers.items():
-            self._record_answer(party_index, nodes, answer)
+            self._record_answer(ParticipantIndex(party_index), nodes, answer)
         first, second = self._digests.values()
         node = next((node for node in nodes if first[node] != second[node]), None)
         if node is None:
@@ -71,7 +74,9 @@ class TileSearch:
             raise VerificationError(f"the witness exceeds {MAX_WITNESS_BYTES} bytes")
         return witnesses
 
-    def _record_answer(self, party_index: int, nodes: list[range], answer: SubtreeAnswer) -> None:
+    def _record_answer(
+        self, party_index: ParticipantIndex, nodes: list[range], answer: SubtreeAnswer
+    ) -> None:
         known = self._digests[party_index]
         if not known:
             known[self._node] = self._open_output(party_index, answer.state)
@@ -83,7 +88,7 @@ class TileSearch:
             raise VerificationError(f"party {party_index} cannot open the leaves in {self._node}")
         known.update(digests)
 
-    def _open_output(self, party_index: int, state: Sequence[Digest]) -> Digest:
+    def _open_output(self, party_index: ParticipantIndex, state: Sequence[Digest]) -> Digest:
         graph, (step_index, operation_index) = self._program.graph, self._position
         names = graph.get_live_names(step_index, operation_index + 1)
         digests = dict(zip(names, state, strict=False))

@@ -8,6 +8,9 @@ from roundledger.ledger.state import Contribution, create_state
 from roundledger.ledger.transition import Outcome, apply_entry
 from roundledger.protocol import entries
 from roundledger.protocol.encoding import decode
+from roundledger.protocol.identifiers import (
+    ContributionId,
+)
 from roundledger.protocol.manifest import Run
 
 
@@ -15,7 +18,7 @@ class DecisionReader:
     def __init__(self, run: Run) -> None:
         self.state = create_state(run)
         # By contribution id.
-        self._contributions: dict[int, Contribution] = {}
+        self._contributions: dict[ContributionId, Contribution] = {}
 
     def apply_entry(self, encoded_entry: bytes) -> tuple[Outcome, Decision]:
         state = self.state

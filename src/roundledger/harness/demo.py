@@ -30,6 +30,9 @@ from roundledger.owner.settings import (
 from roundledger.owner.signing import Owner
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import ConfigurationError, VerificationError
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 from roundledger.protocol.manifest import Run
 from roundledger.training.dataset import WholeDataset
 from roundledger.training.program import Program
@@ -208,7 +211,7 @@ async def _train_model(
         host_specs = _build_host_specs(settings, owner, faults)
         await local_run.fleet.start_participants(host_specs)
         state = await observer.wait_for_state(lambda state: state.is_run_complete)
-        await local_run.fleet.stop_participants(range(settings.host_count))
+        await local_run.fleet.stop_participants(map(ParticipantIndex, range(settings.host_count)))
         fakes = {item.event.header for item in events if isinstance(item.event, FakeCreated)}
 
         view.show_stage("Exporting the ledger, the updates and the dataset")

@@ -7,6 +7,9 @@ from functools import partial
 import numpy as np
 from msgspec import structs
 
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 from roundledger.training.graph import Operation, OperationContext, Step, Value
 from roundledger.training.program import Program
 from roundledger.training.weights import Weights
@@ -74,7 +77,7 @@ def replace_update(program: Program, payloads: Sequence[bytes]) -> Program:
     return replace_operations(program, edit_operation)
 
 
-def replace_host(program: Program, host_index: int) -> Program:
+def replace_host(program: Program, host_index: ParticipantIndex) -> Program:
     """Return a copy of `program` that computes every slot as that of `host_index`."""
 
     def compute_output(operation: Operation, context: OperationContext, *inputs: Value) -> Value:

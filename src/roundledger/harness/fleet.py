@@ -26,6 +26,9 @@ from roundledger.harness.processes import start_child
 from roundledger.harness.scripted import ParticipantSpec
 from roundledger.network.runtime import count_usable_cores
 from roundledger.protocol.errors import RoundledgerError
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 from roundledger.protocol.manifest import Run
 
 # Starting a worker costs about a second of CPU, which fewer participants do not repay.
@@ -125,14 +128,14 @@ class Fleet:
             worker.send_message(WorkerCommand(Action.START, specs=tuple(share)))
         await self._wait_for_workers()
 
-    async def stop_participants(self, participant_indexes: Iterable[int]) -> None:
+    async def stop_participants(self, participant_indexes: Iterable[ParticipantIndex]) -> None:
         """End participants at whatever they are doing, and close their connections."""
         await self._broadcast_action(Action.STOP, participant_indexes)
 
-    async def pause_participants(self, participant_indexes: Iterable[int]) -> None:
+    async def pause_participants(self, participant_indexes: Iterable[ParticipantIndex]) -> None:
         await self._broadcast_action(Action.PAUSE, participant_indexes)
 
-    async def resume_participants(self, participant_indexes: Iterable[int]) -> None:
+    async def resume_participants(self, participant_indexes: Iterable[ParticipantIndex]) -> None:
         await self._broadcast_action(Action.RESUME, participant_indexes)
 
     async def _start_worker(self, stack: AsyncExitStack, scope: TaskScope) -> None:
@@ -154,7 +157,9 @@ class Fleet:
         scope.create_task(worker.read_reports(reader, self._on_event))
         self._workers.append(worker)
 
-    async def _broadcast_action(self, action: Action, participant_indexes: Iterable[int]) -> None:
+    async def _broadcast_action(
+        self, action: Action, participant_indexes: Iterable[ParticipantIndex]
+    ) -> None:
         command = WorkerCommand(action, participant_indexes=tuple(participant_indexes))
         for worker in self._workers:
             worker.send_message(command)

@@ -10,6 +10,9 @@ from msgspec import Struct
 from roundledger.client.weights_cache import DEFAULT_CACHE_BYTES
 from roundledger.harness.scripted import HarnessEvent, ParticipantSpec
 from roundledger.protocol.encoding import decode
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 from roundledger.protocol.manifest import SignedManifest
 
 _LENGTH_BYTES = 4
@@ -31,7 +34,7 @@ class FleetSettings(Struct, frozen=True):
 class FleetEvent(Struct, frozen=True, array_like=True):
     # `time.monotonic()`, which is comparable between the processes of one machine.
     time_seconds: float
-    participant_index: int
+    participant_index: ParticipantIndex
     event: HarnessEvent
 
 
@@ -52,7 +55,7 @@ class WorkerCommand(Struct, frozen=True):
     action: Action
     # START uses `specs`; the other actions use `participant_indexes`.
     specs: tuple[ParticipantSpec, ...] = ()
-    participant_indexes: tuple[int, ...] = ()
+    participant_indexes: tuple[ParticipantIndex, ...] = ()
 
 
 class WorkerReport(Struct, frozen=True):

@@ -27,6 +27,9 @@ from roundledger.harness.fleet_messages import (
 from roundledger.harness.scripted import HarnessEvent, ParticipantSpec, ScriptedParticipant
 from roundledger.network.http_transport import HttpTransport
 from roundledger.network.runtime import scale_garbage_collector, tune_garbage_collector
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 from roundledger.protocol.manifest import verify_manifest
 from roundledger.protocol.rpc import Transport
 from roundledger.training.registry import load_program
@@ -109,7 +112,7 @@ class FleetWorker:
         on_event = partial(self._record_event, spec.participant_index)
         return ScriptedParticipant(spec, self._resources, self._pool, transport, Random(), on_event)
 
-    def _record_event(self, participant_index: int, event: HarnessEvent) -> None:
+    def _record_event(self, participant_index: ParticipantIndex, event: HarnessEvent) -> None:
         event_names = self._setup.settings.event_names
         if event_names is None or type(event).__name__ in event_names:
             if not self._events:

@@ -22,6 +22,9 @@ from roundledger.harness.behaviors.base import (
 )
 from roundledger.protocol.digests import hash_values
 from roundledger.protocol.enrollment import build_enrollment
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 from roundledger.protocol.rpc import Transport
 from roundledger.protocol.signatures import SigningKey
 
@@ -46,7 +49,7 @@ class ParticipantSpec(Struct, frozen=True):
     download_bytes_per_second: float | None = None
 
     @property
-    def participant_index(self) -> int:
+    def participant_index(self) -> ParticipantIndex:
         return self.invitation.invite.body.participant_index
 
     def derive_signing_key(self) -> SigningKey:

@@ -5,6 +5,9 @@ from enum import Enum, auto
 from roundledger.ledger.state import LedgerState, Round
 from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.contributions import Header
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 
 
 class Admission(Enum):
@@ -27,7 +30,12 @@ class Admission(Enum):
     NOT_ELIGIBLE = auto()
 
 
-def is_eligible(state: LedgerState, round_: Round, host_index: int, executor_index: int) -> bool:
+def is_eligible(
+    state: LedgerState,
+    round_: Round,
+    host_index: ParticipantIndex,
+    executor_index: ParticipantIndex,
+) -> bool:
     """Return whether the enrolled `executor_index` may fill the slot of `host_index`."""
     if host_index in state.convictions or executor_index in state.convictions:
         return False

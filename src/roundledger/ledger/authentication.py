@@ -8,17 +8,22 @@ from roundledger.protocol import entries
 from roundledger.protocol.draws import RequestRechecks
 from roundledger.protocol.enrollment import verify_enrollment
 from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.signatures import PublicKey, Signed, verify_signature
 
 
-def get_public_key(state: LedgerState, participant_index: int) -> PublicKey:
+def get_public_key(state: LedgerState, participant_index: ParticipantIndex) -> PublicKey:
     if participant_index not in state.participants:
         raise VerificationError(f"participant {participant_index} is not enrolled")
     return state.participants[participant_index].public_key
 
 
-def iterate_signed_statements(command: entries.Command) -> Iterator[tuple[Signed[Any], int]]:
+def iterate_signed_statements(
+    command: entries.Command,
+) -> Iterator[tuple[Signed[Any], ParticipantIndex]]:
     """Yield each statement that a participant signed, with that participant's index."""
     match command:
         case entries.Accept(headers):

@@ -8,6 +8,9 @@ recurs. See journal/selective-rederivation.md.
 from roundledger.ledger.state import Base, Contribution, LedgerState, Round
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.history import CommittedRound
+from roundledger.protocol.identifiers import (
+    RoundNumber,
+)
 
 
 def build_head_base(state: LedgerState) -> Base:
@@ -18,12 +21,14 @@ def build_head_base(state: LedgerState) -> Base:
 
 def find_abandoned_base(state: LedgerState, round_: Round) -> CommittedRound | None:
     """Return the commit of the base of the non-final `round_`, unless the lineage holds it."""
-    previous = state.rounds.get(round_.round_number - 1)
+    previous = state.rounds.get(RoundNumber(round_.round_number - 1))
     parent = previous.commit if previous else state.final_commit
     return None if round_.base.commit == parent else round_.base.commit
 
 
-def find_first_influenced_round(state: LedgerState, contribution: Contribution) -> int | None:
+def find_first_influenced_round(
+    state: LedgerState, contribution: Contribution
+) -> RoundNumber | None:
     """Return the first later round whose base was set while `contribution` filled its slot.
 
     `contribution` fills its slot or is struck. One that was abandoned with its base influences no
@@ -37,7 +42,7 @@ def find_first_influenced_round(state: LedgerState, contribution: Contribution) 
     return None
 
 
-def list_retained_commits(state: LedgerState, round_number: int) -> list[CommittedRound]:
+def list_retained_commits(state: LedgerState, round_number: RoundNumber) -> list[CommittedRound]:
     """Return the abandoned commits of `round_number` on which an untainted later base rests."""
     base_indexes = [
         round_.base.log_index

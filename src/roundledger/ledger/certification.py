@@ -10,11 +10,17 @@ from roundledger.protocol.certificates import CreditNotice, Finalization
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.entries import FinalSlot
 from roundledger.protocol.history import CommittedRound, FinalContribution, FinalRound
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+    RoundNumber,
+)
 from roundledger.protocol.orders import Order, ReplaceReplicaKey, Withdraw
 from roundledger.protocol.signatures import Signed
 
 
-def add_unaudited_counts(unaudited_counts: dict[int, int], final_round: FinalRound) -> None:
+def add_unaudited_counts(
+    unaudited_counts: dict[ParticipantIndex, int], final_round: FinalRound
+) -> None:
     """Count, by executor, the contributions of `final_round` that nobody re-executed."""
     for contribution in final_round.contributions:
         if not contribution.is_reexecuted:
@@ -22,14 +28,14 @@ def add_unaudited_counts(unaudited_counts: dict[int, int], final_round: FinalRou
             unaudited_counts[executor_index] = unaudited_counts.get(executor_index, 0) + 1
 
 
-def list_voiding_convictions(state: LedgerState) -> list[int]:
+def list_voiding_convictions(state: LedgerState) -> list[ParticipantIndex]:
     """Return the convicted keys if any is an auditor. Otherwise every final pass stands."""
     offenders = list_offenders(state)
     return offenders if any(state.participants[index].is_auditor for index in offenders) else []
 
 
 def list_voided_contributions(
-    state: LedgerState, round_number: int, contributions: Iterable[FinalContribution]
+    state: LedgerState, round_number: RoundNumber, contributions: Iterable[FinalContribution]
 ) -> list[FinalContribution]:
     """Return those that were verified at their finality, and no longer are."""
     return [
@@ -43,8 +49,8 @@ def build_finalization(
     state: LedgerState,
     final_round: FinalRound,
     contribution_root: Digest,
-    unaudited_counts: Mapping[int, int],
-    voided_by_round: Mapping[int, Sequence[FinalContribution]],
+    unaudited_counts: Mapping[ParticipantIndex, int],
+    voided_by_round: Mapping[RoundNumber, Sequence[FinalContribution]],
 ) -> Finalization:
     """`unaudited_counts` covers `final_round` and every round before it."""
     commit, offenders = final_round.commit, set(list_offenders(state))
@@ -83,7 +89,7 @@ def build_finalization(
     )
 
 
-def build_credit_notice(state: LedgerState, participant_index: int) -> CreditNotice:
+def build_credit_notice(state: LedgerState, participant_index: ParticipantIndex) -> CreditNotice:
     public_key = get_public_key(state, participant_index)
     fake_count = sum(item.slot.host_index == participant_index for item in state.advisories)
     return CreditNotice(

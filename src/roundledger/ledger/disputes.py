@@ -18,6 +18,9 @@ from roundledger.protocol.contributions import Header
 from roundledger.protocol.entries import OpenDispute, RecordVerdict
 from roundledger.protocol.evidence import EquivocationProof, FraudProof, Verdict
 from roundledger.protocol.history import Advisory, Conviction, Finding, Offence
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 
 
 def _list_contributions(state: LedgerState, header: Header) -> list[Contribution]:
@@ -32,7 +35,7 @@ def _list_records(state: LedgerState, header: Header) -> list[Contribution | Dis
     return [*_list_contributions(state, header), *state.list_disputes(header)]
 
 
-def _list_passing_auditors(state: LedgerState, header: Header) -> tuple[int, ...]:
+def _list_passing_auditors(state: LedgerState, header: Header) -> tuple[ParticipantIndex, ...]:
     auditors = {index for item in state.list_disputes(header) for index in item.auditor_indexes}
     for contribution in _list_contributions(state, header):
         auditors.update(audit_hooks.list_liable_auditors(contribution))
@@ -162,7 +165,7 @@ def _is_header_false(verdict: Verdict) -> bool:
 
 def _iterate_offences(
     state: LedgerState, command: RecordVerdict
-) -> Iterator[tuple[int, Offence, str | None]]:
+) -> Iterator[tuple[ParticipantIndex, Offence, str | None]]:
     """Yield (participant index, offence, operation name) for everyone who signed a wrong result."""
     verdict, header = command.verdict, command.verdict.header.body
     for proof in verdict.fraud_proofs:
@@ -178,7 +181,7 @@ def _iterate_offences(
 
 
 def list_convictions(state: LedgerState, command: RecordVerdict) -> list[Conviction]:
-    convictions: dict[int, Conviction] = {}
+    convictions: dict[ParticipantIndex, Conviction] = {}
     slot = command.verdict.header.body.slot
     for index, offence, operation_name in _iterate_offences(state, command):
         if index not in state.participants:

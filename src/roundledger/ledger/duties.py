@@ -7,6 +7,9 @@ from roundledger.ledger.state import LedgerState, Round
 from roundledger.protocol.api.participation import DisputeTask
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 from roundledger.protocol.replies import Assignment
 
 
@@ -37,8 +40,8 @@ def build_assignment(
 
 
 def find_open_slots(
-    state: LedgerState, participant_index: int
-) -> tuple[Round | None, tuple[int, ...]]:
+    state: LedgerState, participant_index: ParticipantIndex
+) -> tuple[Round | None, tuple[ParticipantIndex, ...]]:
     """Return the participant's most urgent open round, and the hosts whose slots it may fill there.
 
     A round with a deadline comes first, and then the oldest. The participant's own slot is first.
@@ -69,7 +72,9 @@ def list_struck_checks(state: LedgerState) -> list[StruckCheck]:
     ]
 
 
-def list_dispute_tasks(state: LedgerState, participant_index: int) -> tuple[DisputeTask, ...]:
+def list_dispute_tasks(
+    state: LedgerState, participant_index: ParticipantIndex
+) -> tuple[DisputeTask, ...]:
     """Return one task per disputed header to which the participant is a party."""
     tasks = {
         dispute.header: DisputeTask(dispute.challenge.body.header, dispute.stripe_weights)

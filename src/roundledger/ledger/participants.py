@@ -8,6 +8,9 @@ from roundledger.ledger.audits import hooks as audit_hooks
 from roundledger.ledger.audits.pardons import apply_pardon, check_pardon
 from roundledger.ledger.state import LedgerState, Participant, RejectedCommandError
 from roundledger.protocol.enrollment import Enrollment
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 from roundledger.protocol.manifest import PolicyV2
 from roundledger.protocol.orders import (
     AmendAuditPolicy,
@@ -28,7 +31,7 @@ from roundledger.protocol.orders import (
 from roundledger.protocol.signatures import Signed
 
 
-def refresh_roles(state: LedgerState, participant_index: int) -> None:
+def refresh_roles(state: LedgerState, participant_index: ParticipantIndex) -> None:
     """Bring `active_hosts` and `active_auditors` up to date for one participant."""
     participant = state.participants[participant_index]
     is_barred = participant_index in state.revocations or participant_index in state.convictions

@@ -9,21 +9,27 @@ from roundledger.ledger.participants import refresh_roles
 from roundledger.ledger.state import Contribution, LedgerState, Round
 from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.history import Conviction, Rollback, Taint
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+    RoundNumber,
+)
 from roundledger.protocol.manifest import Rederivation
 
 
-def roll_back(state: LedgerState, first_round: int, first_tainted_round: int | None) -> None:
+def roll_back(
+    state: LedgerState, first_round: RoundNumber, first_tainted_round: RoundNumber | None
+) -> None:
     """Start a new epoch whose head is before `first_round`.
 
     The rounds from `first_tainted_round` on are recomputed, and the others are summed again.
     """
     is_full = state.policy.rederivation is Rederivation.FULL
     if is_full:
-        first_tainted_round = first_round + 1
+        first_tainted_round = RoundNumber(first_round + 1)
     rounds = [round_ for round_ in state.rounds.values() if round_.round_number >= first_round]
     commits = tuple(round_.commit for round_ in rounds if round_.commit)
     state.epoch += 1
-    state.head_round = min(state.head_round, first_round - 1)
+    state.head_round = RoundNumber(min(state.head_round, first_round - 1))
     state.rollbacks.append(
         Rollback(state.epoch, state.log_index, state.time_ms, first_round, commits)
     )
@@ -42,7 +48,7 @@ def roll_back(state: LedgerState, first_round: int, first_tainted_round: int | N
         audit_hooks.record_voided_seal(round_)
 
 
-def _strike_contribution(state: LedgerState, round_: Round, host_index: int) -> None:
+def _strike_contribution(state: LedgerState, round_: Round, host_index: ParticipantIndex) -> None:
     contribution = round_.contributions.pop(host_index)
     if state.manifest.format_version > 1:
         contribution.strike_index = state.log_index
@@ -50,7 +56,7 @@ def _strike_contribution(state: LedgerState, round_: Round, host_index: int) -> 
     audit_hooks.record_removal(state, round_, contribution)
 
 
-def _remove_hosts(round_: Round, host_indexes: Collection[int]) -> None:
+def _remove_hosts(round_: Round, host_indexes: Collection[ParticipantIndex]) -> None:
     round_.removed_hosts |= round_.host_indexes.intersection(host_indexes)
     round_.host_indexes -= round_.removed_hosts
     for host_index in round_.substitutions.keys() & round_.removed_hosts:
@@ -103,7 +109,10 @@ def apply_convictions(
 
 
 def remove_varying_slot(
-    state: LedgerState, round_: Round, host_index: int | None, varying: Sequence[Contribution]
+    state: LedgerState,
+    round_: Round,
+    host_index: ParticipantIndex | None,
+    varying: Sequence[Contribution],
 ) -> None:
     """Treat `varying` like fakes, and take `host_index`, if any, off the roster of `round_`."""
     is_filled = host_index in round_.contributions

@@ -25,13 +25,19 @@ from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.entries import Appointment
 from roundledger.protocol.history import CommittedRound, FinalContribution, FinalRound
+from roundledger.protocol.identifiers import (
+    ContributionId,
+    LogIndex,
+    ParticipantIndex,
+    RoundNumber,
+)
 from roundledger.protocol.losses import RoundLoss
 
 # A round that opens within this share of its length after the last deadline keeps the cadence.
 CADENCE_TOLERANCE_PERCENT = 10
 
 
-def open_round(state: LedgerState, round_number: int) -> None:
+def open_round(state: LedgerState, round_number: RoundNumber) -> None:
     if round_number != state.head_round + 1:
         raise RejectedCommandError(f"round {round_number} does not follow {state.head_round}")
     reject_if_blocked(find_open_blocker(state))
@@ -67,7 +73,7 @@ def accept_headers(state: LedgerState, headers: Sequence[SignedHeader]) -> None:
         round_.contributions[host_index] = Contribution(
             state.next_contribution_id, signed_header, state.log_index
         )
-        state.next_contribution_id += 1
+        state.next_contribution_id = ContributionId(state.next_contribution_id + 1)
         round_.host_indexes.add(host_index)
         if header.executor_index != host_index:
             round_.substitute_indexes.add(header.executor_index)
@@ -76,7 +82,9 @@ def accept_headers(state: LedgerState, headers: Sequence[SignedHeader]) -> None:
         audit_hooks.record_acceptance(state, round_, round_.contributions[host_index])
 
 
-def can_substitute(state: LedgerState, round_: Round, host_index: int, candidate: int) -> bool:
+def can_substitute(
+    state: LedgerState, round_: Round, host_index: ParticipantIndex, candidate: ParticipantIndex
+) -> bool:
     return (
         candidate != host_index
         and (candidate in state.active_hosts or candidate in state.active_auditors)
@@ -85,7 +93,7 @@ def can_substitute(state: LedgerState, round_: Round, host_index: int, candidate
 
 
 def appoint_substitutes(
-    state: LedgerState, open_index: int, appointments: Sequence[Appointment]
+    state: LedgerState, open_index: LogIndex, appointments: Sequence[Appointment]
 ) -> None:
     round_ = state.get_open_round(open_index)
     unfilled_hosts = set(round_.list_unfilled_hosts())
@@ -97,7 +105,7 @@ def appoint_substitutes(
             round_.substitutions.setdefault(host_index, {})[substitute_index] = state.time_ms
 
 
-def seal_round(state: LedgerState, open_index: int) -> None:
+def seal_round(state: LedgerState, open_index: LogIndex) -> None:
     round_ = state.get_open_round(open_index)
     reject_if_blocked(find_seal_blocker(state, round_, state.time_ms))
     advance_phase(round_, RoundEvent.SEAL)
@@ -105,7 +113,9 @@ def seal_round(state: LedgerState, open_index: int) -> None:
     audit_hooks.record_seal(state, round_)
 
 
-def commit_round(state: LedgerState, seal_index: int, results: tuple[StripeResult, ...]) -> None:
+def commit_round(
+    state: LedgerState, seal_index: LogIndex, results: tuple[StripeResult, ...]
+) -> None:
     round_ = state.get_sealed_round(seal_index)
     if round_.round_number > state.head_round + 1:
         raise RejectedCommandError(f"round {state.head_round + 1} is not committed")
@@ -127,7 +137,7 @@ def commit_round(state: LedgerState, seal_index: int, results: tuple[StripeResul
         round_.window_start_ms = state.time_ms
 
 
-def finalize_round(state: LedgerState, seal_index: int) -> FinalRound:
+def finalize_round(state: LedgerState, seal_index: LogIndex) -> FinalRound:
     round_ = state.get_sealed_round(seal_index)
     if round_.commit is None:
         raise RejectedCommandError(f"round {round_.round_number} is not committed")

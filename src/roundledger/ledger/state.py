@@ -36,6 +36,12 @@ from roundledger.protocol.history import (
     Taint,
     Variation,
 )
+from roundledger.protocol.identifiers import (
+    ContributionId,
+    LogIndex,
+    ParticipantIndex,
+    RoundNumber,
+)
 from roundledger.protocol.losses import LossHistory, RoundLoss
 from roundledger.protocol.manifest import AnyManifest, Manifest, Policy, PolicyV2, Run
 from roundledger.protocol.orders import Order
@@ -54,7 +60,7 @@ class ChallengeLimitError(RejectedCommandError):
 
 class Participant(Struct, array_like=True, gc=False):
     public_key: PublicKey
-    enroll_index: int
+    enroll_index: LogIndex
     is_host: bool
     is_auditor: bool
     audits: ParticipantAudits
@@ -62,14 +68,14 @@ class Participant(Struct, array_like=True, gc=False):
 
 
 class Contribution(Struct, array_like=True, gc=False):
-    contribution_id: int
+    contribution_id: ContributionId
     signed_header: SignedHeader
-    accept_index: int
+    accept_index: LogIndex
     audits: ContributionAudits = field(default_factory=ContributionAudits)
     # Those that won by a fraud proof, which judges a challenger only up to one operation.
     unconfirmed_challenges: tuple[Challenge, ...] = ()
     # The log index at which a conviction or a variation took it out of its slot. Version 2 only.
-    strike_index: int | None = None
+    strike_index: LogIndex | None = None
     finding: Finding | None = None
 
     @property
@@ -86,24 +92,24 @@ class Contribution(Struct, array_like=True, gc=False):
         header = self.signed_header.body
         return header.executor_index != header.slot.host_index
 
-    def fills_slot_at(self, log_index: int) -> bool:
+    def fills_slot_at(self, log_index: LogIndex) -> bool:
         """Not for a contribution that was abandoned with its base."""
         return self.accept_index < log_index < (self.strike_index or log_index + 1)
 
 
 class Dispute(Struct):
-    open_index: int
+    open_index: LogIndex
     challenge: Signed[Challenge]
     stripe_weights: tuple[Digest, ...]
     # False for the one challenge that an auditor may choose freely.
     is_assigned: bool
     is_final: bool
     # The auditors who had passed the header.
-    auditor_indexes: tuple[int, ...]
+    auditor_indexes: tuple[ParticipantIndex, ...]
     # See `Contribution`, which the state can drop before the verdict.
     unconfirmed_challenges: tuple[Challenge, ...]
     # The latest round opened at the time of the challenge. It holds no later round.
-    last_held_round: int
+    last_held_round: RoundNumber
 
     @property
     def header(self) -> Header:
@@ -123,7 +129,7 @@ class Base(Struct):
     stripe_weights: tuple[Digest, ...]
     digest: Digest
     # The entry that set it.
-    log_index: int
+    log_index: LogIndex
     # A disproved update influenced it, so the round's next opening replaces it.
     is_tainted: bool = False
 
@@ -131,34 +137,34 @@ class Base(Struct):
 class Round(Struct):
     """A round that has opened and is not final. It outlives rollbacks."""
 
-    round_number: int
+    round_number: RoundNumber
     audits: RoundAudits
     base: Base
     # Only `lifecycle.advance_phase` changes it.
     phase: Phase = Phase.ABANDONED
-    open_index: int = 0
+    open_index: LogIndex = LogIndex(0)
     opened_ms: int = 0
     deadline_ms: int = 0
     # The per-stripe digests of every base on which it has opened, for audits that survive.
     stripe_weights: dict[bytes, tuple[Digest, ...]] = field(default_factory=dict)
 
     # Unconvicted hosts with a slot accepted in any epoch. From the first seal on: the roster.
-    host_indexes: set[int] = field(default_factory=set)
+    host_indexes: set[ParticipantIndex] = field(default_factory=set)
     has_roster: bool = False
     # Those that left the roster for good: convicted, or with a varying slot.
-    removed_hosts: set[int] = field(default_factory=set)
+    removed_hosts: set[ParticipantIndex] = field(default_factory=set)
     # Unconvicted substitutes with a header accepted in any epoch.
-    substitute_indexes: set[int] = field(default_factory=set)
+    substitute_indexes: set[ParticipantIndex] = field(default_factory=set)
     # By host index, then by substitute index: the time of the appointment.
-    substitutions: dict[int, dict[int, int]] = field(default_factory=dict)
+    substitutions: dict[ParticipantIndex, dict[ParticipantIndex, int]] = field(default_factory=dict)
     # By host index.
-    contributions: dict[int, Contribution] = field(default_factory=dict)
+    contributions: dict[ParticipantIndex, Contribution] = field(default_factory=dict)
     # By contribution id: those that left the lineage after a selection or a won challenge.
-    abandoned: dict[int, Contribution] = field(default_factory=dict)
+    abandoned: dict[ContributionId, Contribution] = field(default_factory=dict)
     # By contribution id. The referee re-executes each before the round is final.
-    struck: dict[int, Contribution] = field(default_factory=dict)
+    struck: dict[ContributionId, Contribution] = field(default_factory=dict)
 
-    seal_index: int | None = None
+    seal_index: LogIndex | None = None
     commit: CommittedRound | None = None
     window_start_ms: int | None = None
     loss_micronats: int | None = None
@@ -171,14 +177,14 @@ class Round(Struct):
     def is_sealed(self) -> bool:
         return self.seal_index is not None
 
-    def list_unfilled_hosts(self) -> list[int]:
+    def list_unfilled_hosts(self) -> list[ParticipantIndex]:
         return sorted(self.host_indexes - self.contributions.keys())
 
     def list_substituted_contributions(self) -> list[Contribution]:
         filled = filter(None, map(self.contributions.get, self.substitutions))
         return [contribution for contribution in filled if contribution.is_substituted]
 
-    def list_records(self, host_index: int) -> list[Contribution]:
+    def list_records(self, host_index: ParticipantIndex) -> list[Contribution]:
         """Return the host's contributions that the state holds: current, abandoned or struck."""
         records = (self.contributions.get(host_index), *(self.abandoned | self.struck).values())
         return [item for item in records if item and item.header.slot.host_index == host_index]
@@ -215,7 +221,7 @@ class LedgerState(Struct):
     # The latest entry that changed what certificates say about rounds that were already final.
     certificate_link: ChainLink
 
-    log_index: int = 0
+    log_index: LogIndex = LogIndex(0)
     time_ms: int = 0
     epoch: int = 0
     is_paused: bool = False
@@ -227,16 +233,16 @@ class LedgerState(Struct):
     # By round number: the losses that were measured after their round became final.
     late_losses: dict[int, int] = field(default_factory=dict)
 
-    participants: dict[int, Participant] = field(default_factory=dict)
+    participants: dict[ParticipantIndex, Participant] = field(default_factory=dict)
     # A set in insertion order, so that a snapshot does not depend on the process's hash seed.
     enrolled_keys: dict[bytes, None] = field(default_factory=dict)
     # Enrolled with that role, and neither revoked nor convicted.
-    active_hosts: set[int] = field(default_factory=set)
-    active_auditors: set[int] = field(default_factory=set)
+    active_hosts: set[ParticipantIndex] = field(default_factory=set)
+    active_auditors: set[ParticipantIndex] = field(default_factory=set)
     # By participant index: the last round in which a revoked participant may take part.
-    revocations: dict[int, int] = field(default_factory=dict)
+    revocations: dict[ParticipantIndex, int] = field(default_factory=dict)
     # By participant index.
-    convictions: dict[int, Conviction] = field(default_factory=dict)
+    convictions: dict[ParticipantIndex, Conviction] = field(default_factory=dict)
     rollbacks: list[Rollback] = field(default_factory=list)
     taints: list[Taint] = field(default_factory=list)
     variations: list[Variation] = field(default_factory=list)
@@ -246,12 +252,12 @@ class LedgerState(Struct):
     lineage_contribution_count: int = 0
     lineage_reexecuted_count: int = 0
     # The latest committed round of the current lineage.
-    head_round: int = 0
+    head_round: RoundNumber = RoundNumber(0)
     # By round number, in ascending order.
-    rounds: dict[int, Round] = field(default_factory=dict)
+    rounds: dict[RoundNumber, Round] = field(default_factory=dict)
     last_deadline_ms: int = 0
 
-    next_contribution_id: int = 0
+    next_contribution_id: ContributionId = ContributionId(0)
     disputes: list[Dispute] = field(default_factory=list)
 
     @property
@@ -267,17 +273,17 @@ class LedgerState(Struct):
         return ChainLink(self.log_index, self.chain_digest)
 
     @property
-    def final_round(self) -> int:
-        return self.final_commit.round_number if self.final_commit else 0
+    def final_round(self) -> RoundNumber:
+        return self.final_commit.round_number if self.final_commit else RoundNumber(0)
 
     @property
-    def last_opened_round(self) -> int:
-        return self.final_round + len(self.rounds)
+    def last_opened_round(self) -> RoundNumber:
+        return RoundNumber(self.final_round + len(self.rounds))
 
     @property
     def oldest_round(self) -> Round | None:
         """The next round to become final."""
-        return self.rounds.get(self.final_round + 1)
+        return self.rounds.get(RoundNumber(self.final_round + 1))
 
     @property
     def head_commit(self) -> CommittedRound | None:
@@ -287,7 +293,7 @@ class LedgerState(Struct):
     @property
     def current_round(self) -> Round | None:
         """The round after the head, if it is open or sealed."""
-        round_ = self.rounds.get(self.head_round + 1)
+        round_ = self.rounds.get(RoundNumber(self.head_round + 1))
         return round_ if round_ and round_.phase is not Phase.ABANDONED else None
 
     @property
@@ -298,7 +304,7 @@ class LedgerState(Struct):
     def open_round(self) -> Round | None:
         """The newest open round. Others are open only while they are derived again."""
         for number in range(self.last_opened_round, self.head_round, -1):
-            if (round_ := self.rounds[number]).phase is Phase.OPEN:
+            if (round_ := self.rounds[RoundNumber(number)]).phase is Phase.OPEN:
                 return round_
         return None
 
@@ -320,13 +326,13 @@ class LedgerState(Struct):
     def build_checkpoint(self, commit: CommittedRound | None) -> Checkpoint:
         return build_commit_checkpoint(self.manifest, commit)
 
-    def get_open_round(self, open_index: int) -> Round:
+    def get_open_round(self, open_index: LogIndex) -> Round:
         for round_ in self.open_rounds:
             if round_.open_index == open_index:
                 return round_
         raise RejectedCommandError(f"open_index={open_index} is not the open round")
 
-    def get_sealed_round(self, seal_index: int) -> Round:
+    def get_sealed_round(self, seal_index: LogIndex) -> Round:
         for round_ in self.rounds.values():
             if round_.seal_index == seal_index:
                 return round_

@@ -15,6 +15,7 @@ from roundledger.protocol import entries
 from roundledger.protocol.encoding import Buffer, decode
 from roundledger.protocol.entries import Command, Entry, extend_chain
 from roundledger.protocol.history import FinalRound
+from roundledger.protocol.identifiers import LogIndex
 
 
 @dataclass(frozen=True)
@@ -29,7 +30,7 @@ class Outcome:
 def apply_entry(state: LedgerState, encoded_entry: Buffer) -> Outcome:
     """Advance `state` by the entry at `state.log_index + 1`."""
     entry = decode(encoded_entry, Entry) if encoded_entry else None
-    state.log_index += 1
+    state.log_index = LogIndex(state.log_index + 1)
     state.chain_digest = extend_chain(state.chain_digest, encoded_entry)
     if entry is None:
         return Outcome(None)

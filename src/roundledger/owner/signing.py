@@ -16,6 +16,9 @@ from roundledger.protocol.digests import hash_values
 from roundledger.protocol.encoding import Record, Unsigned
 from roundledger.protocol.enrollment import Invite
 from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.orders import Action, Order, Pardon, Reinstate, Revoke
 from roundledger.protocol.signatures import (
@@ -91,7 +94,12 @@ class Owner:
         invitations = []
         for participant_index in range(first_index, first_index + count):
             seed = operator_seed or generate_seed()
-            invite = Invite(participant_index, is_host, is_auditor, SigningKey(seed).public_key)
+            invite = Invite(
+                ParticipantIndex(participant_index),
+                is_host,
+                is_auditor,
+                SigningKey(seed).public_key,
+            )
             invitations.append(
                 Invitation(
                     replica_urls,
@@ -146,7 +154,7 @@ class Owner:
             )
         return hash_values("operator", self._seed, self.run.run_id, name)
 
-    def _check_participants(self, participant_indexes: Sequence[int]) -> None:
+    def _check_participants(self, participant_indexes: Sequence[ParticipantIndex]) -> None:
         if len(participant_indexes) > MAX_PARTICIPANTS_PER_ORDER:
             raise ConfigurationError(
                 f"the order names {len(participant_indexes)} participants; "

@@ -15,6 +15,9 @@ from roundledger.ledger.rounds import can_substitute
 from roundledger.ledger.state import LedgerState, Round
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.entries import Appointment, AppointSubstitutes
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 from roundledger.protocol.manifest import MILLION
 
 MEASURED_SLOT_COUNT = 5
@@ -38,19 +41,19 @@ class _Candidate(NamedTuple):
     costs_audits: bool
     # Its duration times a draw from 1 to 2, so that the fastest keys do not get every slot.
     rank: float
-    participant_index: int
+    participant_index: ParticipantIndex
 
 
 class SubstitutePlanner:
     def __init__(self, state: LedgerState) -> None:
         self._state = state
         # Both by participant index.
-        self._samples_ms: dict[int, deque[int]] = defaultdict(
+        self._samples_ms: dict[ParticipantIndex, deque[int]] = defaultdict(
             lambda: deque(maxlen=MEASURED_SLOT_COUNT)
         )
-        self._durations_ms: dict[int, int] = {}
+        self._durations_ms: dict[ParticipantIndex, int] = {}
         # Those whose latest appointment timed out.
-        self._timed_out: set[int] = set()
+        self._timed_out: set[ParticipantIndex] = set()
         # The ledger time at which the latest plan's first executor times out.
         self.next_timeout_ms: int | None = None
 
@@ -72,7 +75,10 @@ class SubstitutePlanner:
         return [item for item in rounds if len(item.contributions) < len(item.host_indexes)]
 
     def plan_commands(
-        self, time_ms: int, candidates: Iterable[int], live_indexes: Set[int]
+        self,
+        time_ms: int,
+        candidates: Iterable[ParticipantIndex],
+        live_indexes: Set[ParticipantIndex],
     ) -> Iterator[AppointSubstitutes]:
         """`candidates` accept substitution. An executor outside `live_indexes` is not awaited."""
         self.next_timeout_ms = None
@@ -87,14 +93,18 @@ class SubstitutePlanner:
                 yield AppointSubstitutes(round_.open_index, appointments)
 
     def _appoint(
-        self, round_: Round, time_ms: int, idle_indexes: Set[int], live_indexes: Set[int]
+        self,
+        round_: Round,
+        time_ms: int,
+        idle_indexes: Set[ParticipantIndex],
+        live_indexes: Set[ParticipantIndex],
     ) -> Iterator[Appointment]:
         finish_times_ms = self._predict_slots(round_, time_ms, live_indexes)
         unfilled_count = len(round_.host_indexes) - len(round_.contributions)
         is_hedged = 100 * unfilled_count <= HEDGED_SLOT_PERCENT * len(round_.host_indexes)
         candidates = self._rank_candidates(round_, idle_indexes)
         # The candidates of each request must finish before this ledger time.
-        requests: list[tuple[int, float, int]] = []
+        requests: list[tuple[int, float, ParticipantIndex]] = []
         for host_index, times_ms in finish_times_ms.items():
             if not times_ms:
                 # A timeout doubles the number of substitutes, not the wait.
@@ -117,11 +127,11 @@ class SubstitutePlanner:
                 break
 
     def _predict_slots(
-        self, round_: Round, time_ms: int, live_indexes: Set[int]
-    ) -> dict[int, list[int]]:
+        self, round_: Round, time_ms: int, live_indexes: Set[ParticipantIndex]
+    ) -> dict[ParticipantIndex, list[int]]:
         """Return, by unfilled host, the expected finish of each executor that has not timed out."""
         state, max_wait_ms = self._state, self._state.policy.substitute_timeout_ms
-        finish_times_ms: dict[int, list[int]] = {}
+        finish_times_ms: dict[ParticipantIndex, list[int]] = {}
         late_hosts, late_substitutes = set(), set()
         for host_index in round_.list_unfilled_hosts():
             times_ms = finish_times_ms[host_index] = []
@@ -152,13 +162,15 @@ class SubstitutePlanner:
         is_widespread = late_count > max(MIN_CONGESTED_SLOT_COUNT, share_count)
         return is_widespread and time_ms < round_.opened_ms + max_wait_ms
 
-    def _compute_timeout_ms(self, participant_index: int) -> int:
+    def _compute_timeout_ms(self, participant_index: ParticipantIndex) -> int:
         duration_ms = self._durations_ms.get(participant_index)
         if duration_ms is None:
             return self._state.policy.substitute_timeout_ms
         return int(TIMEOUT_FACTOR * duration_ms) + TIMEOUT_SLACK_MS
 
-    def _rank_candidates(self, round_: Round, idle_indexes: Set[int]) -> list[_Candidate]:
+    def _rank_candidates(
+        self, round_: Round, idle_indexes: Set[ParticipantIndex]
+    ) -> list[_Candidate]:
         used_indexes = set()
         if round_.audits.policy.sample_ppm < MILLION:
             substituted = round_.list_substituted_contributions()
@@ -176,6 +188,8 @@ class SubstitutePlanner:
         return sorted(candidates)
 
 
-def _get_start_ms(round_: Round, host_index: int, executor_index: int) -> int:
+def _get_start_ms(
+    round_: Round, host_index: ParticipantIndex, executor_index: ParticipantIndex
+) -> int:
     """An appointment from before a rollback starts anew when the round reopens."""
     return max(round_.opened_ms, round_.substitutions.get(host_index, {}).get(executor_index, 0))

@@ -10,6 +10,9 @@ from dataclasses import dataclass
 from roundledger.ledger.state import LedgerState, Round
 from roundledger.protocol.api.common import MAX_WAIT_MS
 from roundledger.protocol.api.reads import Blocker
+from roundledger.protocol.identifiers import (
+    LogIndex,
+)
 
 # Bounds the delay that a key can cause by disconnecting and returning.
 MAX_RETURN_COUNT = 12
@@ -19,7 +22,7 @@ MAX_STALE_PRESENCE_MS = MAX_WAIT_MS + 5_000
 
 @dataclass
 class _Extension:
-    open_index: int
+    open_index: LogIndex
     end_ms: int
     # The fewest live hosts since `end_ms` was set. Twice as many means that hosts have returned.
     live_count: int

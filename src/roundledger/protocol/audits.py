@@ -5,7 +5,12 @@ from enum import StrEnum
 
 from roundledger.protocol.contributions import Header, SignedHeader
 from roundledger.protocol.digests import Digest, hash_values
-from roundledger.protocol.encoding import Record, Unsigned
+from roundledger.protocol.encoding import Record
+from roundledger.protocol.identifiers import (
+    ContributionField,
+    ParticipantField,
+    ParticipantIndex,
+)
 from roundledger.protocol.signatures import Statement
 
 
@@ -45,14 +50,14 @@ class AuditPass(Statement, frozen=True):
 
     DOMAIN = "audit-pass"
 
-    auditor_index: Unsigned
-    contribution_id: Unsigned
+    auditor_index: ParticipantField
+    contribution_id: ContributionField
     header_digest: Digest
     knowledge_digest: Digest
 
 
 def compute_knowledge_digest(
-    run_id: Digest, auditor_index: int, step_digests: Sequence[Digest]
+    run_id: Digest, auditor_index: ParticipantIndex, step_digests: Sequence[Digest]
 ) -> Digest:
     """Show that an auditor knew the step digests, without revealing them to the next one."""
     return hash_values("knowledge", run_id, auditor_index, step_digests)
@@ -63,6 +68,6 @@ class Challenge(Statement, frozen=True):
 
     DOMAIN = "challenge"
 
-    challenger_index: Unsigned
+    challenger_index: ParticipantField
     header: SignedHeader
     result: SlotResult

@@ -7,8 +7,12 @@ import msgspec
 from roundledger.protocol.checkpoints import Checkpoint
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.encoding import Positive, Record, Unsigned
+from roundledger.protocol.encoding import Record, Unsigned
 from roundledger.protocol.history import Advisory, ChainLink, Conviction
+from roundledger.protocol.identifiers import (
+    ParticipantField,
+    PositiveRoundField,
+)
 from roundledger.protocol.losses import RoundLoss
 from roundledger.protocol.manifest import SignedManifest
 from roundledger.protocol.merkle import MerkleProof
@@ -22,7 +26,7 @@ Nonce = Annotated[bytes, msgspec.Meta(min_length=NONCE_BYTES, max_length=NONCE_B
 class Finalization(Statement, frozen=True):
     DOMAIN = "finalization"
 
-    round_number: Positive
+    round_number: PositiveRoundField
     checkpoint: Checkpoint
     # The root of `build_contribution_tree`.
     contribution_root: Digest
@@ -108,7 +112,7 @@ class ConvictionNotice(Statement, frozen=True):
 class CreditNotice(Statement, frozen=True):
     DOMAIN = "credit"
 
-    participant_index: Unsigned
+    participant_index: ParticipantField
     public_key: PublicKey
     final_round: Unsigned
     # The rounds up to `final_round` that hold a slot of the participant which is no proved fake.

@@ -3,7 +3,11 @@
 from collections.abc import Iterable, Sequence
 
 from roundledger.protocol.digests import Digest, hash_values
-from roundledger.protocol.encoding import Positive, Record, Unsigned
+from roundledger.protocol.encoding import Record
+from roundledger.protocol.identifiers import (
+    ParticipantField,
+    PositiveRoundField,
+)
 from roundledger.protocol.merkle import MerkleTree
 from roundledger.protocol.signatures import Signed, Statement
 
@@ -11,9 +15,9 @@ from roundledger.protocol.signatures import Signed, Statement
 class Slot(Record, frozen=True):
     """The inputs that, with the manifest, determine a contribution. Rounds count from 1."""
 
-    round_number: Positive
+    round_number: PositiveRoundField
     base_digest: Digest
-    host_index: Unsigned
+    host_index: ParticipantField
 
 
 class Header(Statement, frozen=True):
@@ -22,7 +26,7 @@ class Header(Statement, frozen=True):
     DOMAIN = "header"
 
     slot: Slot
-    executor_index: Unsigned
+    executor_index: ParticipantField
     # The Merkle root over `hash_object` of each encoded stripe of the update.
     update_digest: Digest
     trace_commitment: Digest

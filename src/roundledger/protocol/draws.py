@@ -6,17 +6,22 @@ from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Record, Unsigned
+from roundledger.protocol.identifiers import (
+    ContributionField,
+    ParticipantField,
+    RoundField,
+)
 
 
 class AuditTimeout(Record, frozen=True):
-    contribution_id: Unsigned
-    auditor_index: Unsigned
+    contribution_id: ContributionField
+    auditor_index: ParticipantField
     # The auditor has stopped delivering, so draws skip it until it answers.
     is_lapse: bool
 
 
 class AuditorWeight(Record, frozen=True, gc=False):
-    auditor_index: Unsigned
+    auditor_index: ParticipantField
     # The auditor's idle capacity, in thousandths of an audit per round.
     weight: Unsigned
 
@@ -24,8 +29,8 @@ class AuditorWeight(Record, frozen=True, gc=False):
 class UpdateAuditors(Record, frozen=True, tag="auditors"):
     """Changes whom draws cover. `weights` apply from the next round that opens."""
 
-    online: tuple[Unsigned, ...] = ()
-    offline: tuple[Unsigned, ...] = ()
+    online: tuple[ParticipantField, ...] = ()
+    offline: tuple[ParticipantField, ...] = ()
     timeouts: tuple[AuditTimeout, ...] = ()
     weights: tuple[AuditorWeight, ...] = ()
 
@@ -50,9 +55,9 @@ UNCOUNTED_KINDS = frozenset({DrawKind.DUPLICATE, DrawKind.SPARE})
 
 
 class Target(Record, frozen=True, gc=False):
-    round_number: Unsigned
-    host_index: Unsigned
-    contribution_id: Unsigned
+    round_number: RoundField
+    host_index: ParticipantField
+    contribution_id: ContributionField
 
 
 class Selection(Target, frozen=True):
@@ -63,13 +68,13 @@ class Draw(Target, frozen=True):
     # The number of the contribution's earlier counted draws and passes. A stale draw is skipped.
     attempt: Unsigned
     kind: DrawKind
-    auditor_indexes: tuple[Unsigned, ...]
+    auditor_indexes: tuple[ParticipantField, ...]
     # Of the leader's facts about the contribution. The draw is skipped if the state's differ.
     input_checksum: Unsigned
 
 
 class RepeatDraw(Record, frozen=True, gc=False):
-    contribution_id: Unsigned
+    contribution_id: ContributionField
     is_repeated: bool
     input_checksum: Unsigned
 

@@ -1,6 +1,7 @@
 """Invites, and the enrollments that redeem them."""
 
-from roundledger.protocol.encoding import Record, Unsigned
+from roundledger.protocol.encoding import Record
+from roundledger.protocol.identifiers import ParticipantField
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.signatures import (
     PublicKey,
@@ -17,7 +18,7 @@ class Invite(Statement, frozen=True):
 
     DOMAIN = "invite"
 
-    participant_index: Unsigned
+    participant_index: ParticipantField
     is_host: bool
     is_auditor: bool
     invite_key: PublicKey
@@ -26,7 +27,7 @@ class Invite(Statement, frozen=True):
 class Redemption(Statement, frozen=True):
     DOMAIN = "redemption"
 
-    participant_index: Unsigned
+    participant_index: ParticipantField
     public_key: PublicKey
 
 

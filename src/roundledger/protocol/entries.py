@@ -8,6 +8,7 @@ from roundledger.protocol.draws import DrawAudits, RequestRechecks, UpdateAudito
 from roundledger.protocol.encoding import Buffer, Record, Unsigned
 from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.evidence import EquivocationProof, Verdict
+from roundledger.protocol.identifiers import LogIndexField, ParticipantField, RoundField
 from roundledger.protocol.orders import Order
 from roundledger.protocol.signatures import Signed
 
@@ -25,7 +26,7 @@ class ApplyOrder(Record, frozen=True, tag="order"):
 
 
 class OpenRound(Record, frozen=True, tag="open"):
-    round_number: Unsigned
+    round_number: RoundField
 
 
 class Accept(Record, frozen=True, tag="accept"):
@@ -35,21 +36,21 @@ class Accept(Record, frozen=True, tag="accept"):
 
 
 class Appointment(Record, frozen=True):
-    host_index: Unsigned
-    substitute_index: Unsigned
+    host_index: ParticipantField
+    substitute_index: ParticipantField
 
 
 class AppointSubstitutes(Record, frozen=True, tag="appoint"):
-    open_index: Unsigned
+    open_index: LogIndexField
     appointments: tuple[Appointment, ...]
 
 
 class Seal(Record, frozen=True, tag="seal"):
-    open_index: Unsigned
+    open_index: LogIndexField
 
 
 class Commit(Record, frozen=True, tag="commit"):
-    seal_index: Unsigned
+    seal_index: LogIndexField
     results: tuple[StripeResult, ...]
 
 
@@ -60,24 +61,24 @@ class RevealBeacon(Record, frozen=True, tag="beacon"):
 
 
 class RecordScreens(Record, frozen=True, tag="screens"):
-    seal_index: Unsigned
-    host_indexes: tuple[Unsigned, ...]
+    seal_index: LogIndexField
+    host_indexes: tuple[ParticipantField, ...]
 
 
 class RecordLoss(Record, frozen=True, tag="loss"):
     """The held-out loss of a committed checkpoint. It is informative and decides nothing."""
 
-    seal_index: Unsigned
+    seal_index: LogIndexField
     loss_micronats: Unsigned
 
 
 class AuditTarget(Record, frozen=True):
-    round_number: Unsigned
-    host_index: Unsigned
+    round_number: RoundField
+    host_index: ParticipantField
 
 
 class AuditCapacity(Record, frozen=True):
-    auditor_index: Unsigned
+    auditor_index: ParticipantField
     # The queue length below which the auditor gets coverage audits. 0: it is not live.
     capacity: Unsigned
 
@@ -100,7 +101,7 @@ class FinalSlot(Record, frozen=True):
     """Facts about a contribution of a final round, which the state no longer holds."""
 
     stripe_weights: tuple[Digest, ...]
-    auditor_indexes: tuple[Unsigned, ...]
+    auditor_indexes: tuple[ParticipantField, ...]
 
 
 class OpenDispute(Record, frozen=True, tag="dispute"):
@@ -128,8 +129,8 @@ class RecordEquivocation(Record, frozen=True, tag="equivocation"):
 class RecordLateLoss(Record, frozen=True, tag="late_loss"):
     """Like `RecordLoss`, but the round may have become final meanwhile. Version 2 only."""
 
-    round_number: Unsigned
-    seal_index: Unsigned
+    round_number: RoundField
+    seal_index: LogIndexField
     loss_micronats: Unsigned
 
 
@@ -142,7 +143,7 @@ class RecordVariation(Record, frozen=True, tag="variation"):
 class Finalize(Record, frozen=True, tag="finalize"):
     """The leader logs it when a majority of each group has lately confirmed the round's bytes."""
 
-    seal_index: Unsigned
+    seal_index: LogIndexField
 
 
 Command = (

@@ -9,6 +9,10 @@ from roundledger.protocol.contributions import SignedHeader, Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Label, Record, Unsigned
 from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.identifiers import (
+    ParticipantField,
+    ParticipantIndex,
+)
 from roundledger.protocol.signatures import Signed, Statement
 
 # Replicas log every fraud proof. A dispute about a larger operation ends in a re-execution.
@@ -39,7 +43,7 @@ class TraceClaim(Statement, frozen=True):
 
     DOMAIN = "trace-claim"
 
-    party_index: Unsigned
+    party_index: ParticipantField
     slot: Slot
     step_index: Unsigned
     operation_counts: OperationCounts
@@ -64,7 +68,7 @@ class FraudProof(Record, frozen=True):
     witness: EncodedWitness
 
     @property
-    def party_index(self) -> int:
+    def party_index(self) -> ParticipantIndex:
         return self.claim.body.party_index
 
 

@@ -6,6 +6,11 @@ from roundledger.protocol.checkpoints import StripeResult, build_checkpoint
 from roundledger.protocol.contributions import SignedHeader, Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Record, Unsigned
+from roundledger.protocol.identifiers import (
+    LogIndexField,
+    ParticipantField,
+    RoundField,
+)
 
 
 class ChainLink(Record, frozen=True):
@@ -14,10 +19,10 @@ class ChainLink(Record, frozen=True):
 
 
 class CommittedRound(Record, frozen=True):
-    round_number: Unsigned
+    round_number: RoundField
     # The weights to which its delta applies. The base of its slots can differ after a rollback.
     parent_digest: Digest
-    seal_index: Unsigned
+    seal_index: LogIndexField
     commit_index: Unsigned
     committed_ms: Unsigned
     contribution_count: Unsigned
@@ -27,10 +32,10 @@ class CommittedRound(Record, frozen=True):
 class FinalContribution(Record, frozen=True, gc=False):
     """Its header is in the `Accept` entry at `accept_index`."""
 
-    host_index: Unsigned
-    executor_index: Unsigned
-    accept_index: Unsigned
-    auditor_indexes: tuple[Unsigned, ...]
+    host_index: ParticipantField
+    executor_index: ParticipantField
+    accept_index: LogIndexField
+    auditor_indexes: tuple[ParticipantField, ...]
     is_reexecuted: bool
 
 
@@ -46,8 +51,8 @@ class StruckContribution(Record, frozen=True):
     """It filled its slot from `accept_index` until `strike_index`."""
 
     header: SignedHeader
-    accept_index: Unsigned
-    strike_index: Unsigned
+    accept_index: LogIndexField
+    strike_index: LogIndexField
     # None until the referee has checked it, which precedes its round's finality.
     finding: Finding | None
 
@@ -85,7 +90,7 @@ class Offence(StrEnum):
 class Conviction(Record, frozen=True):
     """Its evidence is the entry at `log_index`."""
 
-    participant_index: Unsigned
+    participant_index: ParticipantField
     log_index: Unsigned
     offence: Offence
     slot: Slot
@@ -129,4 +134,4 @@ class Advisory(Record, frozen=True):
 
     log_index: Unsigned
     slot: Slot
-    executor_index: Unsigned
+    executor_index: ParticipantField

@@ -3,6 +3,9 @@
 from msgspec import Struct
 
 from roundledger.protocol.encoding import MAX_INTEGER, Record, Unsigned
+from roundledger.protocol.identifiers import (
+    RoundField,
+)
 
 # Logged for a loss that is NaN, infinite or too large to hold.
 NON_FINITE_MICRONATS = MAX_INTEGER
@@ -10,7 +13,7 @@ DIVERGENCE_PERCENT = 20
 
 
 class RoundLoss(Record, frozen=True):
-    round_number: Unsigned
+    round_number: RoundField
     loss_micronats: Unsigned
 
     def exceeds_best(self, best: "RoundLoss | None") -> bool:

@@ -14,6 +14,9 @@ from roundledger.protocol.checkpoints import Checkpoint
 from roundledger.protocol.digests import Digest, hash_values
 from roundledger.protocol.encoding import Label, Positive, Record, Unsigned
 from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.identifiers import (
+    RoundField,
+)
 from roundledger.protocol.recipe import Recipe, RecipeV2
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import (
@@ -112,7 +115,7 @@ class ParentLink(Record, frozen=True):
     """The final checkpoint of an earlier run whose weights this run starts from."""
 
     run_id: Digest
-    round_number: Unsigned
+    round_number: RoundField
     checkpoint_digest: Digest
     # The contributions to it, in that run and in those before, that nobody re-executed.
     unaudited_count: Unsigned

@@ -2,6 +2,7 @@
 
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Label, Positive, Record, Unsigned
+from roundledger.protocol.identifiers import ParticipantField, RoundNumber
 from roundledger.protocol.manifest import AuditPolicy
 from roundledger.protocol.schedule import Schedule
 from roundledger.protocol.signatures import PublicKey, Statement
@@ -10,19 +11,19 @@ from roundledger.protocol.signatures import PublicKey, Statement
 class Revoke(Record, frozen=True, tag="revoke"):
     """Bar participants from rounds that have not opened yet."""
 
-    participant_indexes: tuple[Unsigned, ...]
+    participant_indexes: tuple[ParticipantField, ...]
 
 
 class Reinstate(Record, frozen=True, tag="reinstate"):
     """Undo a revocation."""
 
-    participant_indexes: tuple[Unsigned, ...]
+    participant_indexes: tuple[ParticipantField, ...]
 
 
 class Pardon(Record, frozen=True, tag="pardon"):
     """Let convicted participants take part again. Version 2 only."""
 
-    participant_indexes: tuple[Unsigned, ...]
+    participant_indexes: tuple[ParticipantField, ...]
 
 
 class Pause(Record, frozen=True, tag="pause"):
@@ -89,7 +90,7 @@ class Withdraw(Record, frozen=True, tag="withdraw"):
     recommended_round: Positive | None
     successor_run_id: Digest | None
 
-    def includes_round(self, round_number: int) -> bool:
+    def includes_round(self, round_number: RoundNumber) -> bool:
         return self.first_round <= round_number <= (self.last_round or round_number)
 
 

@@ -5,6 +5,10 @@ from typing import ClassVar
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Message, Unsigned
 from roundledger.protocol.errors import RoundledgerError
+from roundledger.protocol.identifiers import (
+    LogIndexField,
+    RoundField,
+)
 
 
 class Position(Message, frozen=True):
@@ -17,9 +21,9 @@ class Position(Message, frozen=True):
 class Assignment(Message, frozen=True):
     """The open round, and how to obtain its base weights."""
 
-    round_number: Unsigned
+    round_number: RoundField
     # The log index of the entry that opened the round. It changes when the round reopens.
-    open_index: Unsigned
+    open_index: LogIndexField
     base_digest: Digest
     stripe_weights: tuple[Digest, ...]
     # Applying `stripe_deltas` to the weights `parent_digest` gives the base. None in round 1.

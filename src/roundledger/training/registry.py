@@ -7,6 +7,10 @@ from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import create_hasher, hash_values
 from roundledger.protocol.encoding import MAX_INTEGER
 from roundledger.protocol.errors import ConfigurationError, VerificationError
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+    RoundNumber,
+)
 from roundledger.protocol.recipe import (
     CodecSpec,
     DatasetSpec,
@@ -129,7 +133,9 @@ def compute_known_answer(program_name: str) -> str:
     text = build_self_test_text()
     program = load_program(build_recipe(program_name, text=text))
     weights = build_initial_weights(program)
-    slot = Slot(round_number=1, base_digest=weights.digest, host_index=0)
+    slot = Slot(
+        round_number=RoundNumber(1), base_digest=weights.digest, host_index=ParticipantIndex(0)
+    )
     execution = execute_contribution(program, slot, weights, WholeDataset(text))
     return hash_values("self-test", execution.step_digests, execution.update_digest).hex()
 

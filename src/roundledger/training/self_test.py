@@ -12,6 +12,7 @@ from msgspec import structs
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest, create_hasher, hash_values
 from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.identifiers import ParticipantIndex, RoundNumber
 from roundledger.protocol.recipe import CHUNK_PARAMETERS, LARGE_MODEL_CODEC, CodecName, CodecSpec
 from roundledger.training.codecs import create_codec
 from roundledger.training.dataset import WholeDataset
@@ -77,7 +78,7 @@ class Probe:
 
     def _build_inputs(self, slot_index: int) -> tuple[Program, Slot, Weights, WholeDataset]:
         round_number, host_index = _get_slot_position(slot_index)
-        slot = Slot(round_number, self._weights.digest, host_index)
+        slot = Slot(RoundNumber(round_number), self._weights.digest, ParticipantIndex(host_index))
         return self._program, slot, self._weights, self._dataset
 
 

@@ -5,6 +5,7 @@ from typing import Any
 
 from roundledger.protocol.checkpoints import Checkpoint, StripeResult
 from roundledger.protocol.contributions import Slot
+from roundledger.protocol.identifiers import ParticipantIndex, RoundNumber
 from roundledger.protocol.recipe import Recipe
 from roundledger.training.aggregation import StripeState, StripeSum, advance_stripe
 from roundledger.training.dataset import Dataset
@@ -34,7 +35,9 @@ class SequentialRun:
 
     def execute_slot(self, host_index: int) -> Execution:
         """Return a host's contribution to the next round."""
-        slot = Slot(self.round_count + 1, self.weights.digest, host_index)
+        slot = Slot(
+            RoundNumber(self.round_count + 1), self.weights.digest, ParticipantIndex(host_index)
+        )
         return execute_contribution(self.program, slot, self.weights, self._dataset)
 
     def advance_round(self, host_indexes: Iterable[int]) -> list[StripeResult]:

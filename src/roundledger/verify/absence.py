@@ -6,6 +6,9 @@ from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.protocol.contributions import build_contribution_tree, hash_header
 from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.merkle import verify_merkle_proof
 from roundledger.protocol.signatures import PublicKey
@@ -15,7 +18,7 @@ from roundledger.verify.proof_files import AbsenceEvidence, Neighbor
 
 
 async def fetch_absence_evidence(
-    session: Session, run: Run, round_number: int, host_index: int
+    session: Session, run: Run, round_number: int, host_index: ParticipantIndex
 ) -> AbsenceEvidence:
     certificate = (await fetch_verified_certificate(session, run, round_number)).certificate
     headers = [item.body for item in (await Reader(session).fetch_round(round_number)).headers]

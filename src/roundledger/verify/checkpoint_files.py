@@ -17,8 +17,12 @@ from safetensors.numpy import save_file
 
 from roundledger.protocol.certificates import Attestation, Certificate, Cosigned
 from roundledger.protocol.checkpoints import Checkpoint
-from roundledger.protocol.encoding import Positive, Record, decode_canonical, encode
+from roundledger.protocol.encoding import Record, decode_canonical, encode
 from roundledger.protocol.errors import ConfigurationError, DecodingError, VerificationError
+from roundledger.protocol.identifiers import (
+    PositiveRoundField,
+    RoundNumber,
+)
 from roundledger.protocol.manifest import Run, SignedManifest, verify_manifest
 from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.signatures import PublicKey, parse_public_key
@@ -49,7 +53,7 @@ class _NonFinalClaim(Record, frozen=True, tag="non_final"):
     """What one replica said about a committed round. Nobody signed it."""
 
     manifest: SignedManifest
-    round_number: Positive
+    round_number: PositiveRoundField
     checkpoint: Checkpoint
 
 
@@ -111,7 +115,9 @@ def save_checkpoint(path: Path, loaded: LoadedCheckpoint) -> None:
 
 def _build_metadata(loaded: LoadedCheckpoint) -> CheckpointMetadata:
     if (verified := loaded.certificate) is None:
-        claim = _NonFinalClaim(loaded.run.signed_manifest, loaded.round_number, loaded.checkpoint)
+        claim = _NonFinalClaim(
+            loaded.run.signed_manifest, RoundNumber(loaded.round_number), loaded.checkpoint
+        )
         return CheckpointMetadata(1, claim)
     if verified.attestation is None:
         return CheckpointMetadata(1, CertificateEvidence(verified.certificate))

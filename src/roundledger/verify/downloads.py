@@ -22,6 +22,10 @@ from roundledger.protocol.encoding import Buffer, decode
 from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.errors import ForkError, VerificationError
 from roundledger.protocol.history import Conviction
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+    RoundNumber,
+)
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.replies import NotFoundError, RequestError, UnavailableError
 from roundledger.training.aggregation import count_optimizer_bytes
@@ -77,7 +81,7 @@ async def fetch_current_certificate(
 
     # The caller's session may retry without limit, and a mirror can never answer this request.
     timeout_ms = session.retry_timeout_ms or DEFAULT_RETRY_TIMEOUT_MS
-    names, request = session.replica_names, AttestationRead(round_number, nonce)
+    names, request = session.replica_names, AttestationRead(RoundNumber(round_number), nonce)
     bounded = Session(session.transport, names, session.random, retry_timeout_ms=timeout_ms)
     bounded.on_retry = session.on_retry
     try:
@@ -102,7 +106,7 @@ async def refresh_certificate(session: Session, known: VerifiedCertificate) -> V
 
 
 async def fetch_inclusion_evidence(
-    session: Session, round_number: int, host_index: int
+    session: Session, round_number: int, host_index: ParticipantIndex
 ) -> InclusionEvidence:
     reader = Reader(session)
     proof = await reader.fetch_inclusion_proof(round_number, host_index)
@@ -114,7 +118,7 @@ async def fetch_inclusion_evidence(
 
 
 async def fetch_credit_evidence(
-    session: Session, run: Run, participant_index: int
+    session: Session, run: Run, participant_index: ParticipantIndex
 ) -> CreditEvidence:
     notice = (await session.call_replica(GET_CREDIT, ParticipantRead(participant_index))).notice
     if notice.body.participant_index != participant_index:
@@ -123,7 +127,7 @@ async def fetch_credit_evidence(
 
 
 async def fetch_conviction_evidence(
-    session: Session, run: Run, participant_index: int
+    session: Session, run: Run, participant_index: ParticipantIndex
 ) -> ConvictionEvidence:
     notice = await fetch_conviction_notice(session, participant_index)
     conviction = notice.body.conviction
@@ -131,7 +135,7 @@ async def fetch_conviction_evidence(
 
 
 async def fetch_conviction_notice(
-    session: Session, participant_index: int
+    session: Session, participant_index: ParticipantIndex
 ) -> Cosigned[ConvictionNotice]:
     notice = (await session.call_replica(GET_CONVICTION, ParticipantRead(participant_index))).notice
     if notice.body.conviction.participant_index != participant_index:
@@ -157,7 +161,7 @@ async def _fetch_offence(
     )
 
 
-async def fetch_enrollment(reader: Reader, participant_index: int) -> Enrollment:
+async def fetch_enrollment(reader: Reader, participant_index: ParticipantIndex) -> Enrollment:
     log_index = (await reader.fetch_participant(participant_index)).enroll_index
     command = await _fetch_command(reader, log_index)
     if not isinstance(command, entries.Enroll):
@@ -175,6 +179,8 @@ async def fetch_optimizer_state(
     downloader: Downloader, stripe_index: int, round_number: int, checkpoint: Checkpoint
 ) -> Buffer:
     recipe = downloader.manifest.recipe
-    request = ObjectRead(stripe_index, round_number, checkpoint.stripe_optimizers[stripe_index])
+    request = ObjectRead(
+        stripe_index, RoundNumber(round_number), checkpoint.stripe_optimizers[stripe_index]
+    )
     total_bytes = count_optimizer_bytes(recipe, len(recipe.get_stripe_range(stripe_index)))
     return await downloader.complete_download(Download(GET_OPTIMIZER, request, total_bytes))

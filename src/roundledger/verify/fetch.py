@@ -15,6 +15,9 @@ from roundledger.protocol.api.stripes import ByteRange
 from roundledger.protocol.checkpoints import Checkpoint, build_checkpoint
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.history import Advisory, CommittedRound
+from roundledger.protocol.identifiers import (
+    RoundNumber,
+)
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.orders import Withdraw
 from roundledger.protocol.recipe import WEIGHT_BYTES
@@ -152,7 +155,11 @@ async def _select_checkpoint(
         _check_advisories(round_number, incidents.advisories, selection)
         _check_withdrawals(
             run,
-            [item for item in incidents.withdrawals if item.includes_round(round_number)],
+            [
+                item
+                for item in incidents.withdrawals
+                if item.includes_round(RoundNumber(round_number))
+            ],
             selection,
         )
         return round_number, build_checkpoint(commit.results), None
@@ -209,7 +216,7 @@ async def _find_fully_verified(
         if (
             await fetch_verified_certificate(session, latest.run, middle)
         ).finalization.unaudited_count:
-            highest = middle - 1
+            highest = RoundNumber(middle - 1)
         else:
             lowest = middle
     return await fetch_verified_certificate(session, latest.run, lowest)

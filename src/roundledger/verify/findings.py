@@ -8,6 +8,9 @@ from roundledger.dispute.proofs import verify_equivocation_proof, verify_fraud_p
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.enrollment import Enrollment, verify_enrollment
 from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 from roundledger.protocol.manifest import Run, verify_manifest
 from roundledger.protocol.signatures import PublicKey, verify_signature
 from roundledger.verify import proof_files
@@ -167,7 +170,9 @@ def _verify_offence(
     return _verify_equivocation(evidence, run, signer_name)
 
 
-def _verify_signer(run: Run, enrollment: Enrollment, participant_index: int) -> PublicKey:
+def _verify_signer(
+    run: Run, enrollment: Enrollment, participant_index: ParticipantIndex
+) -> PublicKey:
     enrolled_index = verify_enrollment(run, enrollment).participant_index
     if enrolled_index != participant_index:
         raise VerificationError(

@@ -16,6 +16,10 @@ from roundledger.protocol.audits import AuditPass, compute_knowledge_digest, get
 from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.enrollment import Enrollment, verify_enrollment
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+    RoundNumber,
+)
 from roundledger.protocol.merkle import compute_merkle_root
 from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.signatures import PublicKey, Signed, verify_signature
@@ -49,7 +53,12 @@ class JobContext:
         load_aggregation_kernels(self.program.recipe)
         if reexecute:
             weights = build_initial_weights(self.program)
-            execute_contribution(self.program, Slot(1, weights.digest, 0), weights, self.dataset)
+            execute_contribution(
+                self.program,
+                Slot(RoundNumber(1), weights.digest, ParticipantIndex(0)),
+                weights,
+                self.dataset,
+            )
 
 
 class SignatureJob(Struct, tag=True):
@@ -112,7 +121,7 @@ class UpdateDigestJob(Struct, frozen=True, tag=True):
 class AuditedHeader(Struct, frozen=True):
     header: Header
     # By the index of each auditor whose pass stands: the knowledge digests that it logged.
-    knowledge_digests: dict[int, list[Digest]]
+    knowledge_digests: dict[ParticipantIndex, list[Digest]]
 
 
 @dataclass(frozen=True, order=True)
@@ -120,7 +129,7 @@ class Mismatch:
     """A statement in a final round that re-execution disproves."""
 
     round_number: int
-    host_index: int
+    host_index: ParticipantIndex
     description: str
 
 

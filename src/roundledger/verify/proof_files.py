@@ -10,9 +10,12 @@ from roundledger.protocol.certificates import (
     InclusionProof,
 )
 from roundledger.protocol.contributions import Header
-from roundledger.protocol.encoding import Record, Unsigned
+from roundledger.protocol.encoding import Record
 from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.evidence import EquivocationProof, FraudProof
+from roundledger.protocol.identifiers import (
+    ParticipantField,
+)
 from roundledger.protocol.manifest import SignedManifest
 from roundledger.protocol.merkle import MerkleProof
 from roundledger.storage.local_files import read_record_file, write_record_file
@@ -39,7 +42,7 @@ class AbsenceEvidence(Record, frozen=True, tag="absence"):
     """The contribution tree is sorted by host, so two adjacent leaves exclude the hosts between."""
 
     certificate: Certificate
-    host_index: Unsigned
+    host_index: ParticipantField
     # None: the round has no lower host, or no higher one.
     lower: Neighbor | None
     higher: Neighbor | None

@@ -15,6 +15,7 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.evidence import Verdict
 from roundledger.protocol.history import CommittedRound
+from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.schedule import Schedule
 from roundledger.storage.dataset_shards import ShardedDataset
 from roundledger.training.aggregation import StripeState, advance_stripe, serialize_weights
@@ -107,7 +108,7 @@ class Recomputation:
     def submit_round(
         self,
         commit: CommittedRound,
-        update_digests: dict[int, Digest],
+        update_digests: dict[ParticipantIndex, Digest],
         bases: RoundBases,
         reexecuted: Sequence[AuditedHeader],
         is_pruned: bool,
@@ -198,7 +199,10 @@ class Recomputation:
         return _DerivedStripe(state, result, digests)
 
     def _verify_round(
-        self, commit: CommittedRound, update_digests: dict[int, Digest], checkpoint: _Checkpoint
+        self,
+        commit: CommittedRound,
+        update_digests: dict[ParticipantIndex, Digest],
+        checkpoint: _Checkpoint,
     ) -> None:
         stripes = [stripe.result() for stripe in checkpoint]
         job = UpdateDigestJob([stripe.payload_digests for stripe in stripes])

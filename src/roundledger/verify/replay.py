@@ -36,6 +36,11 @@ from roundledger.protocol.history import (
     FinalContribution,
     FinalRound,
 )
+from roundledger.protocol.identifiers import (
+    ContributionId,
+    ParticipantIndex,
+    RoundNumber,
+)
 from roundledger.protocol.orders import Withdraw
 from roundledger.protocol.signatures import PublicKey, parse_public_key
 from roundledger.verify import spans
@@ -255,12 +260,12 @@ class _Replay:
         self._lineage = Lineage()
         self._taint_check = TaintCheck(self._run.manifest)
         # By contribution id, then by auditor index.
-        self._knowledge_digests: dict[int, dict[int, list[Digest]]] = {}
+        self._knowledge_digests: dict[int, dict[ParticipantIndex, list[Digest]]] = {}
         # By round number: the commit of each final round, and the span that finalized it.
         self._final_commits: dict[int, CommittedRound] = {}
         self._finalizing_spans: dict[int, spans.SpanJob] = {}
-        self._compressed_contributions: dict[int, bytes] = {}
-        self._unaudited_counts: Counter[int] = Counter()
+        self._compressed_contributions: dict[RoundNumber, bytes] = {}
+        self._unaudited_counts: Counter[ParticipantIndex] = Counter()
         # The certified round and its contribution root.
         self._certified_round: tuple[FinalRound, Digest] | None = None
 
@@ -377,7 +382,7 @@ class _Replay:
             self._certified_round = details.final_round, root
 
     def _attach_passes(
-        self, header: Header, contribution_id: int, contribution: FinalContribution
+        self, header: Header, contribution_id: ContributionId, contribution: FinalContribution
     ) -> AuditedHeader:
         by_auditor = self._knowledge_digests.pop(contribution_id, {})
         auditor_indexes = contribution.auditor_indexes if self._reexecute else ()

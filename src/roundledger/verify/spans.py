@@ -23,6 +23,10 @@ from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.evidence import Verdict
 from roundledger.protocol.history import ChainLink, CommittedRound, FinalRound
+from roundledger.protocol.identifiers import (
+    ContributionId,
+    ParticipantIndex,
+)
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.schedule import Schedule
 from roundledger.protocol.signatures import PublicKey
@@ -44,15 +48,15 @@ class FinalRoundDetails(Struct, frozen=True):
     final_round: FinalRound
     # Both are in the order of `final_round.contributions`.
     headers: list[Header]
-    contribution_ids: list[int]
+    contribution_ids: list[ContributionId]
 
 
 class RoundFinalized(Struct, frozen=True, tag=True):
     commit: CommittedRound
     # By host index, in ascending order.
-    update_digests: dict[int, Digest]
+    update_digests: dict[ParticipantIndex, Digest]
     # By executor index.
-    unaudited_counts: dict[int, int]
+    unaudited_counts: dict[ParticipantIndex, int]
     bases: RoundBases
     # One process consumes all events, and needs the details of few rounds.
     encoded_details: Raw

@@ -16,6 +16,9 @@ from roundledger.client.runner import SlotRunner
 from roundledger.client.session import Session
 from roundledger.harness.observer import LedgerObserver
 from roundledger.protocol.contributions import Header, Slot
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.replies import RequestError
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport
@@ -48,7 +51,7 @@ class BehaviorContext:
     # The threads that the participants of a process share, and this participant's own device.
     pool: ComputeEngine
     engine: ComputeEngine
-    participant_index: int
+    participant_index: ParticipantIndex
     signing_key: SigningKey
     random: Random
     transport: Transport

@@ -16,7 +16,9 @@ from roundledger.harness.observer import LedgerObserver
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.disputes import ClaimsAnswer, MoveRequest, QuestionRead
 from roundledger.protocol.digests import hash_bytes
-from roundledger.protocol.encoding import Unsigned
+from roundledger.protocol.identifiers import (
+    ParticipantField,
+)
 from roundledger.protocol.replies import RequestError
 from roundledger.protocol.rpc import RequestT
 
@@ -24,7 +26,7 @@ from roundledger.protocol.rpc import RequestT
 class AuditHost(RoundRangeBehavior, frozen=True, tag="audit_host"):
     """Audits each contribution of `host_index` of its own accord, once the round is in `phase`."""
 
-    host_index: Unsigned
+    host_index: ParticipantField
     phase: Literal["committed", "final"] = "committed"
 
     def install_wrappers(self, context: BehaviorContext) -> None:

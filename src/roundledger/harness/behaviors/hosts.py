@@ -13,6 +13,7 @@ from roundledger.harness.behaviors.forgery import Forgery, ForgeryTarget, Forgin
 from roundledger.harness.behaviors.published import retry_until_found
 from roundledger.protocol.digests import hash_bytes
 from roundledger.protocol.encoding import Unsigned
+from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.training.execution import Execution
 from roundledger.training.program import Program
 
@@ -62,7 +63,7 @@ class UseWrongShard(Forgery, frozen=True, tag="use_wrong_shard"):
             Downloader(context.create_session(), context.run.manifest),
             structs.replace(target.slot, host_index=self.source_index),
         )
-        return faulty_program.replace_host(target.program, self.source_index)
+        return faulty_program.replace_host(target.program, ParticipantIndex(self.source_index))
 
 
 class UseStaleWeights(Forgery, frozen=True, tag="use_stale_weights"):

@@ -19,6 +19,10 @@ from roundledger.protocol.api.stripes import UPLOAD_STRIPE, StripeUpload
 from roundledger.protocol.contributions import SignedHeader, Slot
 from roundledger.protocol.digests import hash_bytes
 from roundledger.protocol.encoding import Unsigned
+from roundledger.protocol.identifiers import (
+    ParticipantField,
+    ParticipantIndex,
+)
 from roundledger.protocol.signatures import Signed
 
 
@@ -123,7 +127,7 @@ class ForceRollback(_UploadBehavior, frozen=True, tag="force_rollback"):
 class SignOtherSlot(_UploadBehavior, frozen=True, tag="sign_other_slot"):
     """Also submits its update for the slot of `host_index`, under either executor index."""
 
-    host_index: Unsigned = 0
+    host_index: ParticipantField = ParticipantIndex(0)
 
     async def precede_upload(
         self, forger: _UploadForger, upload: StripeUpload, node_name: str
@@ -157,7 +161,7 @@ class ReplayUploads(_UploadBehavior, frozen=True, tag="replay_uploads"):
         if slot.round_number == 1:
             return
 
-        def rank_host(host_index: int) -> float:
+        def rank_host(host_index: ParticipantIndex) -> float:
             return (host_index == slot.host_index) + context.random.random()
 
         reader, manifest = Reader(forger.sender.session), context.run.manifest

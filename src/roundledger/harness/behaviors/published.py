@@ -9,6 +9,10 @@ from roundledger.client.reader import Reader
 from roundledger.harness.observer import LedgerObserver
 from roundledger.protocol.api.stripes import GET_UPDATES, StripeUpload, UpdatesRead
 from roundledger.protocol.digests import hash_object
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+    RoundNumber,
+)
 from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.merkle import MerkleTree
 from roundledger.protocol.replies import NotFoundError
@@ -36,7 +40,10 @@ async def wait_for_round(
 
 
 async def fetch_uploads(
-    reader: Reader, manifest: Manifest, round_number: int, rank_host: Callable[[int], float]
+    reader: Reader,
+    manifest: Manifest,
+    round_number: int,
+    rank_host: Callable[[ParticipantIndex], float],
 ) -> list[StripeUpload]:
     """Rebuild the requests that delivered the contribution whose host has the lowest rank."""
     reply = await reader.fetch_round(round_number)
@@ -49,7 +56,7 @@ async def fetch_uploads(
         size = get_update_bytes(recipe, index)
         request = UpdatesRead(
             index,
-            round_number,
+            RoundNumber(round_number),
             result.aggregate,
             offset=headers.index(header) * size,
             max_bytes=size,

@@ -19,6 +19,9 @@ from roundledger.protocol import entries
 from roundledger.protocol.beacon import hash_beacon_value
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.encoding import encode
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 from roundledger.training.codecs import create_codec
 from roundledger.training.execution import Execution
 from roundledger.training.program import Program
@@ -126,7 +129,7 @@ class CopyUpdate(Forgery, frozen=True, tag="copy_update"):
         if slot.round_number == 1:
             return target.program
 
-        def rank_host(host_index: int) -> float:
+        def rank_host(host_index: ParticipantIndex) -> float:
             if host_index == slot.host_index:
                 return -math.inf if self.is_own else math.inf
             return context.random.random()

@@ -17,6 +17,7 @@ from roundledger.protocol import entries
 from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.history import CommittedRound
+from roundledger.protocol.identifiers import RoundNumber
 from roundledger.protocol.orders import Order, Pardon
 
 # A new round that opens within this share of its length after the last deadline keeps the cadence.
@@ -180,7 +181,7 @@ class LedgerInterpreter:
             return
         attempt.parent = parent
         attempt.commit = CommittedRound(
-            round_number=attempt.round_number,
+            round_number=RoundNumber(attempt.round_number),
             parent_digest=parent.weights_digest,
             seal_index=command.seal_index,
             commit_index=self._log_index,

@@ -40,7 +40,7 @@ def apply_order(terms: RunTerms, order: orders.Order, last_opened_round: int) ->
     keys, commitments = terms.replica_keys, terms.beacon_commitments
     match order.action:
         case orders.Revoke(indexes):
-            added = dict.fromkeys(indexes, last_opened_round)
+            added: dict[int, int] = dict.fromkeys(indexes, last_opened_round)
             return replace(terms, revocations={**added, **terms.revocations})
         case orders.Reinstate(indexes):
             kept = terms.revocations.keys() - indexes

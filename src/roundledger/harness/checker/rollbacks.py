@@ -73,7 +73,7 @@ class RollbackRules:
         if timeline.run.manifest.format_version > 1:
             for accepted in timeline.iterate_round_contributions(attempt.round_number):
                 if accepted.is_struck and accepted.header not in timeline.judged_headers:
-                    host_index = accepted.header.slot.host_index
+                    host_index: int = accepted.header.slot.host_index
                     message = f"no referee checked the struck slot of host {host_index}"
                     yield Violation(Check.CLEAN_LINEAGE, message)
         for host_index, accepted in attempt.slots.items():

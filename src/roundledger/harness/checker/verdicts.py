@@ -97,7 +97,7 @@ class VerdictRules:
         challenges, is_final = self._challenges[header], self._is_final(header)
         is_disputed = self._audits.held_rounds.pop(header, None) is not None
         signers = {proof.party_index for proof in verdict.fraud_proofs}
-        required = set(signers)
+        required: set[int] = set(signers)
         if is_proved_false(verdict) or self._truth.is_fake(header):
             required.add(header.executor_index)
         if result is None:
@@ -105,7 +105,9 @@ class VerdictRules:
             return required, set()
 
         self._settle_header(header)
-        disproved = {item.challenger_index for item in challenges if item.result != result}
+        disproved: set[int] = {
+            item.challenger_index for item in challenges if item.result != result
+        }
         if is_disputed or not is_final:
             required |= disproved
         for accepted in self._timeline.list_acceptances(header):

@@ -14,6 +14,9 @@ from roundledger.network.openapi import list_public_endpoints
 from roundledger.protocol.contributions import Header
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import decode, encode
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 from roundledger.protocol.manifest import SignedManifest
 from roundledger.protocol.replies import ErrorReply
 from roundledger.protocol.versions import check_encoded_version
@@ -44,7 +47,7 @@ class Call(Struct, frozen=True, array_like=True):
     # Unique to one start of one client, so clones and restarts differ.
     client_name: str
     # None for readers.
-    participant_index: int | None
+    participant_index: ParticipantIndex | None
     node_name: str
     endpoint_name: str
     start_seconds: float
@@ -68,7 +71,7 @@ class Call(Struct, frozen=True, array_like=True):
 
 
 class ParticipantTruth(Struct, frozen=True):
-    participant_index: int
+    participant_index: ParticipantIndex
     group_name: str
     is_host: bool
     is_auditor: bool

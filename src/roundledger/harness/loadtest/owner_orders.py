@@ -7,6 +7,9 @@ from roundledger.harness.loadtest.scenario import Fault, FaultKind
 from roundledger.owner.signing import Owner
 from roundledger.protocol import orders
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 
 
 class OwnerOrders:
@@ -17,7 +20,7 @@ class OwnerOrders:
         self._lock = asyncio.Lock()
 
     async def submit_order(
-        self, fault: Fault, participant_indexes: set[int], *, is_undo: bool = False
+        self, fault: Fault, participant_indexes: set[ParticipantIndex], *, is_undo: bool = False
     ) -> None:
         indexes, owner = tuple(sorted(participant_indexes)), self._owner
         action: orders.Action

@@ -10,6 +10,9 @@ from msgspec import Struct
 from roundledger.client.compute import ComputeJob, Purpose
 from roundledger.harness.loadtest.history import iterate_records
 from roundledger.harness.loadtest.scenario import ParticipantGroup, Scenario
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 from roundledger.protocol.manifest import AnyManifest
 from roundledger.protocol.recipe import WEIGHT_BYTES, CodecSpec
 from roundledger.training.codecs import create_codec
@@ -68,7 +71,7 @@ class RoundPlan:
 
 
 class ParticipantPlan:
-    def __init__(self, plan: LoadPlan, participant_index: int) -> None:
+    def __init__(self, plan: LoadPlan, participant_index: ParticipantIndex) -> None:
         self.group = next(g for g, indexes in plan.list_groups() if participant_index in indexes)
         self.round_seconds = plan.round_seconds
         self._plan = plan

@@ -36,6 +36,9 @@ from roundledger.protocol.api.browsing import (
 from roundledger.protocol.api.reads import Status
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 from roundledger.protocol.replies import RequestError
 
 LATENCIES_DIRECTORY = "latencies"
@@ -142,7 +145,9 @@ class _LoadReader:
                 groups = [indexes for group, indexes in self._plan.list_groups() if group.is_host]
                 [indexes] = self._random.choices(groups, [*map(len, groups)])
                 round_number = self._choose_final_round(status)
-                await reader.fetch_inclusion_proof(round_number, self._random.choice(indexes))
+                await reader.fetch_inclusion_proof(
+                    round_number, ParticipantIndex(self._random.choice(indexes))
+                )
             case Operation.LINEAGE:
                 for first in range(status.final_round or 1, status.head_round + 1, ROUNDS_PER_PAGE):
                     last = min(status.head_round, first + ROUNDS_PER_PAGE - 1)

@@ -18,6 +18,9 @@ from roundledger.protocol.api.participation import Duties
 from roundledger.protocol.api.stripes import ByteRange, StripeUpload
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.encoding import decode, encode
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 from roundledger.protocol.replies import ErrorReply, Position, RequestError
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport
 
@@ -45,7 +48,11 @@ class CallLog:
 
 class RecordingTransport:
     def __init__(
-        self, inner: Transport, log: CallLog, client_name: str, participant_index: int | None = None
+        self,
+        inner: Transport,
+        log: CallLog,
+        client_name: str,
+        participant_index: ParticipantIndex | None = None,
     ) -> None:
         self._inner = inner
         self._log = log

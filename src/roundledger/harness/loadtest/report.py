@@ -17,6 +17,9 @@ from roundledger.harness.loadtest.scenario import LedgerEvent
 from roundledger.harness.loadtest.timeline import TimedEvent, Timeline
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.history import FinalRound
+from roundledger.protocol.identifiers import (
+    RoundNumber,
+)
 
 MAX_LISTED_VIOLATIONS = 100
 
@@ -155,7 +158,7 @@ def _count_lost_slots(observed: Observations) -> Counter[str]:
         truth.group_name
         for truth in observed.summary.participants
         for round_number in truth.due_rounds
-        if truth.participant_index not in final_hosts.get(round_number, ())
+        if truth.participant_index not in final_hosts.get(RoundNumber(round_number), ())
     )
 
 

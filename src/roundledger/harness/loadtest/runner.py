@@ -37,6 +37,9 @@ from roundledger.owner.placement import plan_placement
 from roundledger.owner.signing import Owner
 from roundledger.protocol.contributions import Header
 from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 from roundledger.protocol.rpc import Transport
 from roundledger.training.warmup import compile_kernels
 from roundledger.verify.export import export_run
@@ -229,7 +232,7 @@ class _LoadTest:
                 self._report_progress,
             )
             await director.run(self._observer.state, self._directory.path / "disk-copies")
-            await fleet.stop_participants(indexes)
+            await fleet.stop_participants(map(ParticipantIndex, indexes))
         return director.fault_records
 
     async def _record_outcome(self, faults: tuple[FaultRecord, ...]) -> list[str]:
@@ -295,12 +298,12 @@ def _invite_groups(scenario: Scenario, owner: Owner) -> dict[str, list[Participa
 def _list_truths(plan: LoadPlan) -> tuple[ParticipantTruth, ...]:
     return tuple(
         ParticipantTruth(
-            participant_index=index,
+            participant_index=ParticipantIndex(index),
             group_name=group.name,
             is_host=group.is_host,
             is_auditor=group.is_auditor,
             is_honest=not group.behaviors if group.is_honest is None else group.is_honest,
-            due_rounds=ParticipantPlan(plan, index).list_due_rounds(),
+            due_rounds=ParticipantPlan(plan, ParticipantIndex(index)).list_due_rounds(),
         )
         for group, indexes in plan.list_groups()
         for index in indexes

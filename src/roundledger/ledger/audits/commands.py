@@ -12,6 +12,10 @@ from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.beacon import hash_beacon_value
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.draws import DrawAudits, RequestRechecks, UpdateAuditors
+from roundledger.protocol.identifiers import (
+    LogIndex,
+    ParticipantIndex,
+)
 
 AuditCommand = (
     entries.RevealBeacon
@@ -37,7 +41,9 @@ def _reveal_beacon(state: LedgerState, value: Digest) -> None:
         selection.draw_audits(state)
 
 
-def _record_screens(state: LedgerState, seal_index: int, host_indexes: Sequence[int]) -> None:
+def _record_screens(
+    state: LedgerState, seal_index: LogIndex, host_indexes: Sequence[ParticipantIndex]
+) -> None:
     round_ = state.get_sealed_round(seal_index)
     if round_.audits.is_screened:
         raise RejectedCommandError(f"round {round_.round_number} is already screened")

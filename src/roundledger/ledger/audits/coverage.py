@@ -7,6 +7,11 @@ from roundledger.ledger.audits.lifecycle import is_fully_audited, select_contrib
 from roundledger.ledger.state import Contribution, LedgerState, Round
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.digests import Digest, hash_values
+from roundledger.protocol.identifiers import (
+    ContributionId,
+    ParticipantIndex,
+    RoundNumber,
+)
 from roundledger.protocol.manifest import Coverage
 
 
@@ -93,7 +98,7 @@ def is_covered(state: LedgerState, round_: Round) -> bool:
     if round_.audits.policy.coverage is not Coverage.BLOCK or is_fully_audited(state, round_):
         return True
 
-    def is_block_audited(audit_id: int | None) -> bool:
+    def is_block_audited(audit_id: ContributionId | None) -> bool:
         pending = state.audits.pending
         return audit_id is not None and not (audit_id in pending and pending[audit_id].is_required)
 
@@ -102,7 +107,11 @@ def is_covered(state: LedgerState, round_: Round) -> bool:
 
 
 def draw_number(
-    state: LedgerState, seed: Digest, purpose: str, round_number: int, index: int
+    state: LedgerState,
+    seed: Digest,
+    purpose: str,
+    round_number: RoundNumber,
+    index: ParticipantIndex,
 ) -> int:
     return int.from_bytes(hash_values(purpose, state.run_id, seed, round_number, index)[:8])
 
@@ -133,7 +142,7 @@ def draw_blocks(state: LedgerState, seed: Digest) -> None:
     does not replace the draw, or its host would know the rest of its block to be safer.
     """
     rounds = list_undrawn_rounds(state)
-    blocks: defaultdict[int, list[Round]] = defaultdict(list)
+    blocks: defaultdict[ParticipantIndex, list[Round]] = defaultdict(list)
     # After an amendment, a round can be due before an earlier one. The leader reveals until no
     # undrawn round is due, so any due round must end its hosts' blocks.
     due_hosts = set()

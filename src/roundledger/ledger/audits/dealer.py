@@ -23,6 +23,10 @@ from roundledger.protocol.digests import Digest, create_hasher, hash_values
 from roundledger.protocol.draws import Draw, DrawKind
 from roundledger.protocol.encoding import encode
 from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+    RoundNumber,
+)
 from roundledger.protocol.manifest import MILLION
 
 # A weighted draw tries this many times for a candidate before it lists all candidates.
@@ -34,12 +38,12 @@ _KEY_BYTES = 8
 
 
 class _ShareTable:
-    def __init__(self, shares: Mapping[int, int]) -> None:
+    def __init__(self, shares: Mapping[ParticipantIndex, int]) -> None:
         self._indexes = sorted(shares)
         self._ends = list(accumulate(map(shares.__getitem__, self._indexes)))
         self.total = self._ends[-1]
 
-    def find_auditor(self, point: int) -> int:
+    def find_auditor(self, point: int) -> ParticipantIndex:
         return self._indexes[bisect_right(self._ends, point % self.total)]
 
 
@@ -52,7 +56,7 @@ class _ShuffledDeck:
         keys = [data[start : start + _KEY_BYTES] for start in range(0, len(data), _KEY_BYTES)]
         self._positions = sorted(range(deck.card_count), key=keys.__getitem__)
 
-    def find_card(self, host_index: int) -> int | None:
+    def find_card(self, host_index: ParticipantIndex) -> ParticipantIndex | None:
         host_indexes, card_count = self._deck.host_indexes, self._deck.card_count
         rank = bisect_left(host_indexes, host_index)
         if host_indexes[rank : rank + 1] != [host_index]:
@@ -84,7 +88,10 @@ def compute_input_checksum(state: LedgerState, contribution: Contribution) -> in
 
 
 def build_draw(
-    state: LedgerState, contribution: Contribution, kind: DrawKind, *auditor_indexes: int
+    state: LedgerState,
+    contribution: Contribution,
+    kind: DrawKind,
+    *auditor_indexes: ParticipantIndex,
 ) -> Draw:
     slot, attempt = contribution.signed_header.body.slot, contribution.audits.attempt
     target = slot.round_number, slot.host_index, contribution.contribution_id
@@ -101,14 +108,14 @@ class Dealer:
         self._get_beacon_value = get_beacon_value
         # By round number, for the latest revealed value.
         self._revealed_value = b""
-        self._secrets: dict[int, Digest] = {}
+        self._secrets: dict[RoundNumber, Digest] = {}
         # By the round's secret, oldest first.
         self._decks: dict[Digest, _ShuffledDeck] = {}
         # The remaining caches are valid for this version of the pool.
         self._pool_version = -1
-        self._shares: dict[int, int] = {}
+        self._shares: dict[ParticipantIndex, int] = {}
         self._table: _ShareTable | None = None
-        self._usable_decks: dict[int, bool] = {}
+        self._usable_decks: dict[RoundNumber, bool] = {}
 
     def compute_number(self, purpose: str, contribution: Contribution, *keys: int) -> int:
         """Return a secret number that depends on the slot of `contribution`, not on its content."""
@@ -138,7 +145,7 @@ class Dealer:
         secret = self._get_secret(state.last_opened_round)
         return hash_values("block-seed", state.run_id, secret, state.audits.block_draw_count)
 
-    def get_shares(self) -> Mapping[int, int]:
+    def get_shares(self) -> Mapping[ParticipantIndex, int]:
         """Return the positive shares of the ready auditors."""
         self._refresh_caches()
         if not self._shares:
@@ -156,14 +163,14 @@ class Dealer:
             return build_draw(state, contribution, DrawKind.CARD, card)
         audit = state.audits.pending.get(contribution.contribution_id)
         replacement_count = audit.replacement_count if audit else 0
-        drawn: list[int] = []
+        drawn: list[ParticipantIndex] = []
         for _ in range(max(1, replacement_count)):
             if (auditor_index := self._draw_weighted(contribution, drawn)) is not None:
                 drawn.append(auditor_index)
         kind = DrawKind.REPLACEMENT if replacement_count else DrawKind.FRESH
         return build_draw(state, contribution, kind, *drawn) if drawn else None
 
-    def _get_secret(self, round_number: int) -> Digest:
+    def _get_secret(self, round_number: RoundNumber) -> Digest:
         audits = self._state.audits
         if self._revealed_value != audits.beacon_value:
             self._revealed_value, self._secrets = audits.beacon_value, {}
@@ -178,7 +185,7 @@ class Dealer:
             self._pool_version = self._state.audits.pool.version
             self._shares, self._table, self._usable_decks = {}, None, {}
 
-    def _is_deck_usable(self, round_number: int, deck: Deck) -> bool:
+    def _is_deck_usable(self, round_number: RoundNumber, deck: Deck) -> bool:
         if round_number not in self._usable_decks:
             pool = self._state.audits.pool
             absent_share = sum(map(deck.shares.__getitem__, deck.shares.keys() - pool.ready.keys()))
@@ -189,7 +196,7 @@ class Dealer:
             )
         return self._usable_decks[round_number]
 
-    def _find_card(self, contribution: Contribution) -> int | None:
+    def _find_card(self, contribution: Contribution) -> ParticipantIndex | None:
         state, facts, slot = self._state, contribution.audits, contribution.signed_header.body.slot
         deck = state.rounds[slot.round_number].audits.deck
         if facts.attempt or facts.header_count or deck is None:
@@ -204,10 +211,12 @@ class Dealer:
         card = self._decks[secret].find_card(slot.host_index)
         return card if card is not None and is_candidate(state, contribution, card) else None
 
-    def _draw_weighted(self, contribution: Contribution, drawn: list[int]) -> int | None:
+    def _draw_weighted(
+        self, contribution: Contribution, drawn: list[ParticipantIndex]
+    ) -> ParticipantIndex | None:
         state, shares = self._state, self.get_shares()
 
-        def is_available(index: int) -> bool:
+        def is_available(index: ParticipantIndex) -> bool:
             return index not in drawn and is_candidate(state, contribution, index)
 
         def compute_point(trial: int) -> int:

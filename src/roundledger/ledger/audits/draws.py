@@ -24,6 +24,7 @@ from roundledger.protocol.draws import (
     Target,
     UpdateAuditors,
 )
+from roundledger.protocol.identifiers import ParticipantIndex
 
 # The first timeout of an audit without a pass draws this many replacements. Two passes end it.
 FIRST_REPLACEMENT_COUNT = 3
@@ -85,7 +86,7 @@ def needs_seal_sample(round_: Round) -> bool:
 
 
 def can_assign(
-    state: LedgerState, contribution: Contribution, kind: DrawKind, auditor_index: int
+    state: LedgerState, contribution: Contribution, kind: DrawKind, auditor_index: ParticipantIndex
 ) -> bool:
     key, facts = contribution.contribution_id, contribution.audits
     if kind not in UNCOUNTED_KINDS:
@@ -188,7 +189,7 @@ def update_auditors(state: LedgerState, command: UpdateAuditors) -> None:
     auditor_pool.change_members(state, command.online, command.offline)
 
 
-def remove_auditor(state: LedgerState, auditor_index: int) -> None:
+def remove_auditor(state: LedgerState, auditor_index: ParticipantIndex) -> None:
     """Take a revoked or convicted key out of the pool, and have its audits drawn again."""
     for contribution_id in list(state.audits.queues.get(auditor_index, ())):
         audit = state.audits.pending[contribution_id]

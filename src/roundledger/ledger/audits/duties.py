@@ -13,6 +13,10 @@ from roundledger.protocol.api.participation import AuditTask
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.draws import DrawAudits, DrawKind
 from roundledger.protocol.entries import AssignAudits, Command, RecordPasses, Tick
+from roundledger.protocol.identifiers import (
+    ContributionId,
+    ParticipantIndex,
+)
 
 # A repeat follows first audits and duplicates until its round is this old.
 DEFERRED_ROUND_COUNT = 3
@@ -31,7 +35,7 @@ def is_urgent(state: LedgerState, audit: Audit) -> bool:
 
 
 def _build_tasks(
-    state: LedgerState, audits: Iterable[Audit], auditor_index: int | None = None
+    state: LedgerState, audits: Iterable[Audit], auditor_index: ParticipantIndex | None = None
 ) -> tuple[AuditTask, ...]:
     def build_task(audit: Audit) -> AuditTask:
         reason = audit.reason
@@ -53,7 +57,7 @@ def _build_tasks(
     return tuple(sorted(map(build_task, audits), key=get_priority))
 
 
-def get_audit_queues(state: LedgerState) -> Mapping[int, Iterable[int]]:
+def get_audit_queues(state: LedgerState) -> Mapping[ParticipantIndex, Iterable[ContributionId]]:
     """Return the ids of each auditor's audits. The result is valid until the next entry."""
     if state.audits.draws_at_acceptance:
         return state.audits.queues
@@ -68,7 +72,9 @@ def get_audit_queues(state: LedgerState) -> Mapping[int, Iterable[int]]:
 
 
 def list_audit_tasks(
-    state: LedgerState, queues: Mapping[int, Iterable[int]], auditor_index: int
+    state: LedgerState,
+    queues: Mapping[ParticipantIndex, Iterable[ContributionId]],
+    auditor_index: ParticipantIndex,
 ) -> tuple[AuditTask, ...]:
     """Return the auditor's tasks in order of priority. `queues` is from `get_audit_queues`."""
     if auditor_index not in queues:
@@ -82,7 +88,7 @@ def group_audit_tasks(state: LedgerState) -> dict[int, tuple[AuditTask, ...]]:
     return {index: list_audit_tasks(state, queues, index) for index in queues}
 
 
-def list_tasked_auditors(state: LedgerState, command: Command) -> list[int]:
+def list_tasked_auditors(state: LedgerState, command: Command) -> list[ParticipantIndex]:
     """Return the auditors for whom `command`, which the state has just applied, changed a task."""
     audits = state.audits.pending.values()
     match command:
@@ -111,6 +117,6 @@ def list_referee_audits(state: LedgerState) -> tuple[AuditTask, ...]:
     unassigned = map(audits.pending.__getitem__, audits.unassigned_ids)
     tasks = _build_tasks(state, filter(partial(eligibility.needs_referee, state), unassigned))
     return tasks + tuple(
-        AuditTask(0, AuditReason.BEST_EFFORT, item.header, item.stripe_weights)
+        AuditTask(ContributionId(0), AuditReason.BEST_EFFORT, item.header, item.stripe_weights)
         for item in audits.rechecks
     )

@@ -3,9 +3,12 @@
 from roundledger.ledger.audits.pool import is_pool_depleted
 from roundledger.ledger.audits.state import Audit
 from roundledger.ledger.state import Contribution, LedgerState
+from roundledger.protocol.identifiers import ParticipantIndex
 
 
-def may_audit(state: LedgerState, contribution: Contribution, auditor_index: int) -> bool:
+def may_audit(
+    state: LedgerState, contribution: Contribution, auditor_index: ParticipantIndex
+) -> bool:
     header, passed_indexes = contribution.signed_header.body, contribution.audits.auditor_indexes
     party_indexes = (header.slot.host_index, header.executor_index, *passed_indexes)
     for challenge in contribution.unconfirmed_challenges:
@@ -17,7 +20,9 @@ def may_audit(state: LedgerState, contribution: Contribution, auditor_index: int
     return invite_key not in [participants[index].audits.invite_key for index in party_indexes]
 
 
-def is_candidate(state: LedgerState, contribution: Contribution, auditor_index: int) -> bool:
+def is_candidate(
+    state: LedgerState, contribution: Contribution, auditor_index: ParticipantIndex
+) -> bool:
     """Return whether a draw for `contribution` covers `auditor_index`.
 
     A duplicate excludes nobody, or being idle at the right time would change the odds.

@@ -14,6 +14,10 @@ from roundledger.ledger.state import Contribution, LedgerState, Round
 from roundledger.protocol.api.reads import Blocker
 from roundledger.protocol.digests import Digest, hash_values
 from roundledger.protocol.enrollment import Invite
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+    RoundNumber,
+)
 from roundledger.protocol.manifest import AuditPolicy
 
 
@@ -22,7 +26,7 @@ def create_participant_audits(state: LedgerState, invite: Invite) -> Participant
     return ParticipantAudits(rank_key, invite.invite_key)
 
 
-def record_role_change(state: LedgerState, participant_index: int) -> None:
+def record_role_change(state: LedgerState, participant_index: ParticipantIndex) -> None:
     if participant_index not in state.active_auditors:
         state.audits.capacities.pop(participant_index, None)
         if state.audits.draws_at_acceptance and state.participants[participant_index].is_auditor:
@@ -39,13 +43,13 @@ def replace_beacon(state: LedgerState, commitment: Digest) -> None:
     pool.invalidate_draws(state)
 
 
-def create_round_audits(state: LedgerState, round_number: int) -> RoundAudits:
+def create_round_audits(state: LedgerState, round_number: RoundNumber) -> RoundAudits:
     """Call once, when `round_number` first opens."""
     if not state.audits.draws_at_acceptance:
         return RoundAudits(state.audits.policy)
-    if older := state.rounds.get(round_number - 2):
+    if older := state.rounds.get(RoundNumber(round_number - 2)):
         older.audits.deck = None
-    previous = state.rounds.get(round_number - 1)
+    previous = state.rounds.get(RoundNumber(round_number - 1))
     deck = pool.build_deck(state, previous.audits.deck if previous else None)
     return RoundAudits(state.audits.policy, deck=deck)
 
@@ -123,7 +127,7 @@ def record_referee_pass(state: LedgerState, contribution: Contribution) -> None:
     refresh_audit(state, contribution)
 
 
-def list_liable_auditors(contribution: Contribution) -> tuple[int, ...]:
+def list_liable_auditors(contribution: Contribution) -> tuple[ParticipantIndex, ...]:
     """Return the auditors to convict if `contribution` proves false."""
     return contribution.audits.auditor_indexes + contribution.audits.uncounted_indexes
 
@@ -132,7 +136,9 @@ def has_pending_audit(state: LedgerState, contribution: Contribution) -> bool:
     return contribution.contribution_id in state.audits.pending
 
 
-def is_assigned(state: LedgerState, contribution: Contribution, auditor_index: int) -> bool:
+def is_assigned(
+    state: LedgerState, contribution: Contribution, auditor_index: ParticipantIndex
+) -> bool:
     audit = state.audits.pending.get(contribution.contribution_id)
     return audit is not None and audit.is_assigned_to(auditor_index)
 

@@ -11,6 +11,10 @@ from roundledger.ledger.state import Contribution, LedgerState, Round
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.draws import DrawKind
 from roundledger.protocol.history import Finding
+from roundledger.protocol.identifiers import (
+    ContributionId,
+    ParticipantIndex,
+)
 from roundledger.protocol.manifest import MILLION
 
 AUDIT_PRIORITIES = {reason: priority for priority, reason in enumerate(AuditReason)}
@@ -89,14 +93,16 @@ def _derive_phase(state: LedgerState, round_: Round, contribution: Contribution)
     return AuditPhase.STANDING
 
 
-def _set_membership(members: dict[int, None], key: int, is_member: bool) -> None:
+def _set_membership(
+    members: dict[ContributionId, None], key: ContributionId, is_member: bool
+) -> None:
     if is_member:
         members[key] = None
     else:
         members.pop(key, None)
 
 
-def withdraw_assignment(state: LedgerState, audit: Audit, auditor_index: int) -> None:
+def withdraw_assignment(state: LedgerState, audit: Audit, auditor_index: ParticipantIndex) -> None:
     del audit.assignments[auditor_index]
     queue = state.audits.queues[auditor_index]
     del queue[audit.contribution_id]
@@ -104,7 +110,7 @@ def withdraw_assignment(state: LedgerState, audit: Audit, auditor_index: int) ->
         del state.audits.queues[auditor_index]
 
 
-def discard_audit(state: LedgerState, contribution_id: int) -> None:
+def discard_audit(state: LedgerState, contribution_id: ContributionId) -> None:
     if audit := state.audits.pending.pop(contribution_id, None):
         for auditor_index in list(audit.assignments):
             withdraw_assignment(state, audit, auditor_index)
@@ -147,7 +153,7 @@ def refresh_audit(state: LedgerState, contribution: Contribution) -> None:
 
 
 def select_contribution(
-    state: LedgerState, round_: Round, host_index: int, reason: AuditReason
+    state: LedgerState, round_: Round, host_index: ParticipantIndex, reason: AuditReason
 ) -> None:
     contribution = round_.contributions[host_index]
     facts = contribution.audits

@@ -5,11 +5,15 @@ from collections.abc import Sequence
 from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.protocol.contributions import Header
 from roundledger.protocol.history import Conviction, PardonedConviction
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+    RoundNumber,
+)
 
 PROBATION_CONTRIBUTION_COUNT = 32
 
 
-def _has_unsettled_work(state: LedgerState, index: int) -> bool:
+def _has_unsettled_work(state: LedgerState, index: ParticipantIndex) -> bool:
     for dispute in state.disputes:
         if index in (dispute.header.executor_index, dispute.challenge.body.challenger_index):
             return True
@@ -17,7 +21,7 @@ def _has_unsettled_work(state: LedgerState, index: int) -> bool:
     return any(item.header.executor_index == index and item.finding is None for item in struck)
 
 
-def check_pardon(state: LedgerState, participant_indexes: Sequence[int]) -> None:
+def check_pardon(state: LedgerState, participant_indexes: Sequence[ParticipantIndex]) -> None:
     if not state.audits.draws_at_acceptance:
         raise RejectedCommandError("a version 1 run has no pardons; send a new invite instead")
     for index in participant_indexes:
@@ -29,7 +33,7 @@ def check_pardon(state: LedgerState, participant_indexes: Sequence[int]) -> None
             )
 
 
-def apply_pardon(state: LedgerState, participant_index: int) -> None:
+def apply_pardon(state: LedgerState, participant_index: ParticipantIndex) -> None:
     """The key's struck work and voided passes stay removed."""
     conviction = state.convictions.pop(participant_index)
     pardon = PardonedConviction(conviction, state.log_index, state.last_opened_round)
@@ -41,13 +45,15 @@ def list_pardons(state: LedgerState) -> list[PardonedConviction]:
     return [pardon for pardons in state.audits.pardons.values() for pardon in pardons]
 
 
-def list_offenders(state: LedgerState) -> list[int]:
+def list_offenders(state: LedgerState) -> list[ParticipantIndex]:
     """Return the key of every conviction, pardoned or not. No pardon changes a certificate."""
     pardoned = (pardon.conviction.participant_index for pardon in list_pardons(state))
     return sorted((*state.convictions, *pardoned))
 
 
-def find_conviction(state: LedgerState, index: int, round_number: int) -> Conviction | None:
+def find_conviction(
+    state: LedgerState, index: ParticipantIndex, round_number: RoundNumber
+) -> Conviction | None:
     """Return the conviction, pardoned or not, that casts doubt on a key's work in a round."""
     for pardon in state.audits.pardons.get(index, ()):
         if round_number <= pardon.last_round:
@@ -55,7 +61,7 @@ def find_conviction(state: LedgerState, index: int, round_number: int) -> Convic
     return state.convictions.get(index)
 
 
-def is_pardoned(state: LedgerState, index: int, header: Header) -> bool:
+def is_pardoned(state: LedgerState, index: ParticipantIndex, header: Header) -> bool:
     """Return whether evidence about `header` is old, and must not convict `index` again."""
     if not (pardons := state.audits.pardons.get(index)):
         return False

@@ -9,6 +9,9 @@ from roundledger.ledger.audits.state import Audit
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.audits import AuditPass
 from roundledger.protocol.contributions import hash_header
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 from roundledger.protocol.signatures import Signed
 
 
@@ -24,7 +27,7 @@ def find_answered_audit(state: LedgerState, audit_pass: AuditPass) -> Audit | No
     return audit if is_answered else None
 
 
-def _complete_assignment(state: LedgerState, audit: Audit, auditor_index: int) -> bool:
+def _complete_assignment(state: LedgerState, audit: Audit, auditor_index: ParticipantIndex) -> bool:
     """Return whether the pass of `auditor_index` counts."""
     assignment, auditor = audit.assignments[auditor_index], state.participants[auditor_index].audits
     withdraw_assignment(state, audit, auditor_index)

@@ -10,6 +10,9 @@ from msgspec import msgpack
 from roundledger.ledger.audits.state import AuditorPool, Deck
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.digests import Digest, hash_bytes
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 
 TOTAL_SHARE = 2**32
 # No key's share exceeds this percentage of 1 / `compute_cap_size`.
@@ -41,8 +44,10 @@ def compute_cap_size(pool: AuditorPool) -> int:
 
 
 def compute_shares(
-    auditor_indexes: Iterable[int], weights: Mapping[int, int], cap_size: int
-) -> dict[int, int]:
+    auditor_indexes: Iterable[ParticipantIndex],
+    weights: Mapping[ParticipantIndex, int],
+    cap_size: int,
+) -> dict[ParticipantIndex, int]:
     """Divide `TOTAL_SHARE` by weight. What exceeds the cap goes to the others, weighted or not."""
     ranking = sorted(((weights.get(index, 0), index) for index in auditor_indexes), reverse=True)
     if not ranking:
@@ -113,7 +118,9 @@ def hash_draw_inputs(state: LedgerState) -> Digest:
     return hash_bytes("draw-inputs", msgpack.encode(values))
 
 
-def change_members(state: LedgerState, online: Iterable[int], offline: Iterable[int]) -> None:
+def change_members(
+    state: LedgerState, online: Iterable[ParticipantIndex], offline: Iterable[ParticipantIndex]
+) -> None:
     """Also applies the lapses and answers since the previous call."""
     pool, round_ms = state.audits.pool, state.policy.round_ms
     record_peak(pool.online_peaks, len(pool.online), state.time_ms, round_ms)
@@ -129,7 +136,7 @@ def change_members(state: LedgerState, online: Iterable[int], offline: Iterable[
     invalidate_draws(state)
 
 
-def _list_expected_hosts(state: LedgerState) -> list[int]:
+def _list_expected_hosts(state: LedgerState) -> list[ParticipantIndex]:
     """Hosts that have left get no card, or the deck would grow and deal less evenly."""
     recent_rounds = list(state.rounds.values())[-2:]
     if not recent_rounds:
@@ -142,7 +149,7 @@ def _list_expected_hosts(state: LedgerState) -> list[int]:
     return sorted(recent_hosts & state.active_hosts)
 
 
-def _compute_carry_over(pool: AuditorPool, previous: Deck | None) -> dict[int, int]:
+def _compute_carry_over(pool: AuditorPool, previous: Deck | None) -> dict[ParticipantIndex, int]:
     """Return each key's undealt cards beyond its share of them, with `TOTAL_SHARE` for one card."""
     if previous is None:
         return {}

@@ -8,10 +8,14 @@ from roundledger.ledger.audits.pardons import find_conviction
 from roundledger.ledger.state import Contribution, LedgerState, Round
 from roundledger.protocol.api.reads import Blocker
 from roundledger.protocol.history import FinalContribution, Finding, Offence
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+    RoundNumber,
+)
 from roundledger.protocol.manifest import Coverage
 
 
-def _list_contradicted_keys(state: LedgerState) -> set[int]:
+def _list_contradicted_keys(state: LedgerState) -> set[ParticipantIndex]:
     """Return the keys that passed or executed a header that is in an open dispute."""
     return {
         index
@@ -20,7 +24,9 @@ def _list_contradicted_keys(state: LedgerState) -> set[int]:
     }
 
 
-def _has_standing_pass(contribution: Contribution, contradicted_keys: Set[int]) -> bool:
+def _has_standing_pass(
+    contribution: Contribution, contradicted_keys: Set[ParticipantIndex]
+) -> bool:
     facts = contribution.audits
     return PHASE_RULES[facts.phase].is_verified and (
         facts.is_passed_by_referee or contradicted_keys.isdisjoint(facts.auditor_indexes)
@@ -34,7 +40,7 @@ def is_verified(state: LedgerState, contribution: Contribution) -> bool:
 
 
 def is_still_verified(
-    state: LedgerState, round_number: int, contribution: FinalContribution
+    state: LedgerState, round_number: RoundNumber, contribution: FinalContribution
 ) -> bool:
     """Return whether a contribution of the final round `round_number` has a standing pass."""
     offences = set()
@@ -58,7 +64,7 @@ def _iterate_all_contributions(state: LedgerState) -> Iterator[Contribution]:
 
 
 def _iterate_weakly_covered(
-    state: LedgerState, round_: Round, contradicted_keys: Set[int]
+    state: LedgerState, round_: Round, contradicted_keys: Set[ParticipantIndex]
 ) -> Iterator[Contribution]:
     """Yield the unaudited contributions of `round_` that no standing pass covers."""
     weak_ids, covered_indexes = set(), dict[tuple[int, bool], int]()

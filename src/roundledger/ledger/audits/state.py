@@ -12,6 +12,12 @@ from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.draws import UNCOUNTED_KINDS, DrawKind, Recheck
 from roundledger.protocol.history import PardonedConviction
+from roundledger.protocol.identifiers import (
+    ContributionId,
+    LogIndex,
+    ParticipantIndex,
+    RoundNumber,
+)
 from roundledger.protocol.manifest import AuditPolicy, Manifest
 from roundledger.protocol.signatures import PublicKey
 
@@ -52,14 +58,14 @@ class ContributionAudits(Struct, array_like=True, gc=False):
     # The most urgent reason for which it was selected, or None if it never was.
     reason: AuditReason | None = None
     # The unconvicted auditors whose passes count, and those who passed a duplicate or a spare.
-    auditor_indexes: tuple[int, ...] = ()
-    uncounted_indexes: tuple[int, ...] = ()
+    auditor_indexes: tuple[ParticipantIndex, ...] = ()
+    uncounted_indexes: tuple[ParticipantIndex, ...] = ()
     is_passed_by_referee: bool = False
     has_voided_pass: bool = False
     # None until the beacon has decided whether a second auditor repeats the pass.
     needs_repeat: bool | None = None
     # Under block coverage: the id of the contribution that the beacon drew from its block.
-    block_audit_id: int | None = None
+    block_audit_id: ContributionId | None = None
     # These key its draws: the headers that its slot accepted earlier, and `Draw.attempt`.
     header_count: int = 0
     attempt: int = 0
@@ -84,19 +90,19 @@ class AuditAssignment(Struct, array_like=True, gc=False):
 class Audit(Struct, gc=False):
     """The re-execution that a contribution waits for. It has at most one."""
 
-    contribution_id: int
+    contribution_id: ContributionId
     signed_header: SignedHeader
     reason: AuditReason
     # Version 1. The last one is the current assignee. An earlier one's late pass counts as well.
-    assignees: list[int] = field(default_factory=list)
+    assignees: list[ParticipantIndex] = field(default_factory=list)
     deadline_ms: int = 0
     # Version 2. By auditor index.
-    assignments: dict[int, AuditAssignment] = field(default_factory=dict)
+    assignments: dict[ParticipantIndex, AuditAssignment] = field(default_factory=dict)
     # The replacements that timeouts have made due and that are not drawn yet.
     replacement_count: int = 0
 
     @property
-    def round_number(self) -> int:
+    def round_number(self) -> RoundNumber:
         return self.signed_header.body.slot.round_number
 
     @property
@@ -108,11 +114,11 @@ class Audit(Struct, gc=False):
         return any(item.is_counted and not item.is_expired for item in self.assignments.values())
 
     @property
-    def latest_auditor(self) -> int | None:
+    def latest_auditor(self) -> ParticipantIndex | None:
         counted = [index for index, item in self.assignments.items() if item.is_counted]
         return next(reversed(self.assignees or counted or self.assignments), None)
 
-    def is_assigned_to(self, auditor_index: int) -> bool:
+    def is_assigned_to(self, auditor_index: ParticipantIndex) -> bool:
         return auditor_index in self.assignments or auditor_index in self.assignees
 
 
@@ -120,10 +126,10 @@ class Deck(Struct):
     """The cards of one round. Their order is secret."""
 
     # In ascending order. A host's rank selects its card.
-    host_indexes: list[int]
+    host_indexes: list[ParticipantIndex]
     card_count: int
     # By auditor index: its part of the deck, out of `pool.TOTAL_SHARE`.
-    shares: dict[int, int]
+    shares: dict[ParticipantIndex, int]
     # The `pool.compute_cap_size` that capped the shares.
     cap_size: int
 
@@ -135,23 +141,23 @@ class RoundAudits(Struct):
     is_sample_drawn: bool = False
     is_screened: bool = False
     # The hosts whose contributions nothing has selected. In version 1 they are in beacon order.
-    unselected_hosts: dict[int, None] = field(default_factory=dict)
+    unselected_hosts: dict[ParticipantIndex, None] = field(default_factory=dict)
     # The ids of its pending audits that hold finality, and of those that count as backlog.
-    required_ids: dict[int, None] = field(default_factory=dict)
-    backlog_ids: dict[int, None] = field(default_factory=dict)
+    required_ids: dict[ContributionId, None] = field(default_factory=dict)
+    backlog_ids: dict[ContributionId, None] = field(default_factory=dict)
 
     # Version 1. The reveal that drew its latest sample, whose value also assigns its audits.
     beacon_value: bytes = b""
-    draw_index: int = 0
+    draw_index: LogIndex = LogIndex(0)
     # One more than the highest participant index at that reveal.
     probe_modulus: int = 1
 
     # Version 2. Only the two newest rounds keep their decks.
     deck: Deck | None = None
     # By host index: the number of headers that its slot has accepted.
-    header_counts: dict[int, int] = field(default_factory=dict)
+    header_counts: dict[ParticipantIndex, int] = field(default_factory=dict)
     # The hosts whose contributions await their sample draw.
-    undrawn_hosts: dict[int, None] = field(default_factory=dict)
+    undrawn_hosts: dict[ParticipantIndex, None] = field(default_factory=dict)
 
 
 class AuditorPool(Struct):
@@ -159,22 +165,22 @@ class AuditorPool(Struct):
 
     # The log index of the latest entry that could change the result of a draw.
     version: int = 0
-    online: dict[int, None] = field(default_factory=dict)
+    online: dict[ParticipantIndex, None] = field(default_factory=dict)
     # Those that did not deliver, and whether each has answered since.
-    lapsed: dict[int, bool] = field(default_factory=dict)
+    lapsed: dict[ParticipantIndex, bool] = field(default_factory=dict)
     # Online and not lapsed.
-    ready: dict[int, None] = field(default_factory=dict)
+    ready: dict[ParticipantIndex, None] = field(default_factory=dict)
     # Earlier sizes of those two sets, as (size, ledger time of its end), in descending size.
     online_peaks: list[tuple[int, int]] = field(default_factory=list)
     ready_peaks: list[tuple[int, int]] = field(default_factory=list)
     # The most auditors that were online recently.
     fleet_size: int = 0
-    weights: dict[int, int] = field(default_factory=dict)
-    next_weights: dict[int, int] = field(default_factory=dict)
+    weights: dict[ParticipantIndex, int] = field(default_factory=dict)
+    next_weights: dict[ParticipantIndex, int] = field(default_factory=dict)
     # For the newest deck: each key's share by weight, its cards before the cap, and its draws.
-    target_shares: dict[int, int] = field(default_factory=dict)
-    balances: dict[int, int] = field(default_factory=dict)
-    dealt_counts: dict[int, int] = field(default_factory=dict)
+    target_shares: dict[ParticipantIndex, int] = field(default_factory=dict)
+    balances: dict[ParticipantIndex, int] = field(default_factory=dict)
+    dealt_counts: dict[ParticipantIndex, int] = field(default_factory=dict)
 
 
 class AuditState(Struct):
@@ -184,26 +190,26 @@ class AuditState(Struct):
     beacon_value: Digest
     beacon_position: int = 0
     # By contribution id.
-    pending: dict[int, Audit] = field(default_factory=dict)
+    pending: dict[ContributionId, Audit] = field(default_factory=dict)
     # Audits that have passed and await the beacon's decision about a repeat.
-    undrawn_repeats: dict[int, Audit] = field(default_factory=dict)
+    undrawn_repeats: dict[ContributionId, Audit] = field(default_factory=dict)
 
     # Version 1. By the index of each live, active auditor. See `AuditCapacity`.
-    capacities: dict[int, int] = field(default_factory=dict)
+    capacities: dict[ParticipantIndex, int] = field(default_factory=dict)
 
     # Version 2. The round whose secret is `beacon_value`.
     revealed_round: int = 0
     block_draw_count: int = 0
     pool: AuditorPool = field(default_factory=AuditorPool)
     # The ids of the pending audits that need one more auditor.
-    unassigned_ids: dict[int, None] = field(default_factory=dict)
+    unassigned_ids: dict[ContributionId, None] = field(default_factory=dict)
     # By auditor index: the ids of the pending audits that are assigned to it.
-    queues: dict[int, dict[int, None]] = field(default_factory=dict)
+    queues: dict[ParticipantIndex, dict[ContributionId, None]] = field(default_factory=dict)
     rechecks: list[Recheck] = field(default_factory=list)
     # By final round: the hosts whose contributions the referee has confirmed since finality.
-    rechecked_hosts: dict[int, list[int]] = field(default_factory=dict)
+    rechecked_hosts: dict[RoundNumber, list[ParticipantIndex]] = field(default_factory=dict)
     # By participant index.
-    pardons: dict[int, list[PardonedConviction]] = field(default_factory=dict)
+    pardons: dict[ParticipantIndex, list[PardonedConviction]] = field(default_factory=dict)
 
 
 def create_audit_state(manifest: Manifest) -> AuditState:

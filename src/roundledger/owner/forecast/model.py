@@ -17,6 +17,10 @@ from roundledger.protocol.api.participation import AuditTask
 from roundledger.protocol.audits import AuditPass, AuditReason
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.entries import Command
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+    RoundNumber,
+)
 from roundledger.protocol.manifest import Policy, Rederivation
 from roundledger.protocol.signatures import Signed
 
@@ -67,16 +71,18 @@ class LedgerModel(FleetSimulation):
             traced_round.final_ms, traced_round.ledger_bytes = self.time_ms, self.ledger_bytes
             for host_index, contribution in traced_round.contributions.items():
                 contribution.final_ms = self.time_ms
-                contribution.first_reason = oldest.contributions[host_index].audits.reason
+                contribution.first_reason = oldest.contributions[
+                    ParticipantIndex(host_index)
+                ].audits.reason
         return outcome
 
     def start_slots(self, round_: Round) -> None:
         self._rounds[round_.round_number] = TracedRound()
         super().start_slots(round_)
 
-    def build_header(self, round_: Round, host_index: int) -> SignedHeader:
+    def build_header(self, round_: Round, host_index: ParticipantIndex) -> SignedHeader:
         covered_index = self.state.participants[host_index].audits.covered_indexes[False]
-        parent = self.state.rounds.get(round_.round_number - 1)
+        parent = self.state.rounds.get(RoundNumber(round_.round_number - 1))
         previous = parent.contributions.get(host_index) if parent else None
         if not round_.is_sealed:
             self._rounds[round_.round_number].contributions[host_index] = TracedContribution(
@@ -94,7 +100,9 @@ class LedgerModel(FleetSimulation):
         if pace_limit := find_pace_limit(self.state, self.time_ms):
             self.pace_limits[pace_limit] += 1
 
-    def answer_audit(self, auditor_index: int, task: AuditTask) -> Signed[AuditPass] | None:
+    def answer_audit(
+        self, auditor_index: ParticipantIndex, task: AuditTask
+    ) -> Signed[AuditPass] | None:
         self._record_reexecution(task.header)
         return super().answer_audit(auditor_index, task)
 

@@ -24,6 +24,10 @@ from roundledger.protocol.digests import DIGEST_BYTES, hash_values
 from roundledger.protocol.encoding import encode
 from roundledger.protocol.enrollment import Enrollment, Invite
 from roundledger.protocol.evidence import Verdict
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+    RoundNumber,
+)
 from roundledger.protocol.manifest import Manifest, ManifestV2, Policy, PolicyV2, Run
 from roundledger.protocol.signatures import Signed
 from roundledger.training.registry import build_recipe
@@ -58,12 +62,14 @@ class FleetSimulation:
     def add_machine(self, duty: float, is_host: bool, is_auditor: bool) -> Machine:
         index, execution_ms = len(self.machines), duty * self.state.policy.round_ms
         key = index.to_bytes(DIGEST_BYTES)
-        invite = Signed(Invite(index, is_host, is_auditor, key), SIGNATURE)
+        invite = Signed(Invite(ParticipantIndex(index), is_host, is_auditor, key), SIGNATURE)
         self.apply_command(entries.Enroll(Enrollment(invite, key, SIGNATURE, SIGNATURE)))
         if is_auditor:
             # A queue is refilled only once per tick, so it must last longer than that.
             capacity = max(MIN_AUDIT_CAPACITY, math.ceil(2 / duty / TICKS_PER_ROUND))
-            self.planner.add_presence(Presence(index, min(capacity, MAX_AUDIT_CAPACITY), False))
+            self.planner.add_presence(
+                Presence(ParticipantIndex(index), min(capacity, MAX_AUDIT_CAPACITY), False)
+            )
         self.machines.append(Machine(index, is_host, is_auditor, execution_ms, execution_ms))
         return self.machines[-1]
 
@@ -92,11 +98,13 @@ class FleetSimulation:
                 self.machines[index].tasks = list(duties.list_audit_tasks(state, queues, index))
         return outcome
 
-    def build_header(self, round_: Round, host_index: int) -> SignedHeader:
+    def build_header(self, round_: Round, host_index: ParticipantIndex) -> SignedHeader:
         slot = Slot(round_.round_number, round_.base_digest, host_index)
         return Signed(Header(slot, host_index, DIGEST, DIGEST), SIGNATURE)
 
-    def answer_audit(self, auditor_index: int, task: AuditTask) -> Signed[AuditPass] | None:
+    def answer_audit(
+        self, auditor_index: ParticipantIndex, task: AuditTask
+    ) -> Signed[AuditPass] | None:
         header_digest = hash_header(self.state.run_id, task.header.body)
         return Signed(
             AuditPass(auditor_index, task.contribution_id, header_digest, DIGEST), SIGNATURE
@@ -165,8 +173,8 @@ class FleetSimulation:
                 return
             self.close_round(round_)
         if not (conditions.find_open_blocker(state) or find_pace_blocker(state, self.time_ms)):
-            self.apply_command(entries.OpenRound(state.head_round + 1))
-            self.start_slots(state.rounds[state.head_round + 1])
+            self.apply_command(entries.OpenRound(RoundNumber(state.head_round + 1)))
+            self.start_slots(state.rounds[RoundNumber(state.head_round + 1)])
 
     def _finalize_round(self) -> None:
         oldest = self.state.oldest_round
@@ -183,10 +191,10 @@ class FleetSimulation:
                 continue
             for task in machine.run_jobs(start_ms, self.time_ms):
                 if task is None:
-                    if round_ := self.state.rounds.get(machine.slot_round):
-                        headers.append(self.build_header(round_, machine.index))
+                    if round_ := self.state.rounds.get(RoundNumber(machine.slot_round)):
+                        headers.append(self.build_header(round_, ParticipantIndex(machine.index)))
                 elif task.contribution_id in pending:
-                    passes.append(self.answer_audit(machine.index, task))
+                    passes.append(self.answer_audit(ParticipantIndex(machine.index), task))
                 else:
                     machine.tasks = [
                         item for item in machine.tasks if item.contribution_id in pending

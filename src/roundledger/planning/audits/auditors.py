@@ -20,6 +20,10 @@ from roundledger.protocol.draws import (
     UpdateAuditors,
 )
 from roundledger.protocol.entries import Accept, Command, RecordPasses, Tick
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+    RoundNumber,
+)
 from roundledger.protocol.manifest import MILLION
 
 WEIGHT_PER_AUDIT = 1000
@@ -47,7 +51,7 @@ AUDITORS_PER_UPDATE_MS = 4
 class AuditorTracker:
     """`live_indexes` is a view of the auditors that are polling."""
 
-    def __init__(self, state: LedgerState, live_indexes: Set[int]) -> None:
+    def __init__(self, state: LedgerState, live_indexes: Set[ParticipantIndex]) -> None:
         self._state = state
         self._live_indexes = live_indexes
         self._latencies_ms = defaultdict[int, deque[int]](partial(deque, maxlen=LATENCY_COUNT))
@@ -92,10 +96,12 @@ class AuditorTracker:
                     for index in () if draw.kind in UNCOUNTED_KINDS else draw.auditor_indexes:
                         heapq.heappush(self._timers, (due_ms, draw.contribution_id, index))
 
-    def is_measured(self, auditor_index: int) -> bool:
+    def is_measured(self, auditor_index: ParticipantIndex) -> bool:
         return auditor_index in self._latencies_ms
 
-    def estimate_device(self, index: int, default_duty: float = DEFAULT_DUTY) -> Device:
+    def estimate_device(
+        self, index: ParticipantIndex, default_duty: float = DEFAULT_DUTY
+    ) -> Device:
         state, latencies_ms = self._state, self._latencies_ms.get(index)
         duty = min(latencies_ms) / state.policy.round_ms if latencies_ms else default_duty
         # A busy auditor's latencies include its queue, but the spacing of its passes does not.
@@ -126,7 +132,7 @@ class AuditorTracker:
         )
         return update if is_due else None
 
-    def count_required(self, auditor_index: int, last_round: int) -> int:
+    def count_required(self, auditor_index: ParticipantIndex, last_round: int) -> int:
         audits = self._state.audits
         queue = map(audits.pending.__getitem__, audits.queues.get(auditor_index, ()))
         return sum(
@@ -143,7 +149,7 @@ class AuditorTracker:
             ready
         )
 
-    def _compute_silence_end_ms(self, auditor_index: int, assigned_ms: int) -> float:
+    def _compute_silence_end_ms(self, auditor_index: ParticipantIndex, assigned_ms: int) -> float:
         """Return when an auditor that still works would have given some answer."""
         state, device = self._state, self.estimate_device(auditor_index, default_duty=0)
         round_count = device.duty / max(MIN_IDLE_SHARE, 1 - device.is_host * device.duty)
@@ -151,7 +157,9 @@ class AuditorTracker:
         answer_ms = state.participants[auditor_index].audits.answer_ms or 0
         return max(assigned_ms, answer_ms) + allowance_ms + state.policy.audit_timeout_ms
 
-    def _compute_allowance_ms(self, audit: Audit, auditor_index: int, time_ms: int) -> int:
+    def _compute_allowance_ms(
+        self, audit: Audit, auditor_index: ParticipantIndex, time_ms: int
+    ) -> int:
         state, policy = self._state, self._state.policy
         round_ = state.rounds[audit.round_number]
         # Replacements that start in the window's last round length can still end within it.
@@ -192,7 +200,9 @@ class AuditorTracker:
                 due_ms = time_ms + max(1, timeout_ms // CHECKS_PER_TIMEOUT)
             heapq.heappush(self._timers, (due_ms, contribution_id, index))
 
-    def _apply_backlog(self, index: int, device: Device, round_number: int, time_ms: int) -> Device:
+    def _apply_backlog(
+        self, index: ParticipantIndex, device: Device, round_number: RoundNumber, time_ms: int
+    ) -> Device:
         """A fast key can deliver little, for example under `--max-audits-per-round`."""
         duty, times_ms = device.duty, self._pass_times_ms.get(index, ())
         overdue_round = self._overdue_rounds.get(index, -THROTTLED_ROUND_COUNT)
@@ -206,7 +216,7 @@ class AuditorTracker:
         state, pool, number = self._state, self._state.audits.pool, self._state.last_opened_round
         newest = state.rounds.get(number)
         if newest and time_ms < newest.opened_ms + DUE_SHARE * state.policy.round_ms:
-            number -= 1
+            number = RoundNumber(number - 1)
         if number <= self._weighted_round or not state.rounds:
             return ()
         self._weighted_round = number

@@ -13,6 +13,9 @@ from roundledger.protocol.api.reads import Blocker
 from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.entries import Command, RecordPasses
 from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 
 KEYS_PER_BATCH_MS = 15
 # Fewer hosts cause too few audits for a delay to save entries.
@@ -45,7 +48,7 @@ class AuditPlanner(ABC):
         self._state = state
         self._get_beacon_value = partial(compute_beacon_value, state, beacons)
         # By the index of each live auditor: the capacity that each of its clones declares.
-        self._capacities: dict[int, list[int]] = {}
+        self._capacities: dict[ParticipantIndex, list[int]] = {}
         self._throughput = AuditThroughput(state.policy.round_ms)
 
     def add_presence(self, presence: Presence) -> None:
@@ -86,7 +89,7 @@ class AuditPlanner(ABC):
     @abstractmethod
     def _iterate_commands(self, time_ms: int, is_reconnecting: bool) -> Iterator[Command]: ...
 
-    def _limit_capacities(self, time_ms: int) -> dict[int, int]:
+    def _limit_capacities(self, time_ms: int) -> dict[ParticipantIndex, int]:
         declared = {index: max(values) for index, values in self._capacities.items()}
         return self._throughput.limit_capacities(declared, time_ms)
 

@@ -19,6 +19,10 @@ from roundledger.ledger.state import Contribution, LedgerState, Round
 from roundledger.planning.audits.auditors import AuditorTracker
 from roundledger.planning.audits.weights import Device
 from roundledger.protocol.draws import Draw, DrawKind
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+    RoundNumber,
+)
 
 # In round lengths: the time from a challenge to its verdict, and the least gain of a duplicate.
 VERDICT_DELAY = 0.25
@@ -49,7 +53,11 @@ class _Unanswered:
 
 class IdleWork:
     def __init__(
-        self, state: LedgerState, dealer: Dealer, tracker: AuditorTracker, live_indexes: Set[int]
+        self,
+        state: LedgerState,
+        dealer: Dealer,
+        tracker: AuditorTracker,
+        live_indexes: Set[ParticipantIndex],
     ) -> None:
         self._state = state
         self._dealer = dealer
@@ -58,15 +66,17 @@ class IdleWork:
         # By contribution id.
         self._unanswered: dict[int, _Unanswered] = {}
         # A heap of (secret number, round number, host index) of contributions with one pass.
-        self._unrepeated: list[tuple[int, int, int]] = []
+        self._unrepeated: list[tuple[int, RoundNumber, ParticipantIndex]] = []
         self._last_plan_ms = state.time_ms
         # These are renewed for each round, and once per round length while none opens.
         self._period = (0, 0)
         # By auditor index, fastest first.
-        self._devices: dict[int, Device] = {}
+        self._devices: dict[ParticipantIndex, Device] = {}
         self._spare_counts: Counter[int] = Counter()
 
-    def add_unanswered(self, contribution: Contribution, auditor_index: int, time_ms: int) -> None:
+    def add_unanswered(
+        self, contribution: Contribution, auditor_index: ParticipantIndex, time_ms: int
+    ) -> None:
         if not self._is_enabled(contribution):
             return
         state, device = self._state, self._tracker.estimate_device(auditor_index)
@@ -92,7 +102,7 @@ class IdleWork:
             )
             heapq.heappush(self._unrepeated, (number, slot.round_number, slot.host_index))
 
-    def plan_draws(self, time_ms: int, busy_indexes: Set[int]) -> list[Draw]:
+    def plan_draws(self, time_ms: int, busy_indexes: Set[ParticipantIndex]) -> list[Draw]:
         """`busy_indexes` have a draw earlier in the same entry."""
         state, elapsed_ms = self._state, time_ms - self._last_plan_ms
         interval_ms = max(
@@ -142,7 +152,7 @@ class IdleWork:
             and item.contribution.signed_header.body.slot.round_number > final_round
         }
 
-    def _is_available(self, auditor_index: int) -> bool:
+    def _is_available(self, auditor_index: ParticipantIndex) -> bool:
         """Return whether the auditor has no audit that is more urgent than a spare."""
         audits = self._state.audits
         for contribution_id in audits.queues.get(auditor_index, ()):
@@ -151,19 +161,21 @@ class IdleWork:
                 return False
         return auditor_index in self._live_indexes and auditor_index in audits.pool.ready
 
-    def _has_slot(self, auditor_index: int, round_: Round) -> bool:
+    def _has_slot(self, auditor_index: ParticipantIndex, round_: Round) -> bool:
         """Return whether the auditor is absent from `round_`, or computes its own slot first."""
         return self._devices[auditor_index].is_host and auditor_index not in round_.contributions
 
     def _take_auditor(
-        self, contribution: Contribution, kind: DrawKind, indexes: list[int]
+        self, contribution: Contribution, kind: DrawKind, indexes: list[ParticipantIndex]
     ) -> Draw | None:
         for rank, index in enumerate(indexes[:MAX_TRIAL_COUNT]):
             if can_assign(self._state, contribution, kind, index):
                 return build_draw(self._state, contribution, kind, indexes.pop(rank))
         return None
 
-    def _iterate_duplicates(self, time_ms: int, available: list[int]) -> Iterator[Draw]:
+    def _iterate_duplicates(
+        self, time_ms: int, available: list[ParticipantIndex]
+    ) -> Iterator[Draw]:
         """Give the fastest auditors the audits whose answers are expected last.
 
         A fake costs nothing if its verdict precedes the seal, or else as long as that takes.
@@ -177,7 +189,7 @@ class IdleWork:
             if item.late_ms < time_ms:
                 item.expected_ms = math.inf
         # By round number. These hosts can start such an audit at once.
-        candidates: dict[int, list[int]] = {}
+        candidates: dict[int, list[ParticipantIndex]] = {}
         for item in sorted(self._unanswered.values(), key=lambda item: -item.expected_ms):
             header = item.contribution.signed_header.body
             round_ = state.rounds[number := header.slot.round_number]
@@ -201,7 +213,7 @@ class IdleWork:
                 item.duplicate_count += 1
                 yield draw
 
-    def _iterate_spares(self, available: list[int]) -> Iterator[Draw]:
+    def _iterate_spares(self, available: list[ParticipantIndex]) -> Iterator[Draw]:
         """A key gets no more than the deck would allow it, so that colluders cannot absorb them."""
         state, counts = self._state, self._spare_counts
         host_count = max(len(round_.host_indexes) for round_ in state.rounds.values())

@@ -11,6 +11,9 @@ from roundledger.ledger.audits.coverage import (
     list_unaudited_surplus,
 )
 from roundledger.ledger.state import Contribution, LedgerState, Round
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 
 # The queue length of the referee while the run has no auditor.
 REFEREE_AUDIT_CAPACITY = 64
@@ -37,7 +40,7 @@ class _LatestWork:
         return latest if latest.accept_index > uncovered.accept_index else uncovered
 
     @cached_property
-    def _substituted_by_executor(self) -> dict[int, Contribution]:
+    def _substituted_by_executor(self) -> dict[ParticipantIndex, Contribution]:
         return {
             item.header.executor_index: item
             for round_ in self._drawn_rounds

@@ -4,6 +4,9 @@ from collections import Counter, deque
 from collections.abc import Mapping
 
 from roundledger.protocol.entries import RecordPasses
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 
 # A queue holds one audit, and one more for each this many passes within the last round length.
 PASSES_PER_QUEUED_AUDIT = 4
@@ -24,7 +27,9 @@ class AuditThroughput:
             self._passes.append((time_ms, signed_pass.body.auditor_index))
             self._pass_counts[signed_pass.body.auditor_index] += 1
 
-    def limit_capacities(self, capacities: Mapping[int, int], time_ms: int) -> dict[int, int]:
+    def limit_capacities(
+        self, capacities: Mapping[ParticipantIndex, int], time_ms: int
+    ) -> dict[ParticipantIndex, int]:
         self._expire_passes(time_ms)
         return {
             index: min(capacity, 1 + self._pass_counts[index] // PASSES_PER_QUEUED_AUDIT)

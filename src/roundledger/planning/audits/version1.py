@@ -30,6 +30,9 @@ from roundledger.protocol.entries import (
     RecordPasses,
     RevealBeacon,
 )
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 
 # Audits wait while fewer than 1 / this of the recent auditors are live. A version 1 ledger cannot
 # repeat every pass instead, so this alone keeps 5% of the keys from getting over 20% of the audits.
@@ -63,13 +66,15 @@ def _iterate_best_effort_targets(state: LedgerState) -> Iterator[AuditTarget]:
 
 
 def _list_capacity_changes(
-    state: LedgerState, capacities: Mapping[int, int]
+    state: LedgerState, capacities: Mapping[ParticipantIndex, int]
 ) -> tuple[AuditCapacity, ...]:
     indexes = {index for index, _ in state.audits.capacities.items() ^ capacities.items()}
     return tuple(AuditCapacity(index, capacities.get(index, 0)) for index in sorted(indexes))
 
 
-def _adds_referee_audit(state: LedgerState, live_auditors: Set[int], time_ms: int) -> bool:
+def _adds_referee_audit(
+    state: LedgerState, live_auditors: Set[ParticipantIndex], time_ms: int
+) -> bool:
     """Return whether logging `live_auditors` would move an audit to the referee."""
     logged_auditors = state.audits.capacities.keys()
     return live_auditors != logged_auditors and any(
@@ -80,7 +85,7 @@ def _adds_referee_audit(state: LedgerState, live_auditors: Set[int], time_ms: in
 
 
 def plan_audits(
-    state: LedgerState, time_ms: int, capacities: Mapping[int, int]
+    state: LedgerState, time_ms: int, capacities: Mapping[ParticipantIndex, int]
 ) -> AssignAudits | None:
     """Return the entry that keeps the live auditors busy, or None if it would change nothing.
 
@@ -161,7 +166,9 @@ class SealDrawPlanner(AuditPlanner):
         elif audits := plan_audits(state, time_ms, self._remove_lapsed(capacities, time_ms)):
             yield audits
 
-    def _remove_lapsed(self, capacities: dict[int, int], time_ms: int) -> dict[int, int]:
+    def _remove_lapsed(
+        self, capacities: dict[ParticipantIndex, int], time_ms: int
+    ) -> dict[ParticipantIndex, int]:
         """If most auditors are silent, none lapses, so that the rest do not get every audit."""
         policy = self._state.policy
         for audit in self._state.audits.pending.values():

@@ -27,6 +27,9 @@ from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.draws import Draw, DrawAudits, DrawKind, RepeatDraw, Selection
 from roundledger.protocol.entries import Accept, Command, RevealBeacon
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 
 _Selected = tuple[Contribution, AuditReason]
 
@@ -74,7 +77,7 @@ class AcceptanceDrawPlanner(AuditPlanner):
 
     def _plan_draws(self, time_ms: int) -> DrawAudits | None:
         state, dealer, rounds = self._state, self._dealer, self._state.rounds.values()
-        selected, free_counts = list(self._iterate_sampled()), Counter[int]()
+        selected, free_counts = list(self._iterate_sampled()), Counter[ParticipantIndex]()
         if not all(is_fully_audited(state, round_) for round_ in rounds):
             free_counts = self._count_free_capacities(time_ms, counts_optional=False)
             selected += self._list_additions(time_ms, free_counts, len(selected))
@@ -121,7 +124,7 @@ class AcceptanceDrawPlanner(AuditPlanner):
             )
 
     def _iterate_counted_draws(
-        self, time_ms: int, selected: list[_Selected], free_counts: Counter[int]
+        self, time_ms: int, selected: list[_Selected], free_counts: Counter[ParticipantIndex]
     ) -> Iterator[Draw]:
         state, pending = self._state, self._state.audits.pending
         if is_pool_depleted(state.audits.pool):
@@ -138,7 +141,9 @@ class AcceptanceDrawPlanner(AuditPlanner):
                     self._idle_work.add_unanswered(contribution, draw.auditor_indexes[0], time_ms)
                 yield draw
 
-    def _balance_audit(self, contribution: Contribution, free_counts: Counter[int]) -> Draw | None:
+    def _balance_audit(
+        self, contribution: Contribution, free_counts: Counter[ParticipantIndex]
+    ) -> Draw | None:
         indexes = list(free_counts)
         index = indexes[self._dealer.compute_number("balance", contribution) % len(indexes)]
         if not is_candidate(self._state, contribution, index):
@@ -148,9 +153,11 @@ class AcceptanceDrawPlanner(AuditPlanner):
             del free_counts[index]
         return build_draw(self._state, contribution, DrawKind.BALANCED, index)
 
-    def _count_free_capacities(self, time_ms: int, counts_optional: bool) -> Counter[int]:
+    def _count_free_capacities(
+        self, time_ms: int, counts_optional: bool
+    ) -> Counter[ParticipantIndex]:
         """Return how far the queue of each auditor with a share is below its capacity, if it is."""
-        audits, free_counts = self._state.audits, Counter[int]()
+        audits, free_counts = self._state.audits, Counter[ParticipantIndex]()
         shares = {} if is_pool_depleted(audits.pool) else self._dealer.get_shares()
         for index, capacity in self._limit_capacities(time_ms).items():
             if index in shares:
@@ -160,7 +167,7 @@ class AcceptanceDrawPlanner(AuditPlanner):
         return +free_counts
 
     def _list_additions(
-        self, time_ms: int, free_counts: Counter[int], sample_count: int
+        self, time_ms: int, free_counts: Counter[ParticipantIndex], sample_count: int
     ) -> list[_Selected]:
         """A coverage audit starts only when it can run soon, because a later target covers more."""
         state = self._state
@@ -201,7 +208,7 @@ class AcceptanceDrawPlanner(AuditPlanner):
                 ranking += sorted(numbers, key=numbers.__getitem__)
             while ranking:
                 if (host_index := ranking.pop()) in round_.audits.unselected_hosts:
-                    yield contributions[host_index]
+                    yield contributions[ParticipantIndex(host_index)]
 
 
 def _build_selection(contribution: Contribution, reason: AuditReason) -> Selection:

@@ -3,6 +3,8 @@
 from collections.abc import Mapping
 from typing import NamedTuple
 
+from roundledger.protocol.identifiers import ParticipantIndex
+
 # A key that cannot finish its slot and one audit in this share of a round is slow. It gets no
 # weight while the faster keys have this multiple of the needed capacity.
 DUE_SHARE = 0.85
@@ -46,8 +48,8 @@ def compute_period(devices: list[Device], audit_count: float, max_count: float) 
 
 
 def compute_capacities(
-    devices: Mapping[int, Device], audit_count: float, max_count: float
-) -> dict[int, float]:
+    devices: Mapping[ParticipantIndex, Device], audit_count: float, max_count: float
+) -> dict[ParticipantIndex, float]:
     """Return, by auditor, the idle capacity by which `audit_count` audits per round are divided."""
     capacities, total_count, max_duty = dict.fromkeys(devices, 0.0), 0.0, 0.0
     for index, device in sorted(devices.items(), key=lambda item: (not item[1].is_fast, item[1])):

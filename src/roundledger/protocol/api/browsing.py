@@ -11,6 +11,12 @@ from roundledger.protocol.contributions import Header
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Message, Positive, Unsigned
 from roundledger.protocol.history import StruckContribution
+from roundledger.protocol.identifiers import (
+    LogIndexField,
+    ParticipantField,
+    PositiveRoundField,
+    RoundField,
+)
 from roundledger.protocol.rpc import Endpoint
 
 PageSize = Annotated[int, msgspec.Meta(ge=1, le=500)]
@@ -36,19 +42,19 @@ class PendingAudit(Message, frozen=True):
 
 
 class SlotSummary(Message, frozen=True):
-    round_number: Unsigned
-    host_index: Unsigned
-    executor_index: Unsigned
-    accept_index: Unsigned
+    round_number: RoundField
+    host_index: ParticipantField
+    executor_index: ParticipantField
+    accept_index: LogIndexField
     # Whether a pass of it stands.
     is_reexecuted: bool
     # Empty for a re-executed slot if the referee did it.
-    auditor_indexes: tuple[Unsigned, ...]
+    auditor_indexes: tuple[ParticipantField, ...]
     pending_audit: PendingAudit | None
 
 
 class RoundSlotsRead(PageRead, frozen=True):
-    round_number: Positive
+    round_number: PositiveRoundField
 
 
 class RoundSlotsReply(Reply, frozen=True):
@@ -61,7 +67,7 @@ class RoundSlotsReply(Reply, frozen=True):
 
 
 class HostSlotsRead(Read, frozen=True):
-    participant_index: Unsigned
+    participant_index: ParticipantField
     # None: the latest opened round.
     last_round: Positive | None = None
     # Ends the page no later than the reply's `active_round`.
@@ -69,7 +75,7 @@ class HostSlotsRead(Read, frozen=True):
 
 
 class AuditCounts(Message, frozen=True):
-    round_number: Unsigned
+    round_number: RoundField
     passed_count: Unsigned
     pending_count: Unsigned
 
@@ -86,9 +92,9 @@ class HostSlotsReply(Reply, frozen=True):
 
 
 class DisputeSummary(Message, frozen=True):
-    open_index: Unsigned
+    open_index: LogIndexField
     header: Header
-    challenger_index: Unsigned
+    challenger_index: ParticipantField
 
 
 class DisputesReply(Reply, frozen=True):
@@ -103,7 +109,7 @@ class EvidenceRead(Read, frozen=True):
 class FalseOperation(Message, frozen=True):
     """A fraud proof without its witness."""
 
-    party_index: Unsigned
+    party_index: ParticipantField
     step_index: Unsigned
     operation_index: Unsigned
     operation_name: str

@@ -9,6 +9,7 @@ from roundledger.protocol.evidence import (
     OperationCounts,
     TraceClaim,
 )
+from roundledger.protocol.identifiers import ParticipantField
 from roundledger.protocol.rpc import DEFAULT_MAX_REQUEST_BYTES, Endpoint, NodeRole, Route
 from roundledger.protocol.signatures import Signed, Statement
 
@@ -80,13 +81,13 @@ class PartyCredential(Statement, frozen=True):
 
     DOMAIN = "party-credential"
 
-    party_index: Unsigned
+    party_index: ParticipantField
     header_digest: Digest
 
 
 class QuestionRead(Message, frozen=True):
     header_digest: Digest
-    party_index: Unsigned
+    party_index: ParticipantField
     # How long to wait for a question that the party has not answered.
     wait_ms: Unsigned = 0
 

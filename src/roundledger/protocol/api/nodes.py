@@ -7,6 +7,7 @@ from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Message, Positive, Unsigned
 from roundledger.protocol.entries import Command
+from roundledger.protocol.identifiers import LogIndexField
 from roundledger.protocol.rpc import Endpoint
 
 # While no entry arrives, each node hashes its state again at this interval.
@@ -14,7 +15,7 @@ RECHECK_INTERVAL_MS = 5_000
 
 
 class SealResult(Message, frozen=True):
-    seal_index: Unsigned
+    seal_index: LogIndexField
     result: StripeResult
 
 

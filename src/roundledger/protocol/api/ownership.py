@@ -4,6 +4,7 @@ from roundledger.protocol.api.common import Empty, Reply
 from roundledger.protocol.api.reads import build_read_route
 from roundledger.protocol.encoding import Message, Record, Unsigned
 from roundledger.protocol.enrollment import Invite
+from roundledger.protocol.identifiers import ParticipantField
 from roundledger.protocol.rpc import Endpoint, NodeRole, Route
 from roundledger.protocol.signatures import PublicKey, Signed, Statement
 
@@ -17,7 +18,7 @@ class UsedNumbers(Reply, frozen=True):
 class InviteClaim(Statement, frozen=True):
     DOMAIN = "invite-claim"
 
-    participant_index: Unsigned
+    participant_index: ParticipantField
 
 
 class InheritedInvite(Record, frozen=True):

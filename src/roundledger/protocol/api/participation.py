@@ -11,6 +11,10 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Message, Unsigned
 from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.history import CommittedRound
+from roundledger.protocol.identifiers import (
+    ContributionField,
+    ParticipantField,
+)
 from roundledger.protocol.orders import HandOver, Order
 from roundledger.protocol.replies import Assignment
 from roundledger.protocol.rpc import Endpoint, NodeRole, Route
@@ -31,7 +35,7 @@ class Presence(Statement, frozen=True):
 
     DOMAIN = "presence"
 
-    participant_index: Unsigned
+    participant_index: ParticipantField
     # The queue length below which the participant asks for more audits. 0: it does not audit.
     audit_capacity: Annotated[int, msgspec.Meta(ge=0, le=MAX_AUDIT_CAPACITY)]
     accepts_substitution: bool
@@ -48,7 +52,7 @@ class PollRequest(Message, frozen=True):
 
 
 class AuditTask(Message, frozen=True):
-    contribution_id: Unsigned
+    contribution_id: ContributionField
     reason: AuditReason
     header: SignedHeader
     stripe_weights: tuple[Digest, ...]
@@ -66,7 +70,7 @@ class Duties(Reply, frozen=True):
     version: Unsigned
     assignment: Assignment | None
     # The hosts whose unfilled slots of the open round this participant may fill, itself included.
-    open_slots: tuple[Unsigned, ...]
+    open_slots: tuple[ParticipantField, ...]
     # In order of priority.
     audits: tuple[AuditTask, ...]
     disputes: tuple[DisputeTask, ...]

@@ -18,6 +18,12 @@ from roundledger.protocol.history import (
     Taint,
     Variation,
 )
+from roundledger.protocol.identifiers import (
+    LogIndexField,
+    ParticipantField,
+    PositiveRoundField,
+    RoundField,
+)
 from roundledger.protocol.losses import RoundLoss
 from roundledger.protocol.manifest import SignedManifest
 from roundledger.protocol.orders import Withdraw
@@ -101,7 +107,7 @@ class Status(Reply, frozen=True):
 
 
 class RoundSummary(Message, frozen=True):
-    round_number: Unsigned
+    round_number: RoundField
     phase: Phase
     base_digest: Digest
     contribution_count: Unsigned
@@ -127,7 +133,7 @@ class RoundsReply(Reply, frozen=True):
 
 
 class RoundRead(Read, frozen=True):
-    round_number: Positive
+    round_number: PositiveRoundField
 
 
 class RoundReply(Reply, frozen=True):
@@ -142,13 +148,13 @@ class RoundReply(Reply, frozen=True):
 
 
 class ParticipantRead(Read, frozen=True):
-    participant_index: Unsigned
+    participant_index: ParticipantField
 
 
 class ParticipantReply(Reply, frozen=True):
-    participant_index: Unsigned
+    participant_index: ParticipantField
     public_key: PublicKey
-    enroll_index: Unsigned
+    enroll_index: LogIndexField
     is_host: bool
     is_auditor: bool
     is_revoked: bool
@@ -188,8 +194,8 @@ class CertificateReply(Reply, frozen=True):
 
 
 class InclusionRead(Read, frozen=True):
-    round_number: Positive
-    host_index: Unsigned
+    round_number: PositiveRoundField
+    host_index: ParticipantField
 
 
 class InclusionReply(Reply, frozen=True):

@@ -6,6 +6,10 @@ from roundledger.protocol.api.common import Reply
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Message, Positive, Unsigned
+from roundledger.protocol.identifiers import (
+    PositiveRoundField,
+    RoundField,
+)
 from roundledger.protocol.merkle import MerkleProof
 from roundledger.protocol.rpc import Endpoint, NodeRole, Route
 
@@ -53,13 +57,13 @@ class ByteRange(Message, frozen=True):
 class ObjectRead(RangeRead, frozen=True):
     stripe_index: Unsigned
     # The round that produced the object. The initial weights have round 0.
-    round_number: Unsigned
+    round_number: RoundField
     digest: Digest
 
 
 class UpdatesRead(RangeRead, frozen=True):
     stripe_index: Unsigned
-    round_number: Positive
+    round_number: PositiveRoundField
     # The stripe's aggregate digest in that round.
     digest: Digest
 

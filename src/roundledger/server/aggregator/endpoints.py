@@ -4,7 +4,8 @@ from roundledger.protocol.api.common import Empty
 from roundledger.protocol.api.stripes import ByteRange, ObjectRead
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.encoding import BulkMessage, Message, Positive, Unsigned
+from roundledger.protocol.encoding import BulkMessage, Message, Unsigned
+from roundledger.protocol.identifiers import PositiveRoundField
 from roundledger.protocol.rpc import Endpoint
 from roundledger.server.aggregator.store.final_index import FinalIndex
 from roundledger.server.aggregator.store.records import Siblings
@@ -30,7 +31,7 @@ class RelayReply(Message, frozen=True):
 
 class FetchRequest(Message, frozen=True):
     stripe_index: Unsigned
-    round_number: Positive
+    round_number: PositiveRoundField
     update_digests: tuple[Digest, ...]
 
 
@@ -42,7 +43,7 @@ class FetchReply(BulkMessage, frozen=True):
 
 class IndexRequest(Message, frozen=True):
     stripe_index: Unsigned
-    round_number: Positive
+    round_number: PositiveRoundField
 
 
 class ForwardedHeaders(Message, frozen=True):
@@ -51,7 +52,7 @@ class ForwardedHeaders(Message, frozen=True):
 
 class StatisticsRequest(Message, frozen=True):
     stripe_index: Unsigned
-    round_number: Positive
+    round_number: PositiveRoundField
     seal_index: Unsigned
     commit_index: Unsigned
 

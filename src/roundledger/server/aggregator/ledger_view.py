@@ -22,6 +22,10 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.entries import Commit, Seal
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.history import CommittedRound
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+    RoundNumber,
+)
 from roundledger.protocol.replies import Assignment, NotFoundError, UnavailableError
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import verify_signature
@@ -55,7 +59,7 @@ class RoundContent(NamedTuple):
     def list_update_digests(self) -> list[Digest]:
         return [header.body.update_digest for header in self.headers]
 
-    def find_header(self, host_index: int) -> SignedHeader | None:
+    def find_header(self, host_index: ParticipantIndex) -> SignedHeader | None:
         index = bisect_left(self.headers, host_index, key=lambda item: item.body.slot.host_index)
         if index < len(self.headers) and self.headers[index].body.slot.host_index == host_index:
             return self.headers[index]
@@ -131,7 +135,7 @@ class LedgerView(LedgerFollower):
         """Return a round's commit if the state holds it: from the latest final round on."""
         if round_number == self.state.final_round:
             return self.state.final_commit
-        round_ = self.state.rounds.get(round_number)
+        round_ = self.state.rounds.get(RoundNumber(round_number))
         return round_.commit if round_ else None
 
     async def fetch_commit(self, round_number: int) -> CommittedRound:
@@ -169,7 +173,7 @@ class LedgerView(LedgerFollower):
             return self._final_rounds.get(round_number) or await self._round_reads.compute(
                 round_number, lambda: self._read_final_round(round_number)
             )
-        round_ = self.state.rounds.get(round_number)
+        round_ = self.state.rounds.get(RoundNumber(round_number))
         if round_ is None or round_.commit is None:
             raise NotFoundError(f"round {round_number} is not committed")
         return self._capture_round(round_, round_.commit)
@@ -206,7 +210,7 @@ class LedgerView(LedgerFollower):
                 self._final_rounds.put(round_number, content)
 
     async def _read_final_round(self, round_number: int) -> RoundContent:
-        request = RoundRead(round_number, min_log_index=self.state.log_index)
+        request = RoundRead(RoundNumber(round_number), min_log_index=self.state.log_index)
         reply = await self.call_replica(GET_ROUND, request)
         content = RoundContent(
             _require_commit(reply.summary, round_number),

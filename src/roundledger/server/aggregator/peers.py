@@ -8,6 +8,9 @@ from typing import TypeVar
 from roundledger.protocol.api.stripes import ObjectRead
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest, hash_object
+from roundledger.protocol.identifiers import (
+    RoundNumber,
+)
 from roundledger.protocol.manifest import compute_majority
 from roundledger.protocol.replies import NotFoundError, RequestError, UnavailableError
 from roundledger.protocol.rpc import Endpoint, NodeRole, ReplyT, RequestT
@@ -115,7 +118,7 @@ class PeerGroup:
         while offset < total_bytes:
             request = ObjectRead(
                 self._stripe_index,
-                round_number,
+                RoundNumber(round_number),
                 digest,
                 offset=offset,
                 max_bytes=MAX_TRANSFER_BYTES,

@@ -15,6 +15,9 @@ from roundledger.protocol.api.disputes import (
     QuestionReply,
 )
 from roundledger.protocol.digests import Digest
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 from roundledger.protocol.signatures import verify_signature
 from roundledger.server.follower import LedgerFollower
 from roundledger.server.polls import ParkedPolls
@@ -81,7 +84,9 @@ class ExchangeRouter:
             verify_signature(state.run_id, credential, get_public_key(state, party_index))
         return Reply(state.position)
 
-    def _find_question(self, header_digest: Digest, party_index: int) -> Question | None:
+    def _find_question(
+        self, header_digest: Digest, party_index: ParticipantIndex
+    ) -> Question | None:
         exchange = self._exchanges.get(header_digest)
         if exchange is None or party_index in exchange.answers:
             return None

@@ -5,6 +5,7 @@ from roundledger.protocol.api.participation import Presence
 from roundledger.protocol.api.reads import Blocker, NodeHealth, RoundRead
 from roundledger.protocol.checksums import CheckedMessage
 from roundledger.protocol.encoding import Message, Positive
+from roundledger.protocol.identifiers import PositiveRoundField
 from roundledger.protocol.rpc import define_replica_endpoint
 from roundledger.protocol.signatures import Signature
 
@@ -44,7 +45,7 @@ class CosignReply(Message, frozen=True):
 
 
 class StoredRoundRequest(CheckedMessage, frozen=True):
-    round_number: Positive
+    round_number: PositiveRoundField
 
 
 class StoredBytesReply(CheckedMessage, frozen=True):

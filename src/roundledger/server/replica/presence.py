@@ -1,8 +1,12 @@
 """Who is online. It informs status and the dashboard, and decides nothing."""
 
 from collections.abc import Iterable
+from typing import cast
 
 from roundledger.protocol.api.participation import Presence
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 from roundledger.server.replica.peer_api import OnlineSets
 
 # Longer than the interval of liveness reports plus a client's longest backoff.
@@ -40,8 +44,8 @@ class PresenceTable:
 
     def __init__(self) -> None:
         self.is_known = False
-        self.online_indexes: set[int] = set()
-        self.auditing_indexes: set[int] = set()
+        self.online_indexes: set[ParticipantIndex] = set()
+        self.auditing_indexes: set[ParticipantIndex] = set()
         self._sets: OnlineSets | None = None
         self._departure_ms: dict[int, int] = {}
 
@@ -54,7 +58,7 @@ class PresenceTable:
             self._sets, self.online_indexes = sets, online_indexes
             self.auditing_indexes = _decode_ranges(sets.auditors)
 
-    def get_absence_ms(self, participant_index: int, now_ms: int) -> int | None:
+    def get_absence_ms(self, participant_index: ParticipantIndex, now_ms: int) -> int | None:
         """Return 0 for one that is online, and None for one that this process has never seen."""
         if participant_index in self.online_indexes:
             return 0
@@ -62,9 +66,9 @@ class PresenceTable:
         return None if departure_ms is None else now_ms - departure_ms
 
 
-def _encode_ranges(indexes: set[int]) -> tuple[int, ...]:
+def _encode_ranges(indexes: set[ParticipantIndex]) -> tuple[int, ...]:
     return tuple(sorted(indexes ^ {index + 1 for index in indexes}))
 
 
-def _decode_ranges(bounds: tuple[int, ...]) -> set[int]:
-    return set().union(*map(range, bounds[::2], bounds[1::2]))
+def _decode_ranges(bounds: tuple[int, ...]) -> set[ParticipantIndex]:
+    return cast(set[ParticipantIndex], set().union(*map(range, bounds[::2], bounds[1::2])))

@@ -7,6 +7,7 @@ import numpy as np
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest, create_hasher
 from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.identifiers import ParticipantIndex, RoundNumber
 from roundledger.training.graph import Operation, OperationContext
 from roundledger.training.program import Program
 from roundledger.training.tiles import ValueTree, get_tiling
@@ -49,7 +50,10 @@ def compare_devices(program: Program, cpu_program: Program, stripes: Sequence[Va
 
 def _build_context(program: Program) -> OperationContext:
     byte_count = sum(map(len, program.graph.select_data([0], 1, 0)))
-    return OperationContext(Slot(1, bytes(32), 0), create_hasher("self-test").digest(byte_count))
+    return OperationContext(
+        Slot(RoundNumber(1), bytes(32), ParticipantIndex(0)),
+        create_hasher("self-test").digest(byte_count),
+    )
 
 
 def _hash_first_step(program: Program, stripes: Sequence[Value]) -> dict[str, Digest]:

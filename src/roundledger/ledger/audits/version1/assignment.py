@@ -12,6 +12,9 @@ from roundledger.ledger.audits.state import Audit
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.digests import hash_values
 from roundledger.protocol.entries import AuditCapacity
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 
 # A Mersenne prime: an affine map modulo it is a random permutation.
 _RANK_MODULUS = 2**61 - 1
@@ -20,7 +23,7 @@ _RANK_MODULUS = 2**61 - 1
 _PROBE_COUNT = 16
 
 
-def get_excluded_auditors(state: LedgerState, audit: Audit) -> set[int]:
+def get_excluded_auditors(state: LedgerState, audit: Audit) -> set[ParticipantIndex]:
     header, contribution = audit.signed_header.body, state.get_audited_contribution(audit)
     excluded = {header.slot.host_index, header.executor_index, *contribution.audits.auditor_indexes}
     if challenges := contribution.unconfirmed_challenges:
@@ -31,7 +34,9 @@ def get_excluded_auditors(state: LedgerState, audit: Audit) -> set[int]:
     return excluded
 
 
-def needs_referee(state: LedgerState, audit: Audit, live_auditors: Set[int], time_ms: int) -> bool:
+def needs_referee(
+    state: LedgerState, audit: Audit, live_auditors: Set[ParticipantIndex], time_ms: int
+) -> bool:
     """Return whether `audit` is required, and exclusions leave it no auditor that answers.
 
     If no auditor is live, or all are late, audits wait, since their work would overload a referee.
@@ -49,7 +54,9 @@ def list_referee_audits(state: LedgerState) -> list[Audit]:
     return [item for item in audits if needs_referee(state, item, live_auditors, state.time_ms)]
 
 
-def list_due_audits(state: LedgerState, live_auditors: Set[int], time_ms: int) -> list[Audit]:
+def list_due_audits(
+    state: LedgerState, live_auditors: Set[ParticipantIndex], time_ms: int
+) -> list[Audit]:
     """Return the unassigned and overdue audits that another of `live_auditors` may run."""
 
     def is_due(audit: Audit) -> bool:
@@ -65,12 +72,16 @@ def list_due_audits(state: LedgerState, live_auditors: Set[int], time_ms: int) -
     return list(filter(is_due, state.audits.pending.values()))
 
 
-def count_free_capacities(audits: Iterable[Audit], capacities: Mapping[int, int]) -> Counter[int]:
+def count_free_capacities(
+    audits: Iterable[Audit], capacities: Mapping[ParticipantIndex, int]
+) -> Counter[ParticipantIndex]:
     """Return, by auditor, how far its share of `audits` is below its capacity, if it is."""
     return Counter(capacities) - Counter(audit.assignees[-1] for audit in audits if audit.assignees)
 
 
-def _rank_first(state: LedgerState, audit: Audit, pool: Set[int], skipped: Set[int]) -> int:
+def _rank_first(
+    state: LedgerState, audit: Audit, pool: Set[ParticipantIndex], skipped: Set[ParticipantIndex]
+) -> ParticipantIndex:
     """Return the member of `pool - skipped` that comes first in the ranking for `audit`."""
     round_ = state.rounds[audit.round_number]
     seed = hash_values(
@@ -80,7 +91,7 @@ def _rank_first(state: LedgerState, audit: Audit, pool: Set[int], skipped: Set[i
     for probe_number in range(_PROBE_COUNT):
         index = (probe_number * factor + offset) % _RANK_MODULUS % round_.audits.probe_modulus
         if index in pool and index not in skipped:
-            return index
+            return ParticipantIndex(index)
     participants = state.participants
     return min(
         pool - skipped,
@@ -88,7 +99,9 @@ def _rank_first(state: LedgerState, audit: Audit, pool: Set[int], skipped: Set[i
     )
 
 
-def _assign_audit(state: LedgerState, audit: Audit, preferred_auditors: Set[int]) -> int:
+def _assign_audit(
+    state: LedgerState, audit: Audit, preferred_auditors: Set[ParticipantIndex]
+) -> ParticipantIndex:
     """Prefer auditors that have not had `audit`. Failing that, return it to the earliest one."""
     live_auditors, excluded = state.audits.capacities.keys(), get_excluded_auditors(state, audit)
     skipped = excluded.union(audit.assignees)

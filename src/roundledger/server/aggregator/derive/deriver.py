@@ -10,6 +10,10 @@ from contextlib import suppress
 from roundledger.ledger.state import Round
 from roundledger.protocol.api.nodes import SealResult
 from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.identifiers import (
+    LogIndex,
+    RoundNumber,
+)
 from roundledger.protocol.replies import NotFoundError, RequestError, UnavailableError
 from roundledger.server.aggregator.derive.round_sums import RoundSums
 from roundledger.server.aggregator.derive.state_transfer import StateTransfer
@@ -68,7 +72,7 @@ class Deriver:
         """Return the results of the sealed rounds, as far as this disk can rebuild them."""
         store, results = self._store, []
         for commit in self._unconfirmed:
-            round_ = self._ledger.state.rounds.get(commit.round_number)
+            round_ = self._ledger.state.rounds.get(RoundNumber(commit.round_number))
             if not (
                 round_
                 and commit.seal_index == round_.seal_index
@@ -77,7 +81,7 @@ class Deriver:
                 and self._states.can_rebuild(self._unconfirmed[0].round_number - 1)
             ):
                 break
-            results.append(SealResult(commit.seal_index, commit.result))
+            results.append(SealResult(LogIndex(commit.seal_index), commit.result))
         return results
 
     def request_recomputation(self) -> None:
@@ -95,7 +99,7 @@ class Deriver:
             await self._catch_up(newest)
             return
         self._transfer.record_progress()
-        round_ = state.rounds.get(newest.round_number + 1)
+        round_ = state.rounds.get(RoundNumber(newest.round_number + 1))
         if round_ and round_.seal_index is not None:
             await self._prepare_candidate(newest, round_, round_.seal_index)
             return
@@ -228,7 +232,7 @@ class Deriver:
         self._add_newest(held)
 
     async def _sum_committed_round(self, commit: StripeCommit) -> StripeSum | None:
-        round_ = self._ledger.state.rounds.get(commit.round_number)
+        round_ = self._ledger.state.rounds.get(RoundNumber(commit.round_number))
         if round_ and not self._states.sums.holds(commit):
             return await self._sums.finish_sum(round_)
         try:

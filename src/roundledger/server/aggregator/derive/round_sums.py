@@ -5,6 +5,9 @@ from collections import Counter
 
 from roundledger.ledger.state import Round
 from roundledger.protocol.digests import Digest
+from roundledger.protocol.identifiers import (
+    RoundNumber,
+)
 from roundledger.server.aggregator.derive.running_sum import RunningSum
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.peers import PeerGroup
@@ -61,7 +64,9 @@ class RoundSums:
         if stored := await self._states.sums.load_sum(number):
             if stored.commit == commit:
                 return stored.stripe_sum
-            if (round_ := store.ledger.state.rounds.get(number)) and store.holds_updates(round_):
+            if (
+                round_ := store.ledger.state.rounds.get(RoundNumber(number))
+            ) and store.holds_updates(round_):
                 digests = await store.list_update_digests(commit)
                 return await self._create_running_sum(round_, stored).correct(digests)
         stripe_sum = await asyncio.to_thread(StripeSum, store.stripe.recipe, store.stripe.index)
@@ -83,7 +88,7 @@ class RoundSums:
             self.latest = None
 
     def _awaits_screens(self, round_number: int) -> bool:
-        round_ = self._store.ledger.state.rounds.get(round_number)
+        round_ = self._store.ledger.state.rounds.get(RoundNumber(round_number))
         return round_ is not None and not (round_.commit and round_.audits.is_screened)
 
     def _find_unstored_commit(self) -> StripeCommit | None:

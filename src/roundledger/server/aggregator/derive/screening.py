@@ -9,6 +9,9 @@ from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.nodes import GET_SKETCH_SEED
 from roundledger.protocol.entries import RecordScreens
 from roundledger.protocol.history import CommittedRound
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 from roundledger.protocol.replies import NotFoundError, RequestError, UnavailableError
 from roundledger.server.aggregator.derive.deriver import Deriver
 from roundledger.server.aggregator.derive.round_sums import RoundSums
@@ -161,7 +164,9 @@ class Screener:
                 previous = await self._gather_statistics(parent)
         host_indexes = await asyncio.to_thread(select_outliers, statistics, previous, screen_count)
         if commit in self._list_unscreened():
-            await ledger.propose(RecordScreens(commit.seal_index, host_indexes))
+            await ledger.propose(
+                RecordScreens(commit.seal_index, tuple(map(ParticipantIndex, host_indexes)))
+            )
 
     async def _gather_statistics(self, commit: CommittedRound) -> list[StripeStatistics]:
         if cached := self._gathered.get(commit.seal_index):

@@ -4,6 +4,9 @@ import asyncio
 
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.api.stripes import ObjectRead
+from roundledger.protocol.identifiers import (
+    RoundNumber,
+)
 from roundledger.protocol.replies import RequestError
 from roundledger.server.aggregator.endpoints import FETCH_OBJECT
 from roundledger.server.aggregator.pacing import BulkPacer
@@ -93,7 +96,9 @@ class StateTransfer:
 
         async def download_state(name: str) -> StripeState:
             # This request pins the state, which the sender's cache would drop within a few rounds.
-            probe = ObjectRead(store.stripe.index, number, result.optimizer, max_bytes=1)
+            probe = ObjectRead(
+                store.stripe.index, RoundNumber(number), result.optimizer, max_bytes=1
+            )
             await peers.call(name, FETCH_OBJECT, probe)
             with self._pacer.prioritize_state_transfer():
                 weights = await peers.download_object(number, result.weights, name)
@@ -114,7 +119,7 @@ class StateTransfer:
     async def _estimate_missing_bytes(self, round_number: int) -> int:
         store, state = self._store, self._store.ledger.state
         stored_seal_index = self._states.sums.seal_indexes.get(round_number)
-        if round_ := state.rounds.get(round_number):
+        if round_ := state.rounds.get(RoundNumber(round_number)):
             if stored_seal_index == round_.seal_index or store.holds_updates(round_):
                 return 0
             update_count = len(round_.contributions)

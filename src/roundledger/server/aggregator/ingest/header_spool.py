@@ -8,8 +8,12 @@ import asyncio
 from contextlib import suppress
 
 from roundledger.protocol.contributions import Header, SignedHeader
-from roundledger.protocol.encoding import Record, Unsigned, decode, encode
+from roundledger.protocol.encoding import Record, decode, encode
 from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.identifiers import (
+    ParticipantField,
+    ParticipantIndex,
+)
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.signatures import PublicKey, verify_signature
 from roundledger.server.aggregator.ingest.equivocation import (
@@ -30,7 +34,7 @@ MIN_KEYS_INTERVAL_MS = 1_000
 
 class _StoredKeys(Record, frozen=True):
     # (participant index, key)
-    keys: tuple[tuple[Unsigned, PublicKey], ...]
+    keys: tuple[tuple[ParticipantField, PublicKey], ...]
 
 
 class HeaderSpool:
@@ -40,7 +44,7 @@ class HeaderSpool:
         self._ledger = ledger
         self._detector = detector
         # Both by participant index.
-        self._keys: dict[int, PublicKey] = {}
+        self._keys: dict[ParticipantIndex, PublicKey] = {}
         self._headers: dict[int, dict[Header, SignedHeader]] = {}
         self._is_recovered = False
 

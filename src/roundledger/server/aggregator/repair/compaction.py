@@ -6,6 +6,9 @@ from contextlib import suppress
 from roundledger.protocol.api.stripes import GET_UPDATES, UpdatesRead
 from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.identifiers import (
+    RoundNumber,
+)
 from roundledger.protocol.replies import NotFoundError, RequestError, UnavailableError
 from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.store.records import Extent
@@ -103,7 +106,7 @@ class _Compaction:
                 outage = str(error)
         request = UpdatesRead(
             self._store.stripe.index,
-            commit.round_number,
+            RoundNumber(commit.round_number),
             commit.result.aggregate,
             offset=start,
             max_bytes=stop - start,

@@ -12,6 +12,9 @@ from heapq import nsmallest
 from typing import NamedTuple
 
 from roundledger.concurrency import get_monotonic_ms, run_concurrently
+from roundledger.protocol.identifiers import (
+    RoundNumber,
+)
 from roundledger.protocol.replies import RequestError, UnavailableError
 from roundledger.server.aggregator.endpoints import FETCH_INDEX, IndexRequest
 from roundledger.server.aggregator.pacing import BulkPacer
@@ -211,7 +214,10 @@ class HistoryKeeper:
         return None
 
     async def _fetch_peer_indexes(self, commit: StripeCommit) -> list[FinalIndex]:
-        peers, request = self._peers, IndexRequest(self._store.stripe.index, commit.round_number)
+        peers, request = (
+            self._peers,
+            IndexRequest(self._store.stripe.index, RoundNumber(commit.round_number)),
+        )
         indexes: list[FinalIndex] = []
         for name in peers.sort_by_health(peers.peer_names):
             if not (indexes and peers.is_suspected(name)):

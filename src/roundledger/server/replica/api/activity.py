@@ -4,6 +4,10 @@ from collections.abc import Iterable
 
 from roundledger.ledger.transition import Outcome
 from roundledger.protocol.history import FinalContribution
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+    RoundNumber,
+)
 from roundledger.server.replica.state.applier import Applier
 from roundledger.server.replica.state.history import HistoryStore
 
@@ -20,11 +24,11 @@ class ActivityIndex:
         self._is_scanning = False
         applier.entry_listeners.append(self._observe_entry)
 
-    def get_latest_round(self, participant_index: int) -> int | None:
+    def get_latest_round(self, participant_index: ParticipantIndex) -> int | None:
         """Return None if there is none, or if `scan_history` has yet to reach it."""
         return self._latest_rounds.get(participant_index)
 
-    async def scan_history(self, participant_index: int) -> None:
+    async def scan_history(self, participant_index: ParticipantIndex) -> None:
         for _ in range(min(self._unscanned_round, MAX_SCANNED_ROUNDS_PER_REQUEST)):
             if self._is_scanning or participant_index in self._latest_rounds:
                 break
@@ -34,7 +38,7 @@ class ActivityIndex:
             finally:
                 self._is_scanning = False
             self._add_round(self._unscanned_round, details.final_round.contributions)
-            self._unscanned_round -= 1
+            self._unscanned_round = RoundNumber(self._unscanned_round - 1)
 
     def _observe_entry(self, outcome: Outcome) -> None:
         if final_round := outcome.final_round:

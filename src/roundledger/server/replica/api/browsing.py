@@ -13,6 +13,7 @@ from roundledger.protocol.encoding import decode
 from roundledger.protocol.entries import Entry, RecordEquivocation, RecordVariation, RecordVerdict
 from roundledger.protocol.evidence import FraudProof
 from roundledger.protocol.history import FinalContribution, FinalRound
+from roundledger.protocol.identifiers import ParticipantIndex, RoundNumber
 from roundledger.protocol.replies import NotFoundError
 from roundledger.server.replica.api.activity import ActivityIndex
 from roundledger.server.replica.log.replicated_log import ReplicatedLog
@@ -35,11 +36,11 @@ def _summarize_final_slot(
     state: LedgerState, round_number: int, contribution: FinalContribution
 ) -> SlotSummary:
     return SlotSummary(
-        round_number=round_number,
+        round_number=RoundNumber(round_number),
         host_index=contribution.host_index,
         executor_index=contribution.executor_index,
         accept_index=contribution.accept_index,
-        is_reexecuted=is_still_verified(state, round_number, contribution),
+        is_reexecuted=is_still_verified(state, RoundNumber(round_number), contribution),
         auditor_indexes=contribution.auditor_indexes,
         pending_audit=None,
     )
@@ -114,16 +115,16 @@ class BrowsingService:
         numbers = [item.round_number for item in slots] + [item.round_number for item in audits]
         active_round = max(numbers, default=self._activity.get_latest_round(index))
         last_round = state.last_opened_round
-        last_round = min(last_round, request.last_round or last_round)
+        last_round = RoundNumber(min(last_round, request.last_round or last_round))
         if request.skips_idle_rounds and active_round:
-            last_round = min(last_round, active_round)
+            last_round = RoundNumber(min(last_round, active_round))
         page = range(max(1, last_round + 1 - browsing.HOST_PAGE_ROUNDS), last_round + 1)
         for number in reversed(range(page.start, min(last_round, state.final_round) + 1)):
             contributions = (await self._load_final_round(number)).contributions
             if (offset := find_host_offset(contributions, index)) is not None:
                 slots.insert(0, _summarize_final_slot(state, number, contributions[offset]))
             if passed_count := sum(index in item.auditor_indexes for item in contributions):
-                audits.insert(0, browsing.AuditCounts(number, passed_count, 0))
+                audits.insert(0, browsing.AuditCounts(RoundNumber(number), passed_count, 0))
         return browsing.HostSlotsReply(
             position,
             page.start,
@@ -181,7 +182,7 @@ class BrowsingService:
         )
 
     def _list_non_final_work(
-        self, index: int
+        self, index: ParticipantIndex
     ) -> tuple[list[SlotSummary], list[browsing.AuditCounts]]:
         rounds = self._state.rounds
         passed, pending = self._applier.memoize("audit_counts", self._count_audits)
@@ -196,7 +197,12 @@ class BrowsingService:
         ]
         return slots, [item for item in audits if item.passed_count or item.pending_count]
 
-    def _count_audits(self) -> tuple[Counter[tuple[int, int]], Counter[tuple[int, int | None]]]:
+    def _count_audits(
+        self,
+    ) -> tuple[
+        Counter[tuple[RoundNumber, ParticipantIndex]],
+        Counter[tuple[RoundNumber, ParticipantIndex | None]],
+    ]:
         """Count passes and pending audits, by round and auditor."""
         passed = Counter(
             (number, index)

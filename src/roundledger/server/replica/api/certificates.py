@@ -26,6 +26,10 @@ from roundledger.protocol.certificates import (
     InclusionProof,
     Nonce,
 )
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+    RoundNumber,
+)
 from roundledger.protocol.losses import RoundLoss
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.replies import NotFoundError, UnavailableError
@@ -161,10 +165,10 @@ class CertificateService:
         loss = None if micronats is None else RoundLoss(round_number, micronats)
         return Attestation(nonce, log_index, finalization, loss, self._state.losses.best)
 
-    def _derive_notice(self, participant_index: int) -> ConvictionNotice:
+    def _derive_notice(self, participant_index: ParticipantIndex) -> ConvictionNotice:
         state = self._state
         conviction = state.convictions.get(participant_index) or find_conviction(
-            state, participant_index, 0
+            state, participant_index, RoundNumber(0)
         )
         if conviction is None:
             raise NotFoundError(f"participant {participant_index} is not convicted")
@@ -198,6 +202,8 @@ class CertificateService:
 
     async def _build_certificate(self, round_number: int) -> Certificate:
         finalization = await self._derive_finalization(round_number)
-        request = reads.RoundRead(round_number, min_log_index=finalization.as_of.log_index)
+        request = reads.RoundRead(
+            RoundNumber(round_number), min_log_index=finalization.as_of.log_index
+        )
         cosigned = await self._cosigner.collect_signatures(finalization, COSIGN_ROUND, request)
         return Certificate(self._run.signed_manifest, finalization, cosigned.cosignatures)

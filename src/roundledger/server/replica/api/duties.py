@@ -13,6 +13,9 @@ from roundledger.protocol.api.common import MAX_WAIT_MS
 from roundledger.protocol.api.participation import AuditTask, Duties, PollRequest, Presence
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.entries import OpenRound
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.signatures import Signed, verify_signature
 from roundledger.server.polls import ParkedPolls
@@ -92,7 +95,7 @@ class DutyService:
         verify_signature(state.run_id, presence, get_public_key(state, index))
         self._verified_presences[index] = presence
 
-    async def _park_poll(self, participant_index: int, wait_ms: int) -> None:
+    async def _park_poll(self, participant_index: ParticipantIndex, wait_ms: int) -> None:
         if (poll_count := self._polls.count_polls(participant_index)) >= MAX_POLLS_PER_PARTICIPANT:
             raise UnavailableError(
                 f"participant {participant_index} has {poll_count} polls in progress",
@@ -114,7 +117,7 @@ class DutyService:
             self._polls.wake_polls(None)
         self._leader_blocker_code = code
 
-    def _list_audit_tasks(self, participant_index: int) -> tuple[AuditTask, ...]:
+    def _list_audit_tasks(self, participant_index: ParticipantIndex) -> tuple[AuditTask, ...]:
         state = self._state
         if participant_index not in state.active_auditors:
             return ()
@@ -126,7 +129,7 @@ class DutyService:
         blocker = self._liveness.view.round_blocker or blocker
         return blocker.message if blocker else None
 
-    def _build_duties(self, index: int, held_digest: Digest | None) -> Duties:
+    def _build_duties(self, index: ParticipantIndex, held_digest: Digest | None) -> Duties:
         state = self._state
         round_, open_slots = duties.find_open_slots(state, index)
         assignment = duties.build_assignment(state, self._applier.estimate_time_ms(), round_)

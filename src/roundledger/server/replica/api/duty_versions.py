@@ -11,6 +11,9 @@ from roundledger.ledger.state import LedgerState
 from roundledger.ledger.transition import Outcome
 from roundledger.protocol import entries
 from roundledger.protocol.contributions import Header
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 
 
 class DutyVersions:
@@ -22,10 +25,10 @@ class DutyVersions:
         # What everybody was last told about a delay: its cause and the final round.
         self._delay: tuple[str, int] | None = None
 
-    def get_version(self, participant_index: int) -> int:
+    def get_version(self, participant_index: ParticipantIndex) -> int:
         return self._own_versions.get(participant_index, self._common_version)
 
-    def observe_entry(self, outcome: Outcome) -> list[int] | None:
+    def observe_entry(self, outcome: Outcome) -> list[ParticipantIndex] | None:
         """Return the participants whose version changed, or None if everybody's did."""
         state = self._state
         if outcome.rejection is not None or outcome.command is None:
@@ -56,7 +59,7 @@ class DutyVersions:
             self._delay = (blocker.code, state.final_round)
         return self._delay not in (None, previous_delay)
 
-    def _list_affected(self, command: entries.Command) -> list[int]:
+    def _list_affected(self, command: entries.Command) -> list[ParticipantIndex]:
         state = self._state
         match command:
             case entries.AppointSubstitutes(_, appointments):
@@ -83,7 +86,7 @@ class DutyVersions:
             case _:
                 return list_tasked_auditors(state, command)
 
-    def _list_released(self, header: Header) -> list[int]:
+    def _list_released(self, header: Header) -> list[ParticipantIndex]:
         """Return who can stop working on the slot of `header`, or turn to another open round."""
         round_, host_index = (
             self._state.rounds.get(header.slot.round_number),
@@ -94,7 +97,7 @@ class DutyVersions:
             return [index for index in indexes if index != header.executor_index]
         return indexes
 
-    def _list_reopened(self) -> list[int]:
+    def _list_reopened(self) -> list[ParticipantIndex]:
         """Return the executors of the slots that a rollback has emptied in open rounds."""
         return [
             index
@@ -103,7 +106,7 @@ class DutyVersions:
             for index in (host_index, *round_.substitutions.get(host_index, ()))
         ]
 
-    def _list_dispute_parties(self) -> list[int]:
+    def _list_dispute_parties(self) -> list[ParticipantIndex]:
         return [
             index
             for dispute in self._state.disputes

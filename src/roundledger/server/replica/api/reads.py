@@ -15,6 +15,9 @@ from roundledger.ledger.certification import list_withdrawals
 from roundledger.ledger.state import Round
 from roundledger.protocol.api import reads
 from roundledger.protocol.api.common import Empty, Read
+from roundledger.protocol.identifiers import (
+    RoundNumber,
+)
 from roundledger.protocol.losses import NON_FINITE_MICRONATS
 from roundledger.protocol.replies import NotFoundError
 from roundledger.server.node import NodeContext
@@ -65,7 +68,9 @@ class ReadService:
         numbers = range(request.first_round, state.last_opened_round + 1, request.stride)
         numbers = numbers[: min(request.max_count, max_count)]
         final_count = bisect_right(numbers, state.final_round)
-        non_final = [self._summarize_round(state.rounds[n]) for n in numbers[final_count:]]
+        non_final = [
+            self._summarize_round(state.rounds[RoundNumber(n)]) for n in numbers[final_count:]
+        ]
         final = await self._get_final_summaries(numbers[:final_count]) if final_count else []
         return reads.RoundsReply(position, (*final, *non_final))
 

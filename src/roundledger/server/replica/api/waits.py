@@ -4,6 +4,7 @@ from collections.abc import Collection, Hashable, Iterator, Sequence
 
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.api.reads import NodeHealth
+from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.rpc import NodeRole
 from roundledger.server.replica.presence import PresenceTable
 
@@ -75,7 +76,9 @@ def _describe_auditors(state: LedgerState, presence: PresenceTable) -> Iterator[
             )
 
 
-def _describe_awaited(role: str, indexes: set[int], presence: PresenceTable) -> Iterator[str]:
+def _describe_awaited(
+    role: str, indexes: set[ParticipantIndex], presence: PresenceTable
+) -> Iterator[str]:
     offline_indexes = indexes - presence.online_indexes if presence.is_known else set()
     if offline_indexes:
         yield f"offline {role}: {_format_indexes(offline_indexes)}"

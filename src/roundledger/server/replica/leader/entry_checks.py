@@ -24,6 +24,9 @@ from roundledger.protocol.digests import hash_values
 from roundledger.protocol.draws import DrawAudits
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.signatures import Signed, verify_signature
 from roundledger.server.caching import LruCache
@@ -41,7 +44,7 @@ class SignatureCache:
         self._state = state
         self._verified: LruCache[bytes, bool] = LruCache(CACHED_SIGNATURE_COUNT)
 
-    def verify_statement(self, signed: Signed[Any], signer_index: int) -> None:
+    def verify_statement(self, signed: Signed[Any], signer_index: ParticipantIndex) -> None:
         key = hash_values(signed.body.DOMAIN, signed, signer_index)
         if not self._verified.get(key):
             verify_signature(self._run.run_id, signed, get_public_key(self._state, signer_index))

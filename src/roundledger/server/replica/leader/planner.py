@@ -25,6 +25,7 @@ from roundledger.protocol.api.reads import Blocker
 from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.entries import Command
+from roundledger.protocol.identifiers import ContributionId, LogIndex, ParticipantIndex, RoundNumber
 from roundledger.server.replica.leader.clock import CLOCK_INTERVAL_MS, LedgerClock
 from roundledger.server.replica.leader.pending_headers import PendingHeaders
 from roundledger.server.replica.leader.reports import GroupReports
@@ -225,7 +226,7 @@ class Planner:
             self.round_blocker = None if uses_reserve else self.reports.find_disk_blocker()
             self.round_blocker = self.round_blocker or find_pace_blocker(state, self.clock.time_ms)
             if self.round_blocker is None:
-                yield entries.OpenRound(state.head_round + 1)
+                yield entries.OpenRound(RoundNumber(state.head_round + 1))
 
     def _plan_finality(self) -> Iterator[Command]:
         state, time_ms = self._state, self.clock.time_ms
@@ -257,12 +258,12 @@ class Planner:
             is_reconnecting = now_ms < self._reconnect_end_ms
             yield from self._audits.plan_commands(self.clock.time_ms, is_reconnecting)
         self.finality_blocker = self._audits.blocker or self.finality_blocker
-        live_indexes: Set[int] = self._state.participants.keys()
+        live_indexes: Set[ParticipantIndex] = self._state.participants.keys()
         if now_ms >= self._reconnect_end_ms and self._substitutes.list_incomplete_rounds():
             live_indexes = self._list_live_indexes()
         yield from self._substitutes.plan_commands(self.clock.time_ms, candidates, live_indexes)
 
-    def _list_live_indexes(self) -> set[int]:
+    def _list_live_indexes(self) -> set[ParticipantIndex]:
         return {presence.participant_index for presence in self._presence_expiry_ms}
 
     def _count_live_hosts(self) -> int:
@@ -282,7 +283,7 @@ class Planner:
 def _predict_round(round_: Round, accepted: Sequence[SignedHeader]) -> Round:
     """Return `round_` with the slots of the admissible headers `accepted` filled."""
     filled = {
-        header.body.slot.host_index: Contribution(0, header, 0)
+        header.body.slot.host_index: Contribution(ContributionId(0), header, LogIndex(0))
         for header in accepted
         if header.body.slot.round_number == round_.round_number
     }

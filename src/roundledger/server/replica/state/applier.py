@@ -11,6 +11,9 @@ from roundledger.ledger.transition import Outcome, apply_entry
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.errors import CorruptMemoryError
 from roundledger.protocol.history import ChainLink
+from roundledger.protocol.identifiers import (
+    LogIndex,
+)
 from roundledger.protocol.replies import EpochSupersededError, UnavailableError
 from roundledger.server.replica.cluster import BRIEF_WAIT_MS, Cluster
 from roundledger.server.replica.peer_api import PEER_TIMEOUT_MS
@@ -146,7 +149,7 @@ class Applier:
                 checker.confirmed_index < due_index and self._applied_bytes < due_bytes
             ):
                 await checker.changes.wait_for_change()
-            snapshot_index = checker.confirmed_index
+            snapshot_index = LogIndex(checker.confirmed_index)
             try:
                 snapshot_bytes = await self._write_snapshot()
             except (StorageError, UnavailableError) as error:

@@ -11,6 +11,10 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.entries import Accept, Entry
 from roundledger.protocol.history import FinalContribution, FinalRound
+from roundledger.protocol.identifiers import (
+    LogIndex,
+    ParticipantIndex,
+)
 from roundledger.protocol.merkle import MerkleTree
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.replica.log.replicated_log import ReplicatedLog
@@ -21,7 +25,9 @@ CACHED_ROUND_COUNT = 16
 LOG_READ_BYTES = 128 * 1024
 
 
-def find_host_offset(contributions: Sequence[FinalContribution], host_index: int) -> int | None:
+def find_host_offset(
+    contributions: Sequence[FinalContribution], host_index: ParticipantIndex
+) -> int | None:
     offset = bisect_left(contributions, host_index, key=lambda item: item.host_index)
     is_present = offset < len(contributions) and contributions[offset].host_index == host_index
     return offset if is_present else None
@@ -30,12 +36,12 @@ def find_host_offset(contributions: Sequence[FinalContribution], host_index: int
 @dataclass(frozen=True)
 class LoadedRound:
     final_round: FinalRound
-    unaudited_counts: dict[int, int]
+    unaudited_counts: dict[ParticipantIndex, int]
     # Both in the order of `final_round.contributions`.
     headers: tuple[SignedHeader, ...]
     tree: MerkleTree
 
-    def find_leaf_index(self, host_index: int) -> int | None:
+    def find_leaf_index(self, host_index: ParticipantIndex) -> int | None:
         return find_host_offset(self.final_round.contributions, host_index)
 
 
@@ -72,7 +78,7 @@ class FinalRounds:
                 raise UnavailableError(f"the log does not reach log_index={first_index} yet")
             for log_index, encoded_entry in enumerate(encoded_entries, first_index):
                 if log_index in unread_indexes:
-                    unread_indexes.remove(log_index)
+                    unread_indexes.remove(LogIndex(log_index))
                     accept = cast(Accept, decode(encoded_entry, Entry).command)
                     for header in accept.headers:
                         # Of two headers for one slot, the ledger accepted the first.

@@ -14,6 +14,9 @@ from roundledger.ledger.transition import apply_entry
 from roundledger.protocol.api.reads import RoundSummary
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.history import FinalRound
+from roundledger.protocol.identifiers import (
+    RoundNumber,
+)
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.node import NodeContext
 from roundledger.server.replica.cluster import Cluster
@@ -126,7 +129,7 @@ class HistoryStore:
 
     async def _fetch_records(self, round_number: int, node_names: list[str]) -> Records:
         """Move the nodes that fail to the end of `node_names`. If all do, start a rebuild."""
-        request = StoredRoundRequest(round_number)
+        request = StoredRoundRequest(RoundNumber(round_number))
         for node_name in list(node_names):
             with suppress(UnavailableError):
                 reply = await self._cluster.call_replica(node_name, GET_STORED_ROUND, request)

@@ -11,6 +11,9 @@ from roundledger.protocol.api.reads import Phase, RoundSummary
 from roundledger.protocol.digests import hash_values
 from roundledger.protocol.encoding import Record, decode, encode
 from roundledger.protocol.history import FinalRound
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 from roundledger.server.replica.state.snapshots import Snapshot
 from roundledger.server.replica.state.summaries import build_summary
 from roundledger.storage.disk import Disk, StorageError
@@ -28,7 +31,7 @@ COMPRESSION_LEVEL = 1
 class RoundDetails(Record, frozen=True):
     final_round: FinalRound
     # By executor, up to this round. With them, a certificate needs no scan of earlier rounds.
-    unaudited_counts: dict[int, int]
+    unaudited_counts: dict[ParticipantIndex, int]
 
 
 class _RoundTotals(Record, frozen=True):

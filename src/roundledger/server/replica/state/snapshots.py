@@ -12,6 +12,9 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.errors import ConfigurationError, DecodingError
 from roundledger.protocol.history import ChainLink
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+)
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.versions import check_encoded_version
 from roundledger.storage.disk import Disk, MissingFileError, StorageError
@@ -26,7 +29,7 @@ logger = logging.getLogger(__name__)
 class Snapshot:
     state: LedgerState
     # By executor: its contributions to final rounds that nobody re-executed.
-    unaudited_counts: dict[int, int]
+    unaudited_counts: dict[ParticipantIndex, int]
     # A hash chain over the records of all final rounds, which have left the state.
     history_digest: Digest
     # An entry that an earlier process applied, which the ledger must therefore contain.
@@ -49,7 +52,7 @@ class _AnyVersion(msgspec.Struct):
 class StoredSnapshot(_AnyVersion):
     layout_digest: Digest
     encoded_state: bytes
-    unaudited_counts: dict[int, int]
+    unaudited_counts: dict[ParticipantIndex, int]
     history_digest: Digest
 
 

@@ -17,6 +17,9 @@ from roundledger.ledger.transition import apply_entry
 from roundledger.protocol.api.nodes import RECHECK_INTERVAL_MS, SnapshotRequest, StateCheck
 from roundledger.protocol.checksums import is_intact
 from roundledger.protocol.errors import CorruptMemoryError
+from roundledger.protocol.identifiers import (
+    RoundNumber,
+)
 from roundledger.protocol.manifest import compute_majority
 from roundledger.protocol.replies import RequestError, UnavailableError
 from roundledger.server.caching import LruCache
@@ -83,7 +86,7 @@ class StateChecker:
                     raise CorruptMemoryError(f"the state changed after log_index={log_index}")
             elif await self._compare_with_peers(capture.check):
                 self._confirmed, self.confirmed_index = capture, log_index
-                self.confirmed_final_round = capture.final_round
+                self.confirmed_final_round = RoundNumber(capture.final_round)
                 self.changes.notify()
             else:
                 await asyncio.sleep(RETRY_DELAY_MS / 1000)

@@ -6,6 +6,10 @@ from roundledger.protocol.api.reads import ParticipantReply, Phase, RoundSummary
 from roundledger.protocol.checkpoints import build_checkpoint
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.history import CommittedRound
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+    RoundNumber,
+)
 from roundledger.protocol.losses import NON_FINITE_MICRONATS
 from roundledger.protocol.replies import NotFoundError
 
@@ -23,7 +27,7 @@ def build_summary(
 ) -> RoundSummary:
     checkpoint = build_checkpoint(commit.results) if commit else None
     return RoundSummary(
-        round_number=round_number,
+        round_number=RoundNumber(round_number),
         phase=phase,
         base_digest=base_digest,
         contribution_count=contribution_count,
@@ -36,7 +40,7 @@ def build_summary(
     )
 
 
-def get_current_contributions(round_: Round) -> dict[int, Contribution]:
+def get_current_contributions(round_: Round) -> dict[ParticipantIndex, Contribution]:
     """Those that an abandoned round still holds belong to the old lineage."""
     return {} if round_.phase is Phase.ABANDONED else round_.contributions
 
@@ -55,7 +59,7 @@ def summarize_round(state: LedgerState, round_: Round) -> RoundSummary:
     )
 
 
-def summarize_participant(state: LedgerState, index: int) -> ParticipantReply:
+def summarize_participant(state: LedgerState, index: ParticipantIndex) -> ParticipantReply:
     participant = state.participants.get(index)
     if participant is None:
         raise NotFoundError(f"participant {index} is not enrolled")

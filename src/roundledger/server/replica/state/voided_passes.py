@@ -6,6 +6,10 @@ from typing import NoReturn
 
 from roundledger.ledger.certification import list_voided_contributions, list_voiding_convictions
 from roundledger.protocol.history import FinalContribution
+from roundledger.protocol.identifiers import (
+    ParticipantIndex,
+    RoundNumber,
+)
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.replica.peer_api import PEER_TIMEOUT_MS
 from roundledger.server.replica.state.applier import Applier
@@ -21,8 +25,8 @@ class VoidedPasses:
         self._state = applier.state
         self._history = history
         # By round number. A later re-execution can restore any of them.
-        self._candidates: dict[int, list[FinalContribution]] = {}
-        self._scanned_convictions: list[int] = []
+        self._candidates: dict[RoundNumber, list[FinalContribution]] = {}
+        self._scanned_convictions: list[ParticipantIndex] = []
         self._scans = ChangeNotifier()
 
     async def run(self) -> NoReturn:
@@ -31,7 +35,7 @@ class VoidedPasses:
             convictions = list_voiding_convictions(self._state)
             self._candidates = {
                 number: voided
-                for number in range(1, self._state.final_round + 1)
+                for number in map(RoundNumber, range(1, self._state.final_round + 1))
                 if (
                     voided := list_voided_contributions(
                         self._state, number, await self._load_contributions(number)
@@ -46,11 +50,11 @@ class VoidedPasses:
         if not await self._scans.wait_until(self._is_current, PEER_TIMEOUT_MS // 2):
             raise UnavailableError("the final rounds are being recounted after a conviction")
 
-    def list_contributions(self, round_number: int) -> list[FinalContribution]:
+    def list_contributions(self, round_number: RoundNumber) -> list[FinalContribution]:
         candidates = self._candidates.get(round_number, ())
         return list_voided_contributions(self._state, round_number, candidates)
 
-    def group_by_round(self) -> dict[int, list[FinalContribution]]:
+    def group_by_round(self) -> dict[RoundNumber, list[FinalContribution]]:
         return self._applier.memoize(
             ("voided_passes", *self._scanned_convictions),
             lambda: {number: self.list_contributions(number) for number in self._candidates},
