@@ -72,6 +72,17 @@ def test_clients_spread_evenly_also_after_a_failure(loop, transport):
     assert Counter(transport.called_names) == {"a": 20, "b": 25, "c": 25, "d": 25, "e": 25}
 
 
+def test_clients_call_a_busy_node_only_when_the_others_fail(loop, transport):
+    for affinity in range(100):
+        session = Session(transport, NAMES, Random(0), affinity=affinity)
+        session.busy_node_name = "a"
+        read_status(loop, session)
+    assert Counter(transport.called_names) == {"b": 25, "c": 25, "d": 25, "e": 25}
+    transport.errors = dict.fromkeys("bcde", UnavailableError("refused"))
+    read_status(loop, session)
+    assert transport.called_names[-1] == "a"
+
+
 def test_silent_nodes_are_hedged_avoided_and_tried_again_later(loop, transport, session):
     transport.latencies_ms |= {"a": SILENT_MS, "b": SILENT_MS}
     read_status(loop, session)

@@ -68,6 +68,9 @@ REDUCED_LIMITS = {
     "storage.record_log:MAX_CACHED_SEGMENTS": 1,
     "storage.record_log:RECORDS_PER_SEGMENT": 7,
     "storage.segment:READ_AHEAD_BYTES": 200,
+    "server.aggregator.ingest.relay:HOSTS_PER_SPACING_MS": 1,
+    "server.replica.leader.driver:MIN_SHEDDING_HOST_COUNT": 1,
+    "server.replica.leader.entry_checks:SIGNATURES_PER_ITERATION": 1,
 }
 
 

@@ -1,0 +1,33 @@
+"""How long a poll waits beyond a round's deadline."""
+
+import asyncio
+from contextlib import closing
+from types import SimpleNamespace
+
+import pytest
+
+from roundledger.client.polling import DutyPoller
+from tests.simulation.loop import SimulatedLoop
+
+ROUND_MS = 5_000
+
+
+@pytest.mark.parametrize(
+    ("opening_delays_ms", "expected_margin_ms"),
+    [([20, 20], 100), ([400, 600], 600), ([20, 3_000], 100), ([9_000, 9_000], 1_600)],
+)
+def test_a_poll_outlasts_the_usual_commit_but_not_an_outage(opening_delays_ms, expected_margin_ms):
+    delays_ms, requests = [0, *opening_delays_ms, 0], []
+
+    async def call_replica(_, request):
+        await asyncio.sleep((ROUND_MS + delays_ms[len(requests)]) / 1000)
+        requests.append(request)
+        assignment = SimpleNamespace(round_number=len(requests), remaining_ms=ROUND_MS)
+        return SimpleNamespace(version=0, assignment=assignment, busy_replica_name=None)
+
+    session = SimpleNamespace(pause_count=0, min_hedge_ms=100, call_replica=call_replica)
+    poller = DutyPoller(session, presence=None)
+    with closing(SimulatedLoop()) as loop:
+        for _ in delays_ms:
+            loop.run_until_complete(poller.fetch_duties(None))
+    assert requests[-1].wait_ms == ROUND_MS + expected_margin_ms
