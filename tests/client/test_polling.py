@@ -25,7 +25,9 @@ def test_a_poll_outlasts_the_usual_commit_but_not_an_outage(opening_delays_ms, e
         assignment = SimpleNamespace(round_number=len(requests), remaining_ms=ROUND_MS)
         return SimpleNamespace(version=0, assignment=assignment, busy_replica_name=None)
 
-    session = SimpleNamespace(pause_count=0, min_hedge_ms=100, call_replica=call_replica)
+    session = SimpleNamespace(
+        pause_count=0, replica_names=["a"], min_hedge_ms=100, call_replica=call_replica
+    )
     poller = DutyPoller(session, presence=None)
     with closing(SimulatedLoop()) as loop:
         for _ in delays_ms:
