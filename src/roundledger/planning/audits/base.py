@@ -20,9 +20,15 @@ from roundledger.protocol.identifiers import (
 KEYS_PER_BATCH_MS = 15
 # Fewer hosts cause too few audits for a delay to save entries.
 MIN_BATCHING_HOST_COUNT = 100
-# The interval of a large fleet is the longer of these two.
+# The interval of a large fleet is the longest of these three.
 BATCH_INTERVAL_MS = 50
 BATCHES_PER_ROUND = 400
+HOSTS_PER_DELAY_MS = 50
+
+
+def _compute_max_delay_ms(state: LedgerState) -> int:
+    fleet_delay_ms = len(state.active_hosts) // HOSTS_PER_DELAY_MS
+    return max(fleet_delay_ms, state.policy.round_ms // BATCHES_PER_ROUND)
 
 
 def compute_batch_interval_ms(state: LedgerState) -> int:
@@ -30,13 +36,13 @@ def compute_batch_interval_ms(state: LedgerState) -> int:
     key_count = len(state.active_auditors)
     if len(state.active_hosts) >= MIN_BATCHING_HOST_COUNT:
         key_count = max(key_count, len(state.active_hosts))
-    max_interval_ms = max(BATCH_INTERVAL_MS, state.policy.round_ms // BATCHES_PER_ROUND)
+    max_interval_ms = max(BATCH_INTERVAL_MS, _compute_max_delay_ms(state))
     return min(max_interval_ms, key_count // KEYS_PER_BATCH_MS)
 
 
 def compute_plan_interval_ms(state: LedgerState) -> int:
     """Return the spacing of even urgent draws, which lets several acceptances share an entry."""
-    return min(state.policy.round_ms // BATCHES_PER_ROUND, compute_batch_interval_ms(state))
+    return min(_compute_max_delay_ms(state), compute_batch_interval_ms(state))
 
 
 class AuditPlanner(ABC):

@@ -45,8 +45,8 @@ MAX_SCHEDULING_GAP_MS = 1_000
 # the nodes meanwhile. Scheduling therefore waits for the commit, for at most this long.
 MAX_COMMIT_WAIT_MS = 200
 # An entry costs each replica an fsync and wakes every node, so `Accept` entries are spaced by this
-# fraction of the time to the deadline, which is well below an upload's hedge delay.
-ACCEPT_INTERVAL_FRACTION = 1 / 32
+# fraction of the time to the deadline, which is below an upload's hedge delay.
+ACCEPT_INTERVAL_FRACTION = 1 / 8
 MAX_ACCEPT_INTERVAL_MS = 50
 
 
