@@ -2,6 +2,7 @@
 
 from collections import deque
 from contextlib import suppress
+from itertools import combinations
 
 from msgspec.structs import replace
 
@@ -59,12 +60,14 @@ class DutyPoller:
     async def _send_poll(self, request: PollRequest) -> Duties:
         """One replica with a wrong key in memory must not end a volunteer, so ask the others."""
         session, names = self._session, self._session.replica_names
-        with suppress(InvalidRequestError):
+        try:
             return await session.call_replica(POLL_DUTIES, request)
-        for rotation in range(len(names) - 1):
-            with suppress(InvalidRequestError):
-                return await session.call(names, POLL_DUTIES, request, rotation=rotation)
-        return await session.call(names, POLL_DUTIES, request, rotation=len(names) - 1)
+        except InvalidRequestError:
+            # A rotation would not do: a session prefers that replica while it suspects the others.
+            for others in combinations(names, len(names) - 1) if len(names) > 1 else ():
+                with suppress(InvalidRequestError):
+                    return await session.call(others, POLL_DUTIES, request)
+            raise
 
     def _choose_wait_ms(self, duties: Duties) -> int:
         assignment, hedge_ms = duties.assignment, self._session.min_hedge_ms
