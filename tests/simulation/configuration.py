@@ -68,6 +68,9 @@ REDUCED_LIMITS = {
     "storage.record_log:MAX_CACHED_SEGMENTS": 1,
     "storage.record_log:RECORDS_PER_SEGMENT": 7,
     "storage.segment:READ_AHEAD_BYTES": 200,
+}
+# A few hosts then take the paths of thousands. They go with the highest rate of reductions.
+FLEET_LIMITS = {
     "server.aggregator.ingest.relay:HOSTS_PER_SPACING_MS": 1,
     "server.replica.leader.driver:MIN_SHEDDING_HOST_COUNT": 1,
     "server.replica.leader.entry_checks:SIGNATURES_PER_ITERATION": 1,
@@ -116,7 +119,7 @@ class Configuration:
     corruption_pattern: str = ""
     # The participants whose invites name one operator.
     operator_indexes: tuple = ()
-    # Keys of `REDUCED_LIMITS`.
+    # Keys of `REDUCED_LIMITS` and `FLEET_LIMITS`.
     reduced_limits: tuple = ()
     replica_settings: ReplicaSettings = field(default_factory=ReplicaSettings)
     aggregator_settings: AggregatorSettings = field(default_factory=AggregatorSettings)
@@ -139,7 +142,8 @@ def draw_configuration(random, rules_name):
         referee_count=random.choice([1, 1, 1, 2]),
         uses_decoder=random.random() < 0.12,
         has_archive=random.random() < 0.12,
-        reduced_limits=tuple(name for name in REDUCED_LIMITS if random.random() < reduction_rate),
+        reduced_limits=tuple(name for name in REDUCED_LIMITS if random.random() < reduction_rate)
+        + (tuple(FLEET_LIMITS) if reduction_rate > 0.5 else ()),
         replica_settings=_draw_replica_settings(random),
         aggregator_settings=AggregatorSettings(
             report_interval_ms=random.choice([200, 500, 500]),

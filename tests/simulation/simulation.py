@@ -25,7 +25,7 @@ from tests.simulation.archive import SimulatedArchive
 from tests.simulation.checkers import ViolationError, require_condition
 from tests.simulation.checkers.monitor import Monitor
 from tests.simulation.cluster import SimulatedCluster, format_participant_name
-from tests.simulation.configuration import REDUCED_LIMITS
+from tests.simulation.configuration import FLEET_LIMITS, REDUCED_LIMITS
 from tests.simulation.loop import SimulatedLoop
 from tests.simulation.patching import replace_attribute
 from tests.support.runs import TEST_TEXT, build_test_run, derive_key, derive_seed
@@ -47,7 +47,7 @@ def _build_recipe(uses_decoder, stripe_count):
 
 
 def _reduce_limit(target):
-    return replace_attribute(target, lambda _: REDUCED_LIMITS[target])
+    return replace_attribute(target, lambda _: (REDUCED_LIMITS | FLEET_LIMITS)[target])
 
 
 def _find_first_error(error):
