@@ -5,6 +5,7 @@ from random import Random
 
 import pytest
 
+from roundledger.protocol.replies import UnavailableError
 from tests.aggregator.cluster import Cluster, create_archive, run_simulated
 from tests.simulation.loop import wait_until
 
@@ -75,6 +76,21 @@ async def test_a_rollback_needs_no_archive(host_count):
         await wait_until(lambda: "archive_unavailable" in cluster.list_problems(0))
     await cluster.wait_until_archived()
     assert not cluster.list_problems(0)
+
+
+@run_simulated
+async def test_a_store_that_hangs_is_reported_at_its_first_timeout():
+    archive, timeout_seconds = create_archive(), 30
+    cluster = await Cluster(archive=archive).start()
+
+    async def raise_after_timeout():
+        await asyncio.sleep(timeout_seconds)
+        raise UnavailableError("the archive does not answer")
+
+    archive._wait_for_reply = raise_after_timeout
+    await cluster.run_rounds(1, is_finalized=True)
+    await asyncio.sleep(1.5 * timeout_seconds)
+    assert "archive_unavailable" in cluster.list_problems(0)
 
 
 @run_simulated

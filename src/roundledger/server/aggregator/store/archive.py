@@ -15,6 +15,8 @@ MIN_BACKOFF_MS = 200
 MAX_BACKOFF_MS = 10_000
 # A throttling store fails single requests, which need no operator.
 REPORTED_FAILURE_COUNT = 3
+# A store that hangs would otherwise stay unreported for that many timeouts.
+REPORTED_FAILURE_DURATION_MS = 10_000
 COUNTER_NAMES = ("requests", "failures", "read_bytes", "written_bytes", "lost_objects")
 _READ, _WRITE, _DELETE = "read", "write", "deletion"
 
@@ -106,23 +108,26 @@ class ArchiveClient:
         if (delay_ms := self._retry_ms[kind] - get_monotonic_ms()) > 0:
             raise UnavailableError("the archive has failed lately", retry_after_ms=delay_ms)
         self.counters["requests"] += 1
-        failure_count = self._failure_counts[kind]
+        failure_count, start_ms = self._failure_counts[kind], get_monotonic_ms()
         try:
             yield
         except UnavailableError as error:
             self.counters["failures"] += 1
             if failure_count == self._failure_counts[kind]:  # Concurrent failures count once.
-                self._start_backoff(kind, error)
+                self._start_backoff(kind, error, get_monotonic_ms() - start_ms)
             raise
         self._failure_counts[kind] = 0
         self._context.problems.clear_problem("archive_unavailable", subject=kind)
 
-    def _start_backoff(self, kind: str, error: UnavailableError) -> None:
+    def _start_backoff(self, kind: str, error: UnavailableError, duration_ms: int = 0) -> None:
         backoff_ms = min(MAX_BACKOFF_MS, MIN_BACKOFF_MS << min(self._failure_counts[kind], 16))
         jitter_ms = self._context.random.randrange(backoff_ms // 2)
         self._retry_ms[kind] = get_monotonic_ms() + backoff_ms - jitter_ms
         self._failure_counts[kind] += 1
-        if self._failure_counts[kind] >= REPORTED_FAILURE_COUNT:
+        if (
+            self._failure_counts[kind] >= REPORTED_FAILURE_COUNT
+            or duration_ms >= REPORTED_FAILURE_DURATION_MS
+        ):
             self._context.problems.report_problem(
                 "archive_unavailable", f"each {kind} is retried, because {error}", subject=kind
             )
