@@ -13,9 +13,8 @@ from roundledger.cli.output import print_report
 from roundledger.cli.participant_view import ParticipantView
 from roundledger.client import volunteer
 from roundledger.client.context import ParticipantSettings
-from roundledger.client.hash_seeds import restart_with_hash_seed
 from roundledger.client.invitation import parse_invitation
-from roundledger.client.participant import Departure, Participant
+from roundledger.client.participant import Departure
 from roundledger.client.state_directory import find_state_directory, get_key_path
 from roundledger.client.succession import find_latest_invitation, follow_successor
 from roundledger.client.weights_cache import DEFAULT_CACHE_BYTES
@@ -25,7 +24,6 @@ from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
-from roundledger.training.registry import is_built_in
 
 _BYTES_PER_MEGABIT = 125_000
 _AUDIT_CAPACITY_PER_THREAD = 8
@@ -115,8 +113,8 @@ class ParticipantRunner:
                 limits=self._limits,
                 device=self._device,
                 on_event=view.show_event,
+                may_restart_process=True,
             ) as participant:
-                self._pin_hash_seed(participant)
                 view.show_start(
                     participant.manifest, get_key_path(directory, invitation), self._limits
                 )
@@ -131,13 +129,12 @@ class ParticipantRunner:
 
     async def _run_audit(self, round_number: int, host_index: ParticipantIndex) -> bool:
         async with volunteer.join_run(
-            self._invitation, self._directory, limits=self._limits, device=self._device
+            self._invitation,
+            self._directory,
+            limits=self._limits,
+            device=self._device,
+            may_restart_process=True,
         ) as participant:
-            self._pin_hash_seed(participant)
             is_correct = await participant.audit_contribution(round_number, host_index)
             await participant.answer_disputes()
             return is_correct
-
-    def _pin_hash_seed(self, participant: Participant) -> None:
-        if not is_built_in(participant.manifest.recipe.program.name):
-            restart_with_hash_seed(self._invitation.invite.body.participant_index)

@@ -12,6 +12,7 @@ from roundledger.client.compute import ComputeEngine
 from roundledger.client.connection import DEFAULT_RETRY_TIMEOUT_MS, UPGRADE_ADVICE, connect_run
 from roundledger.client.context import ParticipantSettings, RunResources
 from roundledger.client.events import DisputeJoined, ParticipantEvent, RequestFailed
+from roundledger.client.hash_seeds import restart_with_hash_seed
 from roundledger.client.invitation import Invitation, parse_invitation
 from roundledger.client.node_urls import UrlFollower, read_node_urls
 from roundledger.client.participant import Participant
@@ -68,8 +69,12 @@ async def join_run(
     limits: ResourceLimits | None = None,
     device: str = "auto",
     on_event: Callable[[ParticipantEvent], None] = lambda event: None,
+    may_restart_process: bool = False,
 ) -> AsyncIterator[Participant]:
-    """Lock `state_directory`, verify the run and this machine, and yield a participant to `run`."""
+    """Lock `state_directory`, verify the run and this machine, and yield a participant to `run`.
+
+    With `may_restart_process`, a plug-in's run first replaces the process to set its hash seed.
+    """
     invitation = parse_invitation(invitation) if isinstance(invitation, str) else invitation
     state_directory = Path(state_directory)
     limits = limits or ResourceLimits()
@@ -82,11 +87,14 @@ async def join_run(
         retry_timeout_ms = None if saved_key else DEFAULT_RETRY_TIMEOUT_MS
         saved_urls = await asyncio.to_thread(read_node_urls, urls_path)
         run, node_urls = await _fetch_run(invitation, saved_urls, retry_timeout_ms, on_event)
+        is_plugin = not is_built_in(run.manifest.recipe.program.name)
+        if is_plugin and may_restart_process:
+            restart_with_hash_seed(invitation.invite.body.participant_index)
         resources = await _prepare_resources(run, node_urls, limits, device)
         # The key is durable before the invite, which works only once, is redeemed for it.
         signing_key = saved_key or await asyncio.to_thread(create_key, key_path)
         signing_history = None
-        if not is_built_in(run.manifest.recipe.program.name):
+        if is_plugin:
             history_path = key_path.with_suffix(".headers")
             signing_history = await asyncio.to_thread(SigningHistory, history_path)
         invite_key = SigningKey(invitation.invite_key_seed)
