@@ -34,6 +34,12 @@ One stripe of 25 million parameters has payloads of 409 kB. Process time per pay
 0.19 ms for the digest and 0.04 ms for the checksum, against 4.4 ms to add it and 2.8 ms for the one member that
 validates it. With three copies, the checks add 3% to that work.
 
+## What the simulator found
+
+A wrong round number in a cached state was written to a snapshot, and outlived restarts. States and snapshots are now
+compared with the ledger. A wrong round number in a relayed header created a file for round 2^30, from which the next
+start searched downwards. After both fixes, 800 seeds with one wrong value in an aggregator passed.
+
 ## A ledger that starts again
 
 A ledger that ends before the disk's last final round, or has another one, stops the aggregator. One wrong

@@ -110,3 +110,26 @@ the median upload took 9.1 s instead of 5.4 s, and every round had all 600 hosts
   raised the disk use to 19 GB per machine.
 - A dispute that is still open when its executor is convicted ends in a re-execution, because the
   challenger must still be judged. That is cheap for the synthetic program and not for a real one.
+
+## On 48 cores, with audits that take their time
+
+Release 0.1.0 reached a goodput of 0.997 on 128 server cores, with instant audits and a window of two rounds. Its
+turnaround was 4.1 to 6.1 s, and it rolled four rounds back in 54 s plus their computation.
+
+A quarter-size run came first: 300 million parameters on four three-core servers.
+
+| Finding | Change | At full size afterwards |
+|---|---|---|
+| The first turnaround took 34 s, and round 2 lost 148 slots. Hosts had no latency yet, so they hedged, and fetched the delta 2.3 times | The first delta is hedged after a tenth of a round. The kernels were also compiled beforehand, so the two gains are not separated | 15 s, and no slot lost |
+| Summing five rounds again took 56 s, and memory rose from 7 to 11.4 of 12 GB | No digest check when a sum is loaded for a derivation, no spare state meanwhile, and a new member waits for the commits before it copies | 39 s for four rounds on two cores; 6.1 to 7.0 of 8 GB on all but one machine |
+| The disks filled at seven non-final rounds. The run waited and continued, but a minute late: deletions queued behind uploads to a store of 80 MB/s | Uploads, comparisons and deletions are separate loops | The disks did not fill |
+
+Twelve four-core machines would need about 28 GB each by the reservation, and had 25, so the full run used 24 with
+two cores. Adding and validating updates takes 460 core-seconds per round, a tenth of the 48 cores. The machines used
+five times that. In one aggregator's profile, the event loop took 31% of the samples and the sums 18%.
+
+The roofline from seal to commit is six optimizer steps of 0.65 s on two cores, or 2 s, which the run reached. Summing
+four rounds again would take 8 s on an idle machine. It competed with the open round's uploads.
+
+The run lost no slot but reached a goodput of only 0.84, because ledger time advanced by 913 s in 1,061 s. The
+quarter-size run showed no such loss, with twelve aggregators instead of 48 and a third core beside the leader.
