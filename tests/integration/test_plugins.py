@@ -22,6 +22,7 @@ from roundledger.owner.settings import (
     TrainingSettings,
 )
 from roundledger.protocol.errors import ConfigurationError
+from roundledger.server.referee.conviction_guard import MIN_MASS_CONVICTION_COUNT
 from roundledger.training.registry import compute_known_answer
 from tests.support.commands import (
     TIMEOUT_SECONDS,
@@ -248,3 +249,18 @@ def test_restarted_host_signs_no_second_value_of_a_varying_slot(tmp_path, instal
             return await asyncio.to_thread(run_json, "status", path)
 
     assert asyncio.run(restart_host())["conviction_count"] == 0
+
+
+def test_mass_conviction_is_reported_and_proceeds_on_a_correct_referee(tmp_path, install_plugin):
+    install_plugin("200 if round_number == 8 and os.getenv('TOY_CHEATS') else 100")
+    owner = create_toy_run(path := tmp_path / "run", host_count=MIN_MASS_CONVICTION_COUNT + 1)
+    with start_cluster(path), ExitStack() as stack:
+        with patch.dict("os.environ", TOY_CHEATS="1"):
+            for _ in range(MIN_MASS_CONVICTION_COUNT + 1):
+                stack.enter_context(start_volunteer(path, owner, is_auditor=False))
+        wait_for_status(path, lambda item: "mass_conviction" in get_problems(item))
+        status = wait_for_status(
+            path, lambda item: item["conviction_count"] >= MIN_MASS_CONVICTION_COUNT
+        )
+    assert status["final_round"] > 0
+    assert "program_mismatch" not in get_problems(status)
