@@ -4,6 +4,7 @@ import dataclasses
 import gc
 import logging
 import multiprocessing
+import resource
 import sys
 import time
 import traceback
@@ -24,6 +25,8 @@ from tests.simulation.loop import CURRENT_PROCESS
 from tests.simulation.planted_bugs import PLANTED_BUGS, plant_bug
 from tests.simulation.recorder import check_recorded_calls
 from tests.simulation.scenario import Scenario
+
+MAX_PROCESS_BYTES = 3 * 2**30
 
 
 class SeedResult(NamedTuple):
@@ -83,6 +86,8 @@ def run_seed(seed, arguments):
 def run_seeds(seeds, arguments):
     compile_kernels([CodecSpec()])
     gc.freeze()  # Collections between seeds need not visit Numba's objects.
+    # A wrong round number can make a node allocate without end. It then exits with MemoryError.
+    resource.setrlimit(resource.RLIMIT_DATA, (MAX_PROCESS_BYTES, MAX_PROCESS_BYTES))
     process_count = min(arguments.process_count, len(seeds))
     with ProcessPoolExecutor(process_count, multiprocessing.get_context("fork")) as pool:
         for result in pool.map(partial(run_seed, arguments=arguments), seeds):
