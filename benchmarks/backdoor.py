@@ -17,7 +17,7 @@ from roundledger.training import aggregation, optimizer
 from roundledger.training.codecs import create_codec
 from roundledger.training.dataset import WholeDataset, load_default_text
 from roundledger.training.registry import build_recipe
-from roundledger.training.screens import StatisticsCollector, select_outliers
+from roundledger.training.screens import StatisticsCollector, select_high_leverage, select_outliers
 from roundledger.training.sequential import SequentialRun
 
 HOST_COUNT, SMALL_HOST_COUNT, SCREEN_COUNT, WIDTH = 600, 32, 10, 64
@@ -26,7 +26,7 @@ TRIGGER_ROW = slice(TRIGGER * WIDTH, (TRIGGER + 1) * WIDTH)
 # In Q16. The norm cap reduces the second.
 FIXED_MAGNITUDE, MAX_MAGNITUDE = 800, 30_000
 # An adaptive fake takes the first of these percentiles of honest leverage that no screen selects.
-HIDING_PERCENTILES = (99, 98, 97, 96, 95, 90, 75)
+HIDING_PERCENTILES = (100, 99.7, 99.4, 99, 98, 97, 96, 95, 90, 75)
 # `hides` scales the embedding down to an honest leverage. `spreads` does so with every row of the
 # backdoor's gradient, most useful first, until the whole update has an honest leverage too.
 ATTACKERS = ("none", "fixed", "capped", "hides", "spreads")
@@ -58,8 +58,9 @@ class FlooredAdam:
 
 
 class Experiment:
-    def __init__(self, adam: FlooredAdam, seed: int, map_function) -> None:
+    def __init__(self, adam: FlooredAdam, seed: int, map_function, is_fully_audited: bool) -> None:
         self._adam, self._map_function, self._text = adam, map_function, load_default_text()
+        self._is_fully_audited = is_fully_audited
         self._recipe = build_recipe("decoder", {}, self._text, seed)
         self._codec = create_codec(self._recipe.update_codec)
         starts = range(0, 300_000, 6)
@@ -140,6 +141,8 @@ class Experiment:
         total.add_payloads(payloads)
         collector = StatisticsCollector(self._recipe, 0, total, run.states[0], b"seed")
         collector.add_payloads(range(len(payloads)), payloads)
+        if self._is_fully_audited:
+            return select_high_leverage([collector.build_statistics()], SCREEN_COUNT)
         return select_outliers([collector.build_statistics()], None, SCREEN_COUNT)
 
     def _measure_success(self, run) -> float:
@@ -158,6 +161,7 @@ def main() -> None:
         "--attackers", nargs="+", choices=ATTACKERS, default=ATTACKERS, help="to run"
     )
     parser.add_argument("--fakes", type=int, default=18, help="in consecutive rounds")
+    parser.add_argument("--fully-audited", action="store_true", help="only the leverage screens")
     parser.add_argument("--floor", type=float, default=0, help="on Adam's denominator")
     parser.add_argument("--seed", type=int, default=0, help="of the weights and the data order")
     parser.add_argument("--threads", type=int, default=4, help="that compute contributions")
@@ -167,7 +171,7 @@ def main() -> None:
         ThreadPoolExecutor(options.threads) as pool,
         patch.object(aggregation, "compute_steps", adam.compute_steps),
     ):
-        experiment = Experiment(adam, options.seed, pool.map)
+        experiment = Experiment(adam, options.seed, pool.map, options.fully_audited)
         results = {name: experiment.run_attack(name, options.fakes) for name in options.attackers}
     print_result(results, options.json)
 

@@ -38,7 +38,7 @@ FAKE_DIGEST = b"\xff" * len(DIGEST)
 
 class CollusionModel(FleetSimulation):
     def __init__(self, audits: AuditSettings, fakes_per_round: int, seed: int) -> None:
-        self.counts = Counter()
+        self.counts, self.has_high_leverage = Counter(), False
         self._fakes_per_round = fakes_per_round
         self._dealt_cards = Counter()
         self._favourable_rounds = set()
@@ -92,6 +92,14 @@ class CollusionModel(FleetSimulation):
             return None
         return super().answer_audit(auditor_index, task)
 
+    def select_outliers(self, round_):
+        hosts = [
+            host
+            for host, item in round_.contributions.items()
+            if item.header.update_digest == FAKE_DIGEST
+        ]
+        return (*super().select_outliers(round_), *(hosts if self.has_high_leverage else ()))
+
     def run_referee(self) -> None:
         super().run_referee()
         for check in list_struck_checks(self.state):
@@ -127,6 +135,7 @@ class CollusionModel(FleetSimulation):
 def run_seed(options, seed: int) -> Counter:
     audits = AuditSettings(best_effort=not options.no_best_effort)
     model = CollusionModel(audits, options.fakes_per_round, seed)
+    model.has_high_leverage = options.high_leverage
     model.run_tick()
     model.disconnect_hosts(options.offline)
     model.play_attack(options.max_rounds)
@@ -141,6 +150,7 @@ def main() -> None:
     parser.add_argument("--fakes-per-round", type=int, default=1, help="0 only measures the draws")
     parser.add_argument("--max-rounds", type=int, default=400, help="of one attack")
     parser.add_argument("--offline", type=int, default=0, help="honest keys that leave at once")
+    parser.add_argument("--high-leverage", action="store_true", help="screens select every fake")
     parser.add_argument("--no-best-effort", action="store_true", help="no duplicates or spares")
     parser.add_argument("--processes", type=int, default=count_usable_cores(), help="in parallel")
     options = parser.parse_args()

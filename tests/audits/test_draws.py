@@ -242,6 +242,15 @@ def test_rounds_keep_their_recent_interval_only_while_the_backlog_is_near_its_bo
     assert find_pace_blocker(script.state, script.time_ms) is None
 
 
+def test_a_fully_audited_round_repeats_the_pass_of_a_screened_update():
+    script = AuditScript(3, 3, screen_count=1)
+    accept_and_draw(script)
+    script.answer_audits()
+    script.close_round(screened_hosts=[1])
+    script.settle_rounds()
+    assert [len(item.auditor_indexes) for item in script.final_rounds[0].contributions] == [1, 2, 1]
+
+
 def test_a_sampled_round_that_drew_nothing_gets_one_audit_at_its_seal():
     script = AuditScript(10, 2, sample_ppm=0)
     accept_and_draw(script)

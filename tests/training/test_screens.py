@@ -14,6 +14,7 @@ from roundledger.training.screens import (
     SKETCH_START,
     StatisticsCollector,
     StripeStatistics,
+    select_high_leverage,
     select_outliers,
     sum_statistics,
 )
@@ -117,6 +118,8 @@ def test_a_few_values_on_parameters_that_no_other_update_moves_are_selected(spec
     updates[9, QUIET_PARAMETERS] = 250
     updates[0] = updates[0] * 1.4
     assert select_outliers(compute_statistics(updates, spec), None, 1)[0] == 18
+    selected = select_high_leverage(compute_statistics(updates, spec), 10)
+    assert selected[0] == 18 and len(selected) < 4
 
 
 def test_noise_with_an_ordinary_norm_and_cosine_is_selected():

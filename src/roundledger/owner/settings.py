@@ -205,9 +205,10 @@ class AuditSettings(Struct, frozen=True, forbid_unknown_fields=True):
     """`roundledger amend audit-policy` changes this table while the run is in progress."""
 
     # The share of contributions that are re-executed before they are final. Below 1, one key can
-    # plant a backdoor. screen_count and coverage narrow that gap, and do nothing at 1.
+    # finalize many fakes. screen_count and coverage narrow that gap.
     audit_rate: Rate = 1.0
-    # The number of statistical outliers of each round that are re-executed as well.
+    # The number of statistical outliers of each round that are re-executed as well. At audit_rate
+    # = 1: the most updates with a high leverage on the optimizer's step that are audited twice.
     screen_count: Unsigned = _POLICY.audit.screen_count
     # How every executor is audited before its work is final: "block", "latest" or "none".
     coverage: Coverage = _POLICY.audit.coverage

@@ -323,6 +323,16 @@ def select_outliers(
     return tuple(selected)[: 2 * outlier_count]
 
 
+def select_high_leverage(statistics: Sequence[StripeStatistics], max_count: int) -> tuple[int, ...]:
+    """Return the hosts beyond a leverage threshold, highest first."""
+    rows = sum_statistics(statistics)
+    scores = np.maximum(
+        _score_leverages(rows[:, LEVERAGE]), _score_leverages(rows[:, PEAK_LEVERAGE])
+    )
+    ranking = np.argsort(-scores, kind="stable")[:max_count]
+    return tuple(statistics[0].host_indexes[index] for index in ranking if scores[index] >= 1)
+
+
 def sum_statistics(statistics: Sequence[StripeStatistics]) -> FloatArray:
     """Return each host's row for its whole update, given the statistics of every stripe."""
     host_indexes = statistics[0].host_indexes

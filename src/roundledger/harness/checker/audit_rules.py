@@ -44,6 +44,7 @@ class AuditRules:
                 for attempt in self._timeline.list_pending_attempts():
                     if attempt.seal_index == seal_index and attempt.abandon_index == NEVER:
                         attempt.screened_hosts = host_indexes
+                        self._repeat_screened(attempt)
                         self.draws.require_audits(attempt, host_indexes)
             case _:
                 self.draws.apply_command(command, log_index, time_ms)
@@ -190,16 +191,18 @@ class AuditRules:
         sampled_hosts = {host for host, item in slots.items() if item.sample_index != NEVER}
         if hosts := sampled_hosts - passed_hosts:
             yield f"the sampled hosts {sorted(hosts)} have no pass"
-        is_fully_audited = self._timeline.draws_at_acceptance and policy.sample_ppm == MILLION
-        if (
-            attempt.screened_hosts is None
-            and policy.screen_count
-            and slots
-            and not is_fully_audited
-        ):
+        if attempt.screened_hosts is None and policy.screen_count and slots:
             yield "its screens are not logged"
         if hosts := (slots.keys() & (attempt.screened_hosts or ())) - passed_hosts:
             yield f"the screened hosts {sorted(hosts)} have no pass"
+
+    def _repeat_screened(self, attempt: RoundAttempt) -> None:
+        if self._timeline.draws_at_acceptance and attempt.audit_policy.sample_ppm == MILLION:
+            for host in attempt.slots.keys() & (attempt.screened_hosts or ()):
+                attempt.slots[host].needs_repeat, attempt.slots[host].awaits_repeat_draw = (
+                    True,
+                    False,
+                )
 
     def _describe_contradicted_passes(self, attempt: RoundAttempt) -> Iterator[str]:
         disputed = [

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 
 from roundledger.ledger.audits import draws, passes, rechecks
-from roundledger.ledger.audits.lifecycle import select_contribution
+from roundledger.ledger.audits.lifecycle import is_fully_audited, select_contribution
 from roundledger.ledger.audits.pool import invalidate_draws
 from roundledger.ledger.audits.version1 import assignment, selection
 from roundledger.ledger.state import LedgerState, RejectedCommandError
@@ -51,6 +51,8 @@ def _record_screens(
         raise RejectedCommandError(f"round {round_.round_number} has no hosts {absent_hosts}")
     round_.audits.is_screened = True
     for host_index in host_indexes:
+        if is_fully_audited(state, round_):
+            round_.contributions[host_index].audits.needs_repeat = True
         select_contribution(state, round_, host_index, AuditReason.SCREEN)
 
 

@@ -19,7 +19,7 @@ def describe_assurance(policy: AuditPolicy) -> str:
     )
     return (
         f"With audit_rate = {rate:g}, a fake escapes the sample {1 - rate:.0%} of the time, and "
-        f"one key can finalize {count} before it is caught. Fewer than 20 can plant a backdoor."
+        f"one key can finalize {count} before it is caught. Only screens hinder a backdoor."
     )
 
 

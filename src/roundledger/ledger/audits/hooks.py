@@ -5,7 +5,6 @@ from roundledger.ledger.audits.coverage import extend_coverage, is_covered
 from roundledger.ledger.audits.lifecycle import (
     BACKLOG_REASONS,
     discard_audit,
-    is_fully_audited,
     refresh_audit,
 )
 from roundledger.ledger.audits.standing import find_standing_blocker
@@ -79,8 +78,7 @@ def record_seal(state: LedgerState, round_: Round) -> None:
         draws.refresh_sample(round_)
     else:
         round_.audits.policy = state.audits.policy
-    has_screens = round_.audits.policy.screen_count and not is_fully_audited(state, round_)
-    round_.audits.is_screened = not (has_screens and round_.contributions)
+    round_.audits.is_screened = not (round_.audits.policy.screen_count and round_.contributions)
 
 
 def record_voided_seal(round_: Round) -> None:

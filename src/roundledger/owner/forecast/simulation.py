@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from roundledger.client.priorities import COMPUTE_MARGIN
 from roundledger.ledger import conditions
 from roundledger.ledger.audits import duties
+from roundledger.ledger.audits.lifecycle import is_fully_audited
 from roundledger.ledger.state import Round, create_state
 from roundledger.ledger.transition import Outcome, apply_entry
 from roundledger.owner.forecast.fleet import Machine, Workload
@@ -35,6 +36,8 @@ from roundledger.training.registry import build_recipe
 TICKS_PER_ROUND = 20
 BEACON_SEGMENT_COUNT = 16
 MIN_AUDIT_CAPACITY = 8
+# An assumed share of honest updates beyond a leverage threshold.
+HIGH_LEVERAGE_SHARE = 0.01
 # Of the logarithm of a host's compute time, between hosts and again between rounds.
 COMPUTE_SPREAD = 0.07
 # The transition checks neither. Every correct result consists of this digest.
@@ -139,9 +142,13 @@ class FleetSimulation:
         digest = hash_values("model", seal_index)
         self.apply_command(entries.Commit(seal_index, (StripeResult(*[digest] * 4),)))
         if not round_.audits.is_screened:
-            count = min(len(round_.contributions), round_.audits.policy.screen_count)
-            outliers = self.random.sample(list(round_.contributions), count)
-            self.apply_command(entries.RecordScreens(seal_index, tuple(outliers)))
+            self.apply_command(entries.RecordScreens(seal_index, self.select_outliers(round_)))
+
+    def select_outliers(self, round_: Round) -> tuple[ParticipantIndex, ...]:
+        count = min(len(round_.contributions), round_.audits.policy.screen_count)
+        if is_fully_audited(self.state, round_):
+            count = min(count, round(HIGH_LEVERAGE_SHARE * len(round_.contributions)))
+        return tuple(self.random.sample(list(round_.contributions), count))
 
     def _draw_speed_factor(self) -> float:
         return self.random.lognormvariate(0, COMPUTE_SPREAD)

@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 from roundledger.concurrency import run_concurrently
+from roundledger.ledger.audits.lifecycle import is_fully_audited
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.nodes import GET_SKETCH_SEED
 from roundledger.protocol.entries import RecordScreens
@@ -28,7 +29,12 @@ from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS
 from roundledger.server.caching import LruCache, SingleFlight
 from roundledger.server.node import NodeContext
 from roundledger.training.aggregation import StripeState
-from roundledger.training.screens import StatisticsCollector, StripeStatistics, select_outliers
+from roundledger.training.screens import (
+    StatisticsCollector,
+    StripeStatistics,
+    select_high_leverage,
+    select_outliers,
+)
 
 MAX_CONCURRENT_ROUNDS = 3
 # The oldest of those rounds is compared with its parent.
@@ -155,14 +161,23 @@ class Screener:
         if commit not in self._list_unscreened():
             return
         ledger = self._ledger
-        screen_count = ledger.state.rounds[commit.round_number].audits.policy.screen_count
+        round_ = ledger.state.rounds[commit.round_number]
+        screen_count, is_sampled = (
+            round_.audits.policy.screen_count,
+            not is_fully_audited(ledger.state, round_),
+        )
         parent, previous = ledger.find_commit(commit.round_number - 1), None
         statistics = await self._gather_statistics(commit)
-        if parent and parent.contribution_count:
+        if is_sampled and parent and parent.contribution_count:
             # Without these, only resubmitted updates go unnoticed, which must not block finality.
             with suppress(RequestError):
                 previous = await self._gather_statistics(parent)
-        host_indexes = await asyncio.to_thread(select_outliers, statistics, previous, screen_count)
+        if is_sampled:
+            host_indexes = await asyncio.to_thread(
+                select_outliers, statistics, previous, screen_count
+            )
+        else:  # These get a second audit, because one such fake can plant a backdoor.
+            host_indexes = select_high_leverage(statistics, screen_count)
         if commit in self._list_unscreened():
             await ledger.propose(
                 RecordScreens(commit.seal_index, tuple(map(ParticipantIndex, host_indexes)))
