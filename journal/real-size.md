@@ -133,3 +133,6 @@ four rounds again would take 8 s on an idle machine. It competed with the open r
 
 The run lost no slot but reached a goodput of only 0.84, because ledger time advanced by 913 s in 1,061 s. The
 quarter-size run showed no such loss, with twelve aggregators instead of 48 and a third core beside the leader.
+Nearly all of it fell in the first 60 s of each round, when the machines were saturated. The likeliest cause is the
+leader's clock, which dropped whatever exceeded 200 ms between two readings. That limit is now a fiftieth of a round
+if that is longer. The run has not been repeated, so expired reports or a lost quorum remain possible causes.

@@ -10,7 +10,7 @@ from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.manifest import MILLION
 from roundledger.protocol.orders import Pause, ReplaceBeacon
 from roundledger.server.replica.api.duty_versions import DutyVersions
-from roundledger.server.replica.leader.clock import MAX_STEP_MS
+from roundledger.server.replica.leader.clock import MAX_STEP_MS, LedgerClock
 from roundledger.server.replica.leader.pending_headers import PendingHeaders
 from roundledger.server.replica.leader.planner import (
     LIVENESS_TIMEOUT_MS,
@@ -257,6 +257,13 @@ def test_pauses_and_outages_do_not_use_up_a_deadline():
     leader.now_ms += 3_600_000
     leader.apply_plan()
     assert leader.planner.clock.time_ms == 100 + MAX_STEP_MS
+
+
+def test_stalls_that_are_short_for_the_round_do_not_lengthen_it():
+    clock = LedgerClock(0, round_ms=90_000)
+    for now_ms in 0, 1_000, 2_000, 60_000:
+        clock.advance(now_ms)
+    assert clock.time_ms == 2_000 + 1_800
 
 
 def test_ticks_stop_when_no_deadline_is_ahead():

@@ -61,7 +61,7 @@ class Planner:
         beacons: Sequence[BeaconChain],
     ) -> None:
         self.leadership_id = leadership_id
-        self.clock = LedgerClock(state.time_ms)
+        self.clock = LedgerClock(state.time_ms, state.policy.round_ms)
         self.reports = GroupReports(state.manifest, settings.report_timeout_ms)
         # Why the leader withholds an entry that the ledger's own conditions allow.
         self.round_blocker: Blocker | None = None
