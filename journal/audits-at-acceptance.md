@@ -1,0 +1,97 @@
+# Auditing every contribution, from its acceptance
+
+## Problem
+
+Under a 5% sample, one key of 600 finalizes 19 fakes on average, and 18 plant a backdoor. Meanwhile the faster
+hosts of a mixed fleet idle long enough to repeat all the work twice. A fake that is caught before its round's
+seal costs nobody any computation, so audits must start early. They must also be dealt by capacity, without
+letting an attacker attract its partner's.
+
+Figures marked "model" are from `owner/forecast/simulation.py`: the production ledger and planner with 600
+hosts in five classes of 19% to 68% of a round, 8% dropout, one seed. The variants were not kept.
+
+## The ledger
+
+| Choice | Rejected alternative, and why |
+|---|---|
+| The leader logs the results of its draws | Logging a derived seed per draw is never stale, but every follower and the independent checker would then need the deck. |
+| An entry of draws is rejected if the pool has changed, or if a digest of the leader's inputs differs | Replay could not check a draw that was computed from another state. The digest covers one wrong value in the leader's memory, which would otherwise fail replay for good. |
+| Replay reads ahead to the reveals | Keeping each draw's context until its reveal would double the state. |
+| The reveal is its own entry, before `Finalize`. Later draws of that round use the next secret | As a field of `Finalize`, a rejected entry would still publish it. After `Finalize`, an export would lack its last round's. |
+| One operator's invites share their invite key | The signed invite is positional and frozen, and a separate statement could be withheld by the volunteer. The shared key needs no format change and keeps the name private. |
+| A deck is unused while over an eighth of it belongs to absent keys | Each barred card is a second chance. With 60% of the cards barred, an attacker's 12.5% would become 20% before any counting. |
+| A repeat's timeout draws one replacement | One pass ends a repeat, so three draws would give an attacker 33%. |
+
+## Timeouts and the cap
+
+Pace in the model, in the order of the changes:
+
+| Change | All hosts at 0.75 | Half leave | Half stop auditing | 10% new keys per round |
+|---|---|---|---|---|
+| A timeout allows for the auditor's queue at that moment | 0.446 | 0.952 | 0.723 | 0.998 |
+| No timeout in a congested fleet while the auditor answers; otherwise one round of allowance | 0.664 | 0.977 | 0.704 | 0.988 |
+| Cards above the cap stay owed | 0.661 | 0.979 | 0.721 | 0.997 |
+| Six rounds of allowance for keys with weight; the rate of passes limits an overdue key's weight | | 0.966 | 0.723 | 1.000 |
+| Three rounds; a key that is not ready counts as two thirds in the cap (62 rounds instead of 100) | | 0.997 | 0.827 | |
+
+The first row is a congestion collapse: 57,806 timeouts drew 150,323 replacements in 100 rounds. A slow host's
+queue shrinks while an audit ages, so the allowance ended just before the answer.
+
+We expected half the fleet leaving to cost nothing. But the cap keeps referring to 600 keys for 40 rounds, so the
+180 fast keys that remain could take only 75% of the audits, and the slow ones were at full load. No allowance
+reached 0.98 (0.962 to 0.977 over five settings). The two-thirds rule raises the cap to 3 / N there. The threat
+model has what that gives colluders.
+
+At the backlog bound, rounds opened 1.0 to 2.6 lengths apart, a quarter of them with no pause. Holding each until
+0.9 of the recent median interval gave 1.2 to 2.6, mostly within 0.1 of the previous one, at the same pace of 0.673.
+
+## The time to a verdict
+
+"Loss" is the mean over all slots of the round lengths that a fake there would cost: from the seal to 0.2 after
+the first answer, or zero.
+
+| Duplicates | What may precede a host's own slot | Loss, model |
+|---|---|---|
+| After 0.25, or once the auditor is late, in order of age | Every audit of an older round, while the slot has slack | 0.207 |
+| At once, to the answer expected last | The same | 0.260 |
+| The same, and withdrawn at once | The same | 0.211 |
+| The same | First audits only | 0.165 |
+| The same, not withdrawn at once | First audits only, for the time of one execution (chosen) | 0.158 |
+| The same, withdrawn at once | Nothing | 0.151 |
+
+Our guess that more duplicates always help was wrong. They ran before their hosts' own slots, whose headers and
+audits then came later. "Nothing" was not better on real processes (0.32 against 0.30, on a busy machine), and it
+would add a slot's time to every fake at the deadline. Squared weights, which favour the fastest keys, gave 0.271
+against 0.260.
+
+Real processes first showed 0.31 to 0.38. The two slowest classes held 13% of the cards, because slow keys were
+excluded all together or not at all. They are now added fastest first. Spare audits also cost the slowest class
+due slots (22 in 16 rounds; 5 in 18 after both changes), so it gets none.
+
+With stragglers and latencies added, the model gave 0.260. Repeats, and audits whose duplicate has passed, do not
+shorten any verdict. Running them last until their round is two rounds old gave 0.213, and three rounds 0.189, for
+0.5 more finality lag at worst. We chose three.
+
+## What real processes showed
+
+One run each of `benchmarks.fleets --synthetic --replicas 3`, with 600 keys on one machine of 6 or 8 cores.
+
+| Finding | Cause | Change | Before | After |
+|---|---|---|---|---|
+| Finality after the window, p99, honest fleet | The last audits of a round used their whole allowance | No allowance in the window's last round length | 2.06 | 1.09, 1.54, 1.10 |
+| Goodput with every host at 0.75, three seeds | Every queued audit is older than its timeout, so each one-round dropout drew 3 replacements for its whole queue: over 13,000 in 60 rounds. The model's dropouts never go offline | An absence counts after half a timeout, or a whole one in a congested fleet | 0.583, 0.544, 0.553 | 0.589, 0.578, 0.603 |
+
+One key that keeps eight requests of 256 resent passes in flight left a goodput of 0.993, and 30 consecutive silent
+auditors 0.997.
+
+Two more faults showed only in the model of a sampled run. Blocks were drawn only when a round was due, all at once,
+for a pace of 0.64 instead of 0.99. And a busy dedicated auditor's latencies include its queue, so six equal auditors
+got weights from 0 to 20, and finality took 14.5 round lengths. The spacing of their passes now bounds their time per
+audit too, which gave 6.2.
+
+## The leader's time
+
+`python -m benchmarks.audit_planning`, 6,000 hosts in 5 s rounds, three runs on an AMD EPYC: planning takes 0.14 to 0.24
+of a core, checking the draws 0.04 to 0.06, and the transition 0.10 to 0.15. That excludes signatures and the network.
+Draws, passes and duties touch only what changed. Finding idle auditors and refreshing the shares still scan the pool,
+so their intervals grow with its size.
