@@ -316,3 +316,18 @@ def test_the_revealed_secrets_expose_a_steered_draw(settled_script, field, edit_
 
     with pytest.raises(VerificationError, match=subject):
         check_draws(settled_script, edit_command)
+
+
+def test_coverage_audits_start_after_the_only_auditor_has_lapsed():
+    script = AuditScript(20, 0, sample_ppm=0, coverage=Coverage.LATEST, coverage_rounds=1)
+    script.enroll(20, is_host=True, is_auditor=True)
+    script.connect_auditors([20])
+    script.run_rounds()
+    script.advance_time(2 * script.state.policy.audit_timeout_ms)
+    assert not script.state.audits.pool.ready
+    for _ in range(30):
+        script.advance_time(script.state.policy.audit_timeout_ms)
+        for audit in list(script.state.audits.pending.values()):
+            script.reexecute_header(audit.signed_header)
+        script.finalize_ready_rounds()
+    assert script.state.final_round == 1

@@ -14,6 +14,7 @@ loop.run(run_scenario())
 """
 
 from collections import namedtuple
+from contextlib import suppress
 from random import Random
 
 from roundledger.client.compute import ComputeEngine
@@ -23,6 +24,7 @@ from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.harness.observer import LedgerObserver
 from roundledger.harness.scripted import ParticipantSpec, ScriptedParticipant
+from roundledger.protocol.errors import CorruptMemoryError
 from roundledger.protocol.rpc import NodeRole
 from roundledger.server.aggregator.node import Aggregator
 from roundledger.server.aggregator.settings import AggregatorSettings
@@ -121,7 +123,9 @@ class SimulatedCluster:
         process.kill()
 
     def is_ready(self, name):
-        return name in self.nodes and self.processes[name].call(self.nodes[name].is_ready)
+        with suppress(CorruptMemoryError):
+            return name in self.nodes and self.processes[name].call(self.nodes[name].is_ready)
+        return False
 
     def isolate_nodes(self, names):
         """Drop all messages between `names` and every other process, until `network.heal()`."""

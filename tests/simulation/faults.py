@@ -331,7 +331,7 @@ def _is_suspended(simulation, replica_name):
         name in simulation.nodes
         and simulation.nodes[name].log.get_status().replicas[index].state is ReplicaState.SUSPENDED
         for name in simulation.replica_names
-        if name not in simulation.destroyed_names
+        if name not in (*simulation.destroyed_names, simulation.monitor.faulty_name)
     )
 
 

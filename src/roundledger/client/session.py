@@ -118,6 +118,9 @@ class Session:
             transport or self.transport,
         ).run()
 
+    def forget_position(self) -> None:
+        self.position = Position(epoch=0, log_index=0)
+
     def observe_position(self, position: Position | None) -> None:
         if position is not None and position.log_index > self.position.log_index:
             self.position = position

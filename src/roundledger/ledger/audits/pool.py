@@ -8,7 +8,7 @@ from collections.abc import Iterable, Mapping
 from msgspec import msgpack
 
 from roundledger.ledger.audits.state import AuditorPool, Deck
-from roundledger.ledger.state import LedgerState
+from roundledger.ledger.state import LedgerState, Round
 from roundledger.protocol.digests import Digest, hash_bytes
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
@@ -95,6 +95,12 @@ def invalidate_draws(state: LedgerState) -> None:
     state.audits.pool.version = state.log_index
 
 
+def _list_drawable_hosts(round_: Round) -> Iterable[ParticipantIndex]:
+    """A sealed round without a sample draws one of all its contributions."""
+    needs_draw = round_.is_sealed and not round_.audits.is_sample_drawn
+    return round_.contributions if needs_draw else round_.audits.undrawn_hosts
+
+
 def hash_draw_inputs(state: LedgerState) -> Digest:
     """Hash the inputs of draws that only the leader's own entries or a new version change."""
     audits, pool = state.audits, state.audits.pool
@@ -103,7 +109,7 @@ def hash_draw_inputs(state: LedgerState) -> Digest:
     undrawn = [
         (item.contribution_id, item.header.slot, item.audits.header_count)
         for round_ in state.rounds.values()
-        for item in map(round_.contributions.__getitem__, round_.audits.undrawn_hosts)
+        for item in map(round_.contributions.__getitem__, _list_drawable_hosts(round_))
     ]
     values = (
         state.run_id,

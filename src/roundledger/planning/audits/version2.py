@@ -174,6 +174,9 @@ class AcceptanceDrawPlanner(AuditPlanner):
         max_count = free_counts.total() - sample_count
         if not state.active_auditors:
             max_count = REFEREE_AUDIT_CAPACITY - len(state.audits.pending)
+        elif state.audits.pool.online and not state.audits.pool.ready:
+            # Lapsed auditors have no capacity, and the referee covers their own work.
+            max_count = int(not any(audit.is_required for audit in state.audits.pending.values()))
         targets = islice(iterate_coverage_targets(state, time_ms), max(0, max_count))
         additions = [(contribution, AuditReason.COVERAGE) for contribution in targets]
         # During re-derivation, auditors' cores are better spent on substituting.
