@@ -81,6 +81,12 @@ One run each of `benchmarks.fleets --synthetic --replicas 3`, with 600 keys on o
 | Finality after the window, p99, honest fleet | The last audits of a round used their whole allowance | No allowance in the window's last round length | 2.06 | 1.09, 1.54, 1.10 |
 | Goodput with every host at 0.75, three seeds | Every queued audit is older than its timeout, so each one-round dropout drew 3 replacements for its whole queue: over 13,000 in 60 rounds. The model's dropouts never go offline | An absence counts after half a timeout, or a whole one in a congested fleet | 0.583, 0.544, 0.553 | 0.589, 0.578, 0.603 |
 
+Departures remain near their target of 0.98, because their replacements congest the fleet, and the last audits of an
+old round then reach the backlog bound. Half the fleet leaving gave 0.997 before the two changes above and 0.977 after
+the first; we did not isolate the cause. Letting a round's last tenth time out despite congestion then changed two
+seeds from 0.971 and 0.983 to 0.984 and 0.984. With 10% new keys per round it changed 0.978 and 0.991 to 0.976 and
+0.991. We kept it, but that gain is within the noise.
+
 One key that keeps eight requests of 256 resent passes in flight left a goodput of 0.993, and 30 consecutive silent
 auditors 0.997.
 

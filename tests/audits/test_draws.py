@@ -166,6 +166,22 @@ def test_a_short_absence_does_not_cost_a_working_auditor_its_queue():
     assert not script.list_draws(DrawKind.REPLACEMENT)
 
 
+def test_the_last_audit_of_an_old_round_times_out_although_every_auditor_is_busy():
+    script = AuditScript(20, 4)
+    script.run_rounds()
+    held_id = script.get_contribution(1, 0).contribution_id
+    for round_number in range(2, 7):
+        assert round_number > 5 or not script.list_draws(DrawKind.REPLACEMENT)
+        script.run_rounds()
+        script.answer_audits(
+            lambda _, task: (
+                task.contribution_id != held_id
+                and task.header.body.slot.round_number < script.state.head_round
+            )
+        )
+    assert [draw.contribution_id for draw in script.list_draws(DrawKind.REPLACEMENT)] == [held_id]
+
+
 def test_consecutive_silent_auditors_lapse_until_they_answer_their_one_probe():
     script = AuditScript(200, 40)
     silent = script.auditors[:10]

@@ -44,6 +44,8 @@ CHECKS_PER_TIMEOUT = 8
 CONGESTED_SHARE, MIN_BUSY_SHARE = 0.75, 0.25
 # It lacks them if their capacity and the cap leave them less than this share of the audits.
 MIN_FAST_SHARE = 0.8
+# In a passing congestion, this last share of an old round's audits still times out.
+STRAGGLER_SHARE = 0.1
 # Every node does work for each auditor when the pool changes, so updates are spaced by its size.
 AUDITORS_PER_UPDATE_MS = 4
 
@@ -172,6 +174,17 @@ class AuditorTracker:
             MAX_WEIGHTED_ALLOWANCE_ROUNDS if has_weight else MAX_ALLOWANCE_ROUNDS
         )
 
+    def _delays_rounds(self, audit: Audit) -> bool:
+        """Return whether `audit` is one of a few that are about to hold the run at its bound."""
+        state, round_ = self._state, self._state.rounds[audit.round_number]
+        return (
+            audit.contribution_id in round_.audits.backlog_ids
+            and len(round_.audits.backlog_ids) <= STRAGGLER_SHARE * len(round_.contributions)
+            and 2 * (state.last_opened_round - audit.round_number) >= state.policy.backlog_bound
+            and is_fully_audited(state, round_)
+            and not self._lacks_capacity
+        )
+
     def _iterate_timeouts(self, time_ms: int) -> Iterator[AuditTimeout]:
         state, timeout_ms = self._state, self._state.policy.audit_timeout_ms
         is_congested = cache(self._is_congested)
@@ -195,7 +208,7 @@ class AuditorTracker:
                 ):
                     self._overdue_rounds[index] = state.last_opened_round
                 is_late = due_ms + self._compute_allowance_ms(audit, index, time_ms) <= time_ms
-                if is_lapse or (is_late and not is_congested()):
+                if is_lapse or (is_late and (self._delays_rounds(audit) or not is_congested())):
                     yield AuditTimeout(contribution_id, index, is_lapse)
                 due_ms = time_ms + max(1, timeout_ms // CHECKS_PER_TIMEOUT)
             heapq.heappush(self._timers, (due_ms, contribution_id, index))
