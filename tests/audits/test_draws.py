@@ -13,6 +13,7 @@ from roundledger.ledger.audits.pool import TOTAL_SHARE, compute_cap_size, comput
 from roundledger.ledger.audits.state import AuditorPool, AuditPhase
 from roundledger.ledger.state import create_state
 from roundledger.ledger.transition import apply_entry
+from roundledger.planning.audits.auditors import AuditorTracker
 from roundledger.planning.audits.pacing import find_pace_blocker
 from roundledger.protocol import entries
 from roundledger.protocol.audits import AuditReason
@@ -166,7 +167,8 @@ def test_a_short_absence_does_not_cost_a_working_auditor_its_queue():
     assert not script.list_draws(DrawKind.REPLACEMENT)
 
 
-def test_the_last_audit_of_an_old_round_times_out_although_every_auditor_is_busy():
+def test_the_last_audit_of_an_old_round_times_out_although_every_auditor_is_busy(monkeypatch):
+    monkeypatch.setattr(AuditorTracker, "_is_congested", lambda _: True)
     script = AuditScript(20, 4)
     script.run_rounds()
     held_id = script.get_contribution(1, 0).contribution_id

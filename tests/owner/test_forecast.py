@@ -101,8 +101,7 @@ def test_forecast_matches_a_simulated_cluster_whose_auditors_limit_the_pace():
     assert {name: forecast[name] for name in measured} == pytest.approx(measured, rel=0.15)
 
 
-def test_plan_sizes_a_large_run_from_its_run_file(tmp_path, monkeypatch):
-    monkeypatch.setattr("roundledger.owner.forecast.audits.MAX_MODELLED_HOSTS", 60)
+def test_plan_sizes_a_large_run_from_its_run_file(tmp_path):
     (tmp_path / "run.toml").write_text(LARGE_RUN_FILE)
     report = run_json("plan", tmp_path)
     assert (report["pace_limit"], report["persistent_fakes_finalized"]) == (None, 0)
@@ -123,6 +122,7 @@ def test_plan_describes_a_run_of_one_host():
 @pytest.mark.parametrize(
     ("options", "setting", "expected_pace"),
     [
+        (["--hosts=60", "--audits-per-round=6"], "audit_rate = 1", 0.1),
         (["--hosts=20", "--compute-seconds=67.5"], "audit_rate = 1", 0.63),
         (["--hosts=60", "--audit-rate=0.2", "--audits-per-round=17"], "audit_rate = 0.2", 0.75),
     ],

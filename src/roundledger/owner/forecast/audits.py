@@ -17,7 +17,7 @@ from roundledger.owner.forecast.model import (
 )
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.errors import ConfigurationError
-from roundledger.protocol.manifest import MILLION, Policy
+from roundledger.protocol.manifest import MILLION, Coverage, Policy
 
 # In history bounds: the rounds before the steady state, which are not measured.
 WARM_UP_FACTOR = 2
@@ -28,6 +28,10 @@ MAX_DEFAULT_ROUND_COUNT = 100
 # A timing that occurs less often would look safest through noise alone.
 MIN_TIMING_COUNT = 300
 MIN_FULL_PACE = 0.98
+# This many hosts suffice if nothing escapes, or if the auditors have over this load.
+SMALL_HOST_COUNT, MAX_DETAILED_LOAD = 100, 1.5
+# A slower run only waits longer for its auditors. It is modelled at this pace, and then stretched.
+MIN_MODELLED_PACE = 0.4
 
 
 class AuditForecast(Struct, frozen=True):
@@ -58,7 +62,15 @@ def forecast_audits(
         raise ConfigurationError(
             f"history_bound={policy.history_bound} exceeds the model's limit of {MAX_HISTORY_BOUND}"
         )
-    scale = max(1, workload.host_count / MAX_MODELLED_HOSTS)
+    load = _estimate_load(policy, workload)
+    is_small = policy.audit.sample_ppm == MILLION or load > MAX_DETAILED_LOAD
+    scale = max(1, workload.host_count / (SMALL_HOST_COUNT if is_small else MAX_MODELLED_HOSTS))
+    slowdown = max(1, MIN_MODELLED_PACE * load)
+    workload = replace(
+        workload,
+        audits_per_round=slowdown * workload.audits_per_round,
+        auditing_share=min(1, slowdown * workload.auditing_share),
+    )
     policy, workload = _scale_down(policy, workload, scale)
     warm_up_count = WARM_UP_FACTOR * policy.history_bound
     if round_count is None:
@@ -86,12 +98,12 @@ def forecast_audits(
     lag_ms = fmean(round_.final_ms - round_.commit_ms for round_ in rounds)
     ledger_bytes = rounds[-1].ledger_bytes - before.ledger_bytes
     measured_rounds = range(warm_up_count + 1, last_round + 1)
-    pace = scheduled_ms / max(scheduled_ms, rounds[-1].commit_ms - before.commit_ms)
+    pace = scheduled_ms / max(scheduled_ms, rounds[-1].commit_ms - before.commit_ms) / slowdown
     limits = model.pace_limits.most_common(1) if pace < MIN_FULL_PACE else []
     return AuditForecast(
         pace=pace,
         pace_limit=limits[0][0] if limits else None,
-        finality_lag_rounds=lag_ms / policy.round_ms,
+        finality_lag_rounds=slowdown * lag_ms / policy.round_ms,
         rollback_depth_rounds=fmean(depth for round_ in rounds for depth in round_.rollback_depths),
         escape_rate=escape_rate,
         timed_escape_rate=timed_rate,
@@ -99,6 +111,17 @@ def forecast_audits(
         persistent_fakes_finalized=_estimate_persistent_count(trace, measured_rounds),
         ledger_bytes_per_round=round(scale * ledger_bytes / round_count),
     )
+
+
+def _estimate_load(policy: Policy, workload: Workload) -> float:
+    """Return roughly the audits that full pace needs, over the audit capacity."""
+    audits, contribution_count = policy.audit, workload.host_count * (1 - workload.dropout_rate)
+    demand = max(1, contribution_count * audits.sample_ppm / MILLION) + audits.screen_count
+    if audits.coverage is not Coverage.NONE:
+        demand += contribution_count / policy.history_bound
+    host_capacity = workload.auditing_share * fmean(1 / duty for duty in workload.duties)
+    capacity = workload.audits_per_round + workload.host_count * host_capacity
+    return min(demand, contribution_count) / capacity
 
 
 def _scale_down(policy: Policy, workload: Workload, scale: float) -> tuple[Policy, Workload]:

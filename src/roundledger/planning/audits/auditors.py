@@ -145,8 +145,13 @@ class AuditorTracker:
         )
 
     def _is_congested(self) -> bool:
-        ready, last_round = self._state.audits.pool.ready, self._state.last_opened_round
-        busy = (self.count_required(index, last_round) > 0 for index in ready)
+        audits, ready = self._state.audits, self._state.audits.pool.ready
+
+        def is_busy(index: ParticipantIndex) -> bool:
+            queue = map(audits.pending.__getitem__, audits.queues.get(index, ()))
+            return any(item.is_required and item.assignments[index].is_counted for item in queue)
+
+        busy = map(is_busy, ready)
         return sum(busy) > (MIN_BUSY_SHARE if self._lacks_capacity else CONGESTED_SHARE) * len(
             ready
         )
