@@ -32,6 +32,7 @@ class Pairing(NamedTuple):
 
 
 # Each pairing has the rate that was best for it with 32 hosts, 100 rounds and seed 100.
+# The last two have the default rate of their delta codec.
 PAIRINGS = {
     "int8/int8": Pairing(INT8, INT8, OptimizerSpec(7)),
     "ternary/ternary": Pairing(TERNARY, TERNARY, OptimizerSpec(7)),
@@ -40,6 +41,8 @@ PAIRINGS = {
     "top_k/ternary": Pairing(TOP_K, TERNARY, OptimizerSpec(6)),
     "top_k/top_k+feedback": Pairing(TOP_K, TOP_K, OptimizerSpec(7, error_feedback=True)),
     "top_k/top_k": Pairing(TOP_K, TOP_K, LARGE_MODEL_OPTIMIZER),
+    "balanced/top_k": Pairing(CodecSpec(CodecName.BALANCED, 57, 1), TOP_K, LARGE_MODEL_OPTIMIZER),
+    "sampled/top_k": Pairing(CodecSpec(CodecName.SAMPLED, 57, 1), TOP_K, LARGE_MODEL_OPTIMIZER),
 }
 
 

@@ -71,22 +71,30 @@ class CodecName(StrEnum):
     INT8 = "int8"
     TERNARY = "ternary"
     TOP_K = "top_k"
+    BALANCED = "balanced"
+    SAMPLED = "sampled"
+
+    @property
+    def is_sparse(self) -> bool:
+        return self not in (CodecName.INT8, CodecName.TERNARY)
 
 
 class CodecSpec(Record, frozen=True):
     name: CodecName = CodecName.INT8
-    # The next two fields apply to top_k only.
+    # The next two fields apply to sparse codecs only.
     entries_per_chunk: Unsigned = 0
     value_bits: Unsigned = 0
 
     def __post_init__(self) -> None:
-        if self.name != CodecName.TOP_K:
+        if not self.name.is_sparse:
             if self.entries_per_chunk or self.value_bits:
                 raise ValueError(f"entries_per_chunk and value_bits must be 0 for {self.name}")
         elif not 1 <= self.entries_per_chunk <= CHUNK_PARAMETERS:
             raise ValueError(
                 f"entries_per_chunk={self.entries_per_chunk} is not in 1..{CHUNK_PARAMETERS}"
             )
+        elif self.name != CodecName.TOP_K and self.value_bits != 1:
+            raise ValueError(f"value_bits={self.value_bits} must be 1 for {self.name}")
         elif not 1 <= self.value_bits <= MAX_VALUE_BITS:
             raise ValueError(f"value_bits={self.value_bits} is not in 1..{MAX_VALUE_BITS}")
 

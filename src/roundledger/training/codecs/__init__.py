@@ -3,6 +3,7 @@
 from roundledger.protocol.recipe import CodecName, CodecSpec
 from roundledger.training.codecs.base import Codec
 from roundledger.training.codecs.int8 import Int8Codec
+from roundledger.training.codecs.selections import SpreadCodec
 from roundledger.training.codecs.ternary import TernaryCodec
 from roundledger.training.codecs.top_k import TopKCodec
 
@@ -17,3 +18,5 @@ def create_codec(spec: CodecSpec) -> Codec:
             return TernaryCodec()
         case CodecName.TOP_K:
             return TopKCodec(spec.entries_per_chunk, spec.value_bits)
+        case CodecName.BALANCED | CodecName.SAMPLED:
+            return SpreadCodec(spec.entries_per_chunk, is_sampled=spec.name == CodecName.SAMPLED)

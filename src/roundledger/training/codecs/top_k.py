@@ -98,7 +98,7 @@ def _allocate_entries(layout: Layout) -> tuple[Int32Array, Int32Array]:
 
 
 @jit
-def _write_entries(
+def write_entries(
     record: ByteArray, indexes: Int32Array, codes: Int32Array, entry_count: int, layout: Layout
 ) -> None:
     _, low_bits, value_bits, offset = layout
@@ -164,7 +164,7 @@ def _count_greater(magnitudes: Int32Array, threshold: int) -> int:
 
 
 @jit
-def _select_largest(magnitudes: Int32Array, peak: int, capacity: int, indexes: Int32Array) -> int:
+def select_largest(magnitudes: Int32Array, peak: int, capacity: int, indexes: Int32Array) -> int:
     """Write the indexes of the largest nonzero magnitudes. A tie goes to the lower index."""
     # Bisect for the lowest threshold that at most `capacity` magnitudes exceed.
     threshold, upper_bound = 0, peak
@@ -195,7 +195,7 @@ def _encode_chunks(
     for chunk_index, start in enumerate(range(0, len(values), CHUNK_PARAMETERS)):
         chunk = values[start : start + CHUNK_PARAMETERS]
         peak = write_magnitudes(chunk, magnitudes)
-        entry_count = _select_largest(magnitudes[: len(chunk)], peak, capacity, indexes)
+        entry_count = select_largest(magnitudes[: len(chunk)], peak, capacity, indexes)
         step = (peak + max_code - 1) // max_code
         correlation, code_energy = 0, 0
         for entry in range(entry_count):
@@ -207,7 +207,7 @@ def _encode_chunks(
         scale = fit_scale(correlation, code_energy, squared_cap * len(chunk))
         if scale:
             write_scale(records[chunk_index], min(scale, _get_max_scale(layout)))
-            _write_entries(records[chunk_index], indexes, codes, entry_count, layout)
+            write_entries(records[chunk_index], indexes, codes, entry_count, layout)
 
 
 @jit
@@ -231,7 +231,7 @@ def _generate_chunks(
             indexes[entry] = first + (fraction * (stop - first) >> (low_bits + 16))
             codes[entry] = min(max(codes[entry], -magnitude), magnitude)
         write_scale(records[chunk_index], max(magnitude // _get_max_code(layout), 1))
-        _write_entries(records[chunk_index], indexes, codes, entry_count, layout)
+        write_entries(records[chunk_index], indexes, codes, entry_count, layout)
 
 
 @jit

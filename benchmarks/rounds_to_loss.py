@@ -1,0 +1,98 @@
+"""The rounds that a fleet needs to reach a held-out loss, for one choice of codecs and rate."""
+
+import multiprocessing
+import os
+from concurrent.futures import ProcessPoolExecutor
+from functools import cache, partial
+from itertools import chain
+
+import numpy as np
+from msgspec.structs import replace
+
+from benchmarks.long_run import load_standard_library
+from benchmarks.reporting import create_parser, print_progress, print_result
+from roundledger.network.runtime import count_usable_cores
+from roundledger.protocol.recipe import CodecName, CodecSpec, OptimizerSpec
+from roundledger.training.dataset import WholeDataset, load_default_text
+from roundledger.training.execution import Execution
+from roundledger.training.registry import build_recipe
+from roundledger.training.sequential import SequentialRun
+from roundledger.training.weights import Weights
+
+# The program's name, the seed, the update codec, the delta codec and the optimizer.
+Case = tuple[str, int, CodecSpec, CodecSpec, OptimizerSpec]
+
+VALIDATION_TOKENS = 2**19
+# 10.4 million parameters, trained on bytes.
+LLAMA_SETTINGS = {
+    "width": 512,
+    "layer_count": 3,
+    "kv_head_count": 8,
+    "mlp_width": 1536,
+    "local_steps": 1,
+    "batch_size": 2,
+    "validation_tokens": VALIDATION_TOKENS,
+}
+
+
+def parse_codec(text: str) -> CodecSpec:
+    name, _, entry_count = text.partition(":")
+    return CodecSpec(CodecName(name), int(entry_count or 0), value_bits=int(bool(entry_count)))
+
+
+@cache
+def load_run(case: Case) -> tuple[SequentialRun, WholeDataset]:
+    program_name, seed, update_codec, delta_codec, optimizer = case
+    if program_name == "llama":
+        tokens = np.frombuffer(load_standard_library(), np.uint8).astype("<u2")
+        dataset = WholeDataset(tokens.tobytes())
+        settings = LLAMA_SETTINGS | {"training_tokens": len(tokens) - VALIDATION_TOKENS}
+    else:
+        dataset, settings = WholeDataset(load_default_text()), {}
+    recipe = build_recipe(program_name, settings, dataset.spec, seed, optimizer=optimizer)
+    recipe = replace(recipe, update_codec=update_codec, delta_codec=delta_codec)
+    return SequentialRun(recipe, dataset), dataset
+
+
+def execute_slots(
+    case: Case, round_count: int, weights: Weights, host_indexes: range
+) -> list[Execution]:
+    run, _ = load_run(case)
+    run.round_count, run.weights = round_count, weights
+    executions = map(run.execute_slot, host_indexes)
+    return [Execution(execution.stripe_payloads, (), b"", ()) for execution in executions]
+
+
+def main() -> None:
+    parser = create_parser(__doc__)
+    parser.add_argument("--program", choices=["decoder", "llama"], default="decoder")
+    for name in ("--update", "--delta"):
+        parser.add_argument(name, type=parse_codec, default="top_k:57", help="NAME[:ENTRIES]")
+    parser.add_argument("--rate-shift", type=int, default=5, help="of the outer optimizer")
+    parser.add_argument("--hosts", type=int, default=600, help="contributions per round")
+    parser.add_argument("--loss", type=float, default=1.9, help="stop at this held-out loss")
+    parser.add_argument("--rounds", type=int, default=300, help="or after this many rounds")
+    parser.add_argument("--interval", type=int, default=2, help="rounds between evaluations")
+    parser.add_argument("--seed", type=int, default=0, help="the recipe's seed")
+    parser.add_argument("--workers", type=int, default=count_usable_cores(), help="processes")
+    options = parser.parse_args()
+
+    optimizer, worker_count = OptimizerSpec(options.rate_shift), options.workers
+    case = (options.program, options.seed, options.update, options.delta, optimizer)
+    os.environ["OPENBLAS_NUM_THREADS"] = os.environ["OMP_NUM_THREADS"] = "1"
+    run, dataset = load_run(case)
+    batches = [range(index, options.hosts, worker_count) for index in range(worker_count)]
+    losses, rounds_to_loss = {}, None
+    with ProcessPoolExecutor(worker_count, multiprocessing.get_context("spawn")) as pool:
+        while rounds_to_loss is None and run.round_count < options.rounds:
+            execute = partial(execute_slots, case, run.round_count, run.weights)
+            run.apply_executions(chain.from_iterable(pool.map(execute, batches)))
+            if run.round_count % options.interval == 0:
+                loss = losses[run.round_count] = run.program.compute_loss(run.weights, dataset)
+                print_progress(f"round {run.round_count}: loss {loss:.4f}")
+                rounds_to_loss = run.round_count if loss <= options.loss else None
+    print_result({"rounds_to_loss": rounds_to_loss, "losses": list(losses.items())}, options.json)
+
+
+if __name__ == "__main__":
+    main()
