@@ -5,7 +5,9 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from roundledger.protocol.orders import RemoveData
 from roundledger.protocol.replies import NotFoundError
+from roundledger.protocol.takedowns import ChunkRange, Exclusion, RemovedChunks, RoundReaders
 from tests.aggregator.cluster import Cluster, create_archive, run_simulated
 
 UNVERIFIED_ROUND = 2
@@ -51,4 +53,24 @@ async def test_only_old_and_fully_reexecuted_rounds_lose_their_updates(has_archi
     assert not any(cluster.get_metric(i, "reexecuted_updates_total") for i in cluster.indexes)
 
     cluster.restart_nodes(wiped_indexes=cluster.indexes)
+    await check_retention(cluster, {1, 3, 4})
+
+
+@run_simulated
+async def test_rounds_keep_their_updates_while_they_may_have_read_removed_data():
+    cluster = await Cluster(retention_rounds=2).start()
+    await cluster.wait_until_ready()
+    ranges, replies = (ChunkRange(0, 1),), cluster.replica.round_replies
+    states = [cluster.nodes[index].state for index in cluster.indexes]
+    for state in states:
+        state.exclusions = (Exclusion(4, ranges, 2),)
+    for number in range(1, 7):
+        await cluster.run_rounds(1)
+        summary, *rest = replies[number]
+        replies[number] = replace(summary, reexecuted_count=summary.contribution_count), *rest
+        await cluster.finalize_rounds()
+    await check_retention(cluster, {4})
+    for state in states:
+        state.removal = RemoveData(RemovedChunks(ranges), (RoundReaders(2, (0,)),))
+    await cluster.run_rounds(1)
     await check_retention(cluster, {1, 3, 4})

@@ -110,6 +110,11 @@ def _format_report(report: ReplayReport) -> list[str]:
             f"{item.slot.round_number}."
             for item in report.convictions
         ),
+        *(
+            f"Not re-executed: host {slot.host_index} in round {slot.round_number}, "
+            "which read data that the owner has removed."
+            for slot in report.skipped_slots
+        ),
         *map(describe_advisory, report.advisories),
         *map(describe_withdrawal, report.withdrawals),
     ]

@@ -38,6 +38,7 @@ _SECTIONS = {
         "end": ("orders:end_run", "Make the current round the last one."),
         "hand-over": ("handover:hand_over_run", "Continue in a new run, with the same volunteers."),
         "withdraw": ("orders:withdraw_rounds", "Tell users not to use some checkpoints."),
+        "data": ("takedowns:app", "Find, exclude or erase documents of the dataset."),
         "amend": ("amendments:app", "Change audits, timing, the schedule, referees or keys."),
         "submit": ("orders:submit_order_file", "Submit orders that were signed offline."),
         "loadtest": ("loadtest:run_loadtest", "Rehearse a run under load and faults."),

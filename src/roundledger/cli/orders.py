@@ -94,11 +94,14 @@ def resume_run(
     issue_order(directory, Resume(), output, as_json)
 
 
-def confirm_end(directory: Path, is_confirmed: bool) -> None:
+def confirm_action(question: str, is_confirmed: bool) -> None:
     """Ask only in a terminal, so that scripts need no option."""
     if sys.stdin.isatty() and not is_confirmed:
-        question = f"End the run in {escape_text(str(directory))}? This cannot be undone."
-        typer.confirm(question, abort=True, err=True)
+        typer.confirm(f"{question}? This cannot be undone.", abort=True, err=True)
+
+
+def confirm_end(directory: Path, is_confirmed: bool) -> None:
+    confirm_action(f"End the run in {escape_text(str(directory))}", is_confirmed)
 
 
 def end_run(

@@ -10,6 +10,7 @@ from msgspec import Struct
 
 from roundledger.client.compute import ComputeEngine
 from roundledger.client.events import ParticipantEvent, RequestFailed
+from roundledger.client.exclusions import KnownExclusions
 from roundledger.client.lineage import Version
 from roundledger.client.runner import SlotRunner
 from roundledger.client.session import MAX_BACKOFF_MS, MIN_BACKOFF_MS, Session
@@ -81,6 +82,7 @@ class RunResources:
         self.referee_names = NodeRole.REFEREE.select_names(node_names)
         self.program = load_program(recipe, device)
         self.dataset = PartialDataset(recipe.dataset)
+        self.exclusions = KnownExclusions(run.manifest.format_version)
         self.weights_cache = weights_cache or WeightsCache(recipe)
 
     async def compute_initial_stripe(self, stripe_index: int) -> None:
@@ -104,14 +106,21 @@ class RunResources:
             raise
 
     async def load_dataset(self, downloader: Downloader, slot: Slot) -> Dataset:
+        byte_ranges = self.program.get_data_ranges(slot.round_number, slot.host_index)
+        return await self.load_ranges(downloader, slot.round_number, byte_ranges)
+
+    async def load_ranges(
+        self, downloader: Downloader, round_number: int, byte_ranges: list[range]
+    ) -> Dataset:
+        """Return a dataset that holds `byte_ranges` as that round reads them."""
+        chunk_map = await self.exclusions.fetch_chunk_map(downloader.session, round_number)
         if self.dataset.spec != self.program.recipe.dataset:  # Damaged in memory.
             self.dataset = PartialDataset(self.program.recipe.dataset)
         if self.dataset.held_bytes > MAX_DATASET_BYTES:
             self.dataset = PartialDataset(self.dataset.spec)  # Running jobs keep the previous one.
         dataset = self.dataset
-        byte_ranges = self.program.get_data_ranges(slot.round_number, slot.host_index)
-        await downloader.fill_dataset(dataset, byte_ranges)
-        return dataset
+        await downloader.fill_chunks(dataset, chunk_map.list_sources(dataset.spec, byte_ranges))
+        return chunk_map.build_view(dataset, byte_ranges)
 
     async def load_inputs(
         self, downloader: Downloader, slot: Slot, stripe_weights: tuple[Digest, ...]

@@ -135,6 +135,7 @@ class Participant:
         async with TaskScope() as scope:
             while True:
                 duties = await poller.fetch_duties(None)
+                context.resources.exclusions.observe_duties(duties)
                 self._update_disputes(duties, scope)
                 if not duties.disputes:
                     return
@@ -154,6 +155,7 @@ class Participant:
         poller = DutyPoller(context.session, presence)
         while True:
             duties = await poller.fetch_duties(host.held_weights_digest)
+            context.resources.exclusions.observe_duties(duties)
             self._report_progress(duties)
             if duties.is_convicted:
                 await self._await_recomputations()

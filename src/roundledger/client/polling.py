@@ -29,6 +29,7 @@ class DutyPoller:
         self._presence = presence
         self._known_version: int | None = None
         self._wait_ms = 0
+        self._exclusion_count = 0
         self._idle_wait_ms: float = 0
         # The latest round whose deadline was known, and that deadline in monotonic time.
         self._round_number = self._deadline_ms = -1
@@ -42,11 +43,13 @@ class DutyPoller:
             known_version=self._known_version,
             wait_ms=self._wait_ms,
             held_weights_digest=held_weights_digest,
+            known_exclusion_count=self._exclusion_count,
         )
         duties = await self._send_poll(request)
         if session.pause_count != pause_count:
             # Its round and its remaining time may be from before the pause.
             duties = await self._send_poll(replace(request, wait_ms=0))
+        self._exclusion_count = max(self._exclusion_count, len(duties.exclusions))
         session.busy_node_name = duties.busy_replica_name
         self._known_version, self._wait_ms = duties.version, self._choose_wait_ms(duties)
         return duties

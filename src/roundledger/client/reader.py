@@ -5,6 +5,7 @@ from collections.abc import AsyncIterator
 from roundledger.client.session import Session
 from roundledger.protocol.api import reads
 from roundledger.protocol.api.common import Empty, Read
+from roundledger.protocol.api.ownership import GET_TAKEDOWNS, Takedowns
 from roundledger.protocol.certificates import Certificate, InclusionProof
 from roundledger.protocol.checkpoints import Checkpoint, build_checkpoint
 from roundledger.protocol.identifiers import (
@@ -37,6 +38,9 @@ class Reader:
 
     async def fetch_status(self) -> reads.Status:
         return await self.session.call_replica(reads.GET_STATUS, Read())
+
+    async def fetch_takedowns(self) -> Takedowns:
+        return await self.session.call_replica(GET_TAKEDOWNS, Empty())
 
     async def fetch_round(self, round_number: int, epoch: int | None = None) -> reads.RoundReply:
         request = reads.RoundRead(RoundNumber(round_number), epoch=epoch)

@@ -39,7 +39,12 @@ async def verify_against_references(
     execute_slot: Callable[[Slot, tuple[Digest, ...]], Awaitable[Execution]],
 ) -> bool:
     """Return whether an audited final contribution exists, or raise `ReferenceMismatchError`."""
-    for round_number in range(final_round, max(0, final_round - MAX_SEARCHED_ROUNDS), -1):
+    first_round = max(1, final_round - MAX_SEARCHED_ROUNDS + 1)
+    if final_round and run.manifest.format_version > 1:
+        takedowns = await reader.fetch_takedowns()
+        if takedowns.removed.ranges:  # Earlier rounds may have read them.
+            first_round = max(first_round, takedowns.exclusions[-1].first_round)
+    for round_number in range(final_round, first_round - 1, -1):
         reply = await reader.fetch_round(round_number)
         if not (host_indexes := reply.reexecuted_hosts[:MAX_REFERENCE_COUNT]):
             continue

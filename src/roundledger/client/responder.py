@@ -23,6 +23,7 @@ from roundledger.protocol.api.participation import DisputeTask
 from roundledger.protocol.audits import get_claimed_result
 from roundledger.protocol.contributions import hash_header
 from roundledger.protocol.errors import RoundledgerError
+from roundledger.training.exclusions import MappedDataset
 from roundledger.training.execution import Computation, CorruptInputError
 
 MIN_POLL_TIMEOUT_MS = 1_000
@@ -75,13 +76,19 @@ class DisputeResponder:
 
     async def _create_party(self) -> Party:
         context, slot = self._context, self._header.slot
+        weights, dataset = await context.load_inputs(slot, self._task.stripe_weights)
+        if isinstance(dataset, MappedDataset):
+            # A fraud proof is checked without the ledger, so the excluded chunk itself would
+            # disprove a true claim about this slot.
+            raise WithdrawalError("the slot replaces excluded data, so the referee re-executes it")
         return Party(
             context.run.run_id,
             context.participant_index,
             context.signing_key,
             context.runner.get_dispute_program(self._header),
             slot,
-            *await context.load_inputs(slot, self._task.stripe_weights),
+            weights,
+            dataset,
             self._signed_result,
         )
 

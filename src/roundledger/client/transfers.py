@@ -19,10 +19,17 @@ from roundledger.protocol.identifiers import (
     RoundNumber,
 )
 from roundledger.protocol.manifest import Manifest
-from roundledger.protocol.recipe import Recipe
+from roundledger.protocol.recipe import DatasetSpec, Recipe
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.protocol.rpc import Endpoint, NodeRole
-from roundledger.training.dataset import DatasetChunk, PartialDataset
+from roundledger.protocol.takedowns import RemovedChunks, list_range_indexes
+from roundledger.training.dataset import (
+    DatasetChunk,
+    PartialDataset,
+    WholeDataset,
+    count_chunks,
+    verify_text,
+)
 from roundledger.training.layout import get_delta_bytes, get_weights_bytes
 from roundledger.training.shards import ShardLayout
 
@@ -121,7 +128,20 @@ class Downloader:
 
     async def fill_dataset(self, dataset: PartialDataset, byte_ranges: Iterable[range]) -> None:
         """Add to `dataset` the chunks of `byte_ranges` that it lacks."""
-        missing_indexes = dataset.list_missing_chunks(byte_ranges)
+        await self.fill_chunks(dataset, dataset.list_missing_chunks(byte_ranges))
+
+    async def fetch_text(self, spec: DatasetSpec, removed: RemovedChunks) -> WholeDataset:
+        """Return a whole dataset, with zeros for the chunks of `removed`."""
+        chunks, text = PartialDataset(spec), bytearray(spec.byte_count)
+        indexes = set(range(count_chunks(spec))).difference(list_range_indexes(removed.ranges))
+        await self.fill_chunks(chunks, indexes)
+        for index in indexes:
+            offset = index * spec.chunk_bytes
+            text[offset : offset + spec.chunk_bytes] = chunks.get_chunk(index).data
+        return verify_text(spec, bytes(text), removed)
+
+    async def fill_chunks(self, dataset: PartialDataset, chunk_indexes: Iterable[int]) -> None:
+        missing_indexes = sorted({index for index in chunk_indexes if not dataset.has_chunk(index)})
         if self._mirror:
             missing_indexes = await self._mirror.add_chunks(dataset, missing_indexes)
         if not missing_indexes:

@@ -16,8 +16,10 @@ from roundledger.protocol.errors import RoundledgerError
 from roundledger.protocol.evidence import FraudProof
 from roundledger.protocol.manifest import AnyManifest
 from roundledger.protocol.signatures import PublicKey
+from roundledger.protocol.takedowns import Exclusion
 from roundledger.training.aggregation import deserialize_weights
 from roundledger.training.dataset import DatasetChunk, PartialDataset
+from roundledger.training.exclusions import apply_exclusions
 from roundledger.training.execution import ExecutionFailedError, execute_contribution
 from roundledger.training.program import Program
 from roundledger.training.registry import load_program
@@ -42,6 +44,7 @@ class ExecuteSlot(Message, frozen=True, tag=True):
     slot: Slot
     stripe_digests: tuple[Digest, ...]
     chunks: tuple[DatasetChunk, ...]
+    exclusions: tuple[Exclusion, ...] = ()
 
 
 class VerifyProof(Message, frozen=True, tag=True):
@@ -83,13 +86,14 @@ def _perform_task(
     setup: Setup, program: Program, task: Task, frames: Iterator[bytes]
 ) -> tuple[Digest, ...]:
     match task:
-        case ExecuteSlot(run_id, slot, stripe_digests, chunks):
+        case ExecuteSlot(run_id, slot, stripe_digests, chunks, exclusions):
             stripes = None
             if program.reads_weights:
                 stripes = tuple(deserialize_weights(next(frames)) for _ in stripe_digests)
+            dataset = PartialDataset(program.recipe.dataset, chunks)
             inputs = (
                 Weights(stripe_digests, stripes),
-                PartialDataset(program.recipe.dataset, chunks),
+                apply_exclusions(program, slot, dataset, exclusions),
             )
             result = execute_contribution(program, slot, *inputs).compute_result(run_id, slot)
             return result.update_digest, result.trace_commitment

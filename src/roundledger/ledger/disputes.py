@@ -104,6 +104,8 @@ def check_challenge(state: LedgerState, command: OpenDispute) -> None:
         raise RejectedCommandError(f"auditor {challenger} already challenges this header")
     if (round_number <= state.final_round) != (command.final_slot is not None):
         raise RejectedCommandError(f"final_slot does not match the phase of round {round_number}")
+    if state.removal and state.removal.includes_slot(header.slot):
+        raise RejectedCommandError("the owner has removed data that this slot read")
     if any(advisory.slot == header.slot for advisory in state.advisories):
         raise RejectedCommandError("an advisory already covers this slot")
     if state.manifest.format_version > 1:

@@ -7,6 +7,7 @@ from msgspec.structs import asdict, replace
 from roundledger.ledger.audits import hooks as audit_hooks
 from roundledger.ledger.audits.pardons import apply_pardon, check_pardon
 from roundledger.ledger.state import LedgerState, Participant, RejectedCommandError
+from roundledger.ledger.takedowns import build_exclusion, check_exclusion, check_removal
 from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
@@ -17,11 +18,13 @@ from roundledger.protocol.orders import (
     AmendSchedule,
     AmendTiming,
     EndRun,
+    ExcludeData,
     HandOver,
     Order,
     Pardon,
     Pause,
     Reinstate,
+    RemoveData,
     ReplaceBeacon,
     ReplaceReplicaKey,
     Resume,
@@ -83,6 +86,10 @@ def check_order(state: LedgerState, signed_order: Signed[Order]) -> None:
         raise RejectedCommandError("a version 1 run has no schedule; continue it with init --from")
     if isinstance(action, AmendTiming) and state.manifest.format_version == 1:
         raise RejectedCommandError("the timing of a version 1 run is fixed; start a successor run")
+    if isinstance(action, ExcludeData):
+        check_exclusion(state, action)
+    if isinstance(action, RemoveData):
+        check_removal(state, action)
     if isinstance(action, Pardon):
         check_pardon(state, action.participant_indexes)
     if isinstance(action, Resume) and state.is_ending:
@@ -121,6 +128,11 @@ def apply_order(state: LedgerState, signed_order: Signed[Order]) -> None:
             state.losses.reset_reference()
         case AmendTiming() as timing:
             state.amended_policy = replace(cast(PolicyV2, state.policy), **asdict(timing))
+        case ExcludeData() as exclusion:
+            state.exclusions += (build_exclusion(state, exclusion),)
+        case RemoveData() as removal:
+            # An export must reach this entry, which justifies the chunks that it lacks.
+            state.removal, state.certificate_link = removal, state.link
         case Withdraw():
             state.certificate_link = state.link
         case EndRun() | HandOver():

@@ -44,10 +44,11 @@ from roundledger.protocol.identifiers import (
 )
 from roundledger.protocol.losses import LossHistory, RoundLoss
 from roundledger.protocol.manifest import AnyManifest, Manifest, Policy, PolicyV2, Run
-from roundledger.protocol.orders import Order
+from roundledger.protocol.orders import Order, RemoveData
 from roundledger.protocol.replies import Position
 from roundledger.protocol.schedule import Schedule
 from roundledger.protocol.signatures import PublicKey, Signed
+from roundledger.protocol.takedowns import NO_REMOVED_CHUNKS, Exclusion, RemovedChunks
 
 
 class RejectedCommandError(RoundledgerError):
@@ -230,6 +231,8 @@ class LedgerState(Struct):
     losses: LossHistory = field(default_factory=LossHistory)
     orders: list[Signed[Order]] = field(default_factory=list)
     amended_schedules: list[Schedule] = field(default_factory=list)
+    exclusions: tuple[Exclusion, ...] = ()
+    removal: RemoveData | None = None
     # By round number: the losses that were measured after their round became final.
     late_losses: dict[int, int] = field(default_factory=dict)
 
@@ -263,6 +266,10 @@ class LedgerState(Struct):
     @property
     def policy(self) -> Policy:
         return self.amended_policy or self.manifest.policy
+
+    @property
+    def removed_chunks(self) -> RemovedChunks:
+        return self.removal.chunks if self.removal else NO_REMOVED_CHUNKS
 
     @property
     def position(self) -> Position:

@@ -1,11 +1,13 @@
 """Orders that the owner signs, offline, to change a run in progress."""
 
+from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Label, Positive, Record, Unsigned
 from roundledger.protocol.identifiers import ParticipantField, RoundNumber
 from roundledger.protocol.manifest import AuditPolicy
 from roundledger.protocol.schedule import Schedule
 from roundledger.protocol.signatures import PublicKey, Statement
+from roundledger.protocol.takedowns import ChunkRanges, RemovedChunks, RoundReaders
 
 
 class Revoke(Record, frozen=True, tag="revoke"):
@@ -102,6 +104,27 @@ class HandOver(Record, frozen=True, tag="hand_over"):
     system_roots: bool
 
 
+class ExcludeData(Record, frozen=True, tag="exclude_data"):
+    """Becomes an `Exclusion` from the first round that has not opened yet. Version 2 only."""
+
+    ranges: ChunkRanges
+    training_chunk_count: Positive
+
+
+class RemoveData(Record, frozen=True, tag="remove_data"):
+    """Erase all excluded chunks. Both fields include those of every earlier removal."""
+
+    chunks: RemovedChunks
+    # By round number. Their updates are kept for good, and nobody can challenge them any more.
+    readers: tuple[RoundReaders, ...]
+
+    def includes_slot(self, slot: Slot) -> bool:
+        return any(
+            item.round_number == slot.round_number and slot.host_index in item.host_indexes
+            for item in self.readers
+        )
+
+
 Action = (
     Revoke
     | Reinstate
@@ -118,6 +141,8 @@ Action = (
     | RemoveReferee
     | Withdraw
     | HandOver
+    | ExcludeData
+    | RemoveData
 )
 
 

@@ -41,7 +41,7 @@ def _build_aggregator(directory: NodeDirectory, config: NodeConfig, context: Nod
     from roundledger.protocol.api.stripes import GET_OPTIMIZER
     from roundledger.server.aggregator.node import Aggregator
     from roundledger.server.aggregator.serve.optimizer import OptimizerHandler
-    from roundledger.storage.dataset_shards import ShardedDataset
+    from roundledger.storage.stored_dataset import StoredDataset
     from roundledger.training.aggregation import (
         StripeState,
         count_optimizer_bytes,
@@ -62,12 +62,7 @@ def _build_aggregator(directory: NodeDirectory, config: NodeConfig, context: Nod
             return StripeState.from_buffers(data, optimizer)
         return deserialize_weights(data)
 
-    spec, shards = manifest.recipe.dataset, manifest.recipe.shards
-    dataset = (
-        ShardedDataset(directory.shards_path, spec, shards)
-        if shards
-        else read_file(directory.dataset_path, spec.byte_count)
-    )
+    dataset = StoredDataset(manifest.recipe, directory.dataset_path, directory.shards_path)
     loader = load_initial_weights if manifest.has_stored_weights else None
     settings, archive = config.settings.aggregator, None
     if settings.archive:

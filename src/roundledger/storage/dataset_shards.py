@@ -2,14 +2,18 @@
 
 import os
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from functools import partial
-from itertools import chain, islice
+from itertools import chain, groupby, islice
+from operator import itemgetter
 from pathlib import Path
 
-from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.merkle import MerkleProof, MerkleTree
 from roundledger.protocol.recipe import DatasetSpec, ShardSpec
+from roundledger.protocol.takedowns import NO_REMOVED_CHUNKS, RemovedChunks, contains_chunk
 from roundledger.storage.local_files import replace_file
+from roundledger.storage.system_calls import sync_file
 from roundledger.training.dataset import Dataset, DatasetChunk, hash_chunk
 from roundledger.training.shards import SHARD_CHUNK_BYTES, ShardLayout
 
@@ -17,12 +21,20 @@ from roundledger.training.shards import SHARD_CHUNK_BYTES, ShardLayout
 class ShardedDataset(Dataset):
     """Verifies each chunk as it reads it, so damage is never passed on."""
 
-    def __init__(self, directory: Path, spec: DatasetSpec, shards: ShardSpec) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        spec: DatasetSpec,
+        shards: ShardSpec,
+        removed: RemovedChunks = NO_REMOVED_CHUNKS,
+    ) -> None:
         self.spec = spec
+        self.removed = removed
         self.layout = ShardLayout(spec, shards)
         self.directory = directory
 
     def get_chunk(self, chunk_index: int) -> DatasetChunk:
+        self._check_not_removed(chunk_index)
         name, byte_range = self.layout.locate_record(chunk_index)
         path = self.directory / name
         try:
@@ -37,7 +49,23 @@ class ShardedDataset(Dataset):
 
     def verify_shard(self, shard_index: int) -> None:
         for chunk_index in self.layout.get_chunk_indexes(shard_index):
-            self.get_chunk(chunk_index)
+            if not contains_chunk(self.removed.ranges, chunk_index):
+                self.get_chunk(chunk_index)
+
+    def erase_removed_chunks(self) -> None:
+        """Write in place, which also erases hard links. A run with a mirror may have no files."""
+        indexes = chain.from_iterable(range(item.start, item.stop) for item in self.removed.ranges)
+        for name, records in groupby(map(self.layout.locate_record, indexes), itemgetter(0)):
+            path = self.directory / name
+            try:
+                with suppress(FileNotFoundError), path.open("r+b") as file:
+                    for _, byte_range in records:
+                        file.seek(byte_range.start)
+                        file.write(bytes(len(byte_range)))
+                    file.flush()
+                    sync_file(file.fileno())
+            except OSError as error:
+                raise ConfigurationError(f"cannot write {path}: {error.strerror}") from error
 
 
 def write_shards(directory: Path, parts: Iterable[bytes], shards: ShardSpec) -> DatasetSpec:

@@ -2,12 +2,14 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import Iterable
+from itertools import islice
 
 from roundledger.protocol.digests import Digest, hash_bytes
 from roundledger.protocol.encoding import Record
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.merkle import MerkleProof, MerkleTree, verify_merkle_proof
 from roundledger.protocol.recipe import DatasetSpec
+from roundledger.protocol.takedowns import NO_REMOVED_CHUNKS, RemovedChunks, contains_chunk
 
 DEFAULT_CHUNK_BYTES = 4096
 
@@ -56,6 +58,7 @@ class Dataset(ABC):
     """Verified bytes of the dataset that `spec` identifies."""
 
     spec: DatasetSpec
+    removed: RemovedChunks = NO_REMOVED_CHUNKS
 
     @abstractmethod
     def get_chunk(self, chunk_index: int) -> DatasetChunk:
@@ -73,14 +76,28 @@ class Dataset(ABC):
     def _get_chunk_data(self, chunk_index: int) -> bytes:
         return self.get_chunk(chunk_index).data
 
+    def _check_not_removed(self, chunk_index: int) -> None:
+        if self.removed.ranges and contains_chunk(self.removed.ranges, chunk_index):
+            raise VerificationError(f"the dataset chunk with chunk_index={chunk_index} is removed")
+
 
 class WholeDataset(Dataset):
     """The complete text. It computes its own `spec` and can prove every chunk."""
 
-    def __init__(self, text: bytes, chunk_bytes: int = DEFAULT_CHUNK_BYTES) -> None:
+    def __init__(
+        self,
+        text: bytes,
+        chunk_bytes: int = DEFAULT_CHUNK_BYTES,
+        removed: RemovedChunks = NO_REMOVED_CHUNKS,
+    ) -> None:
         self.text = text
+        self.removed = removed
         offsets = range(0, len(text), chunk_bytes)
-        self._tree = MerkleTree([hash_chunk(text[i : i + chunk_bytes]) for i in offsets])
+        leaves = [hash_chunk(text[i : i + chunk_bytes]) for i in offsets]
+        digests = iter(removed.digests)
+        for item in removed.ranges:
+            leaves[item.start : item.stop] = islice(digests, item.stop - item.start)
+        self._tree = MerkleTree(leaves)
         self.spec = DatasetSpec(self._tree.root, len(text), chunk_bytes)
 
     def get_chunk(self, chunk_index: int) -> DatasetChunk:
@@ -90,13 +107,16 @@ class WholeDataset(Dataset):
         return DatasetChunk(self._get_chunk_data(chunk_index), self._tree.build_proof(chunk_index))
 
     def _get_chunk_data(self, chunk_index: int) -> bytes:
+        self._check_not_removed(chunk_index)
         offset = chunk_index * self.spec.chunk_bytes
         return self.text[offset : offset + self.spec.chunk_bytes]
 
 
-def verify_text(spec: DatasetSpec, text: bytes) -> WholeDataset:
+def verify_text(
+    spec: DatasetSpec, text: bytes, removed: RemovedChunks = NO_REMOVED_CHUNKS
+) -> WholeDataset:
     """Return `text` as a dataset. Raise unless it is the dataset that `spec` identifies."""
-    dataset = WholeDataset(text, spec.chunk_bytes)
+    dataset = WholeDataset(text, spec.chunk_bytes, removed)
     if dataset.spec != spec:
         raise VerificationError(
             f"dataset has {len(text)} bytes and root {dataset.spec.root.hex()}; "

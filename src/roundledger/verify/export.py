@@ -30,6 +30,7 @@ from roundledger.protocol.history import CommittedRound, FinalRound
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.replies import NotFoundError, Position
 from roundledger.protocol.rpc import Endpoint
+from roundledger.protocol.takedowns import NO_REMOVED_CHUNKS, RemovedChunks, contains_chunk
 from roundledger.storage.dataset_shards import ShardedDataset
 from roundledger.storage.local_files import replace_file, write_file
 from roundledger.training.dataset import PartialDataset
@@ -149,25 +150,18 @@ class _Exporter:
         """Yield one job per file, while scanning the stored ledger."""
         directory, recipe = self._directory, self._manifest.recipe
         finalization, stripe_indexes = certificate.finalization, range(recipe.stripe_count)
-        if recipe.shards and isinstance(dataset := directory.read_dataset(), ShardedDataset):
-            for index in range(dataset.layout.shard_count):
-                yield partial(self._ensure_shard, dataset, index)
-        else:
-            yield partial(
-                _ensure_file, directory.dataset_path, directory.read_dataset, self._fetch_dataset
-            )
         if self._manifest.initial_step_count:
             yield from (partial(self._ensure_initial_optimizer, index) for index in stripe_indexes)
         if self._manifest.has_stored_weights:
             yield from (partial(self._ensure_initial_weights, index) for index in stripe_indexes)
         reads_weights = load_program(recipe).reads_weights
-        lineage = Lineage()
+        lineage, removed = Lineage(), NO_REMOVED_CHUNKS
         for item in scan_export(directory, finalization.as_of):
             if isinstance(item, SnapshotFile):
                 self.snapshots.append(item.snapshot)
                 yield partial(self._ensure_snapshot, item)
                 continue
-            state = item.state
+            state, removed = item.state, item.state.removed_chunks
             match item.effective_command:
                 case Commit() if state.head_commit:
                     lineage.add_commit(state.head_commit)
@@ -179,6 +173,24 @@ class _Exporter:
                     slot = verdict.header.body.slot
                     path = find_base_path(self._manifest, lineage, state.final_commit, slot)
                     yield from self._iterate_delta_jobs(path)
+        yield from self._iterate_dataset_jobs(removed)
+
+    def _iterate_dataset_jobs(self, removed: RemovedChunks) -> Iterator[_Job]:
+        directory, recipe = self._directory, self._manifest.recipe
+        if removed.ranges:
+            directory.stored_dataset.erase_chunks(removed)
+        else:
+            directory.stored_dataset.removed_path.unlink(missing_ok=True)
+        if recipe.shards and isinstance(dataset := directory.read_dataset(), ShardedDataset):
+            for index in range(dataset.layout.shard_count):
+                yield partial(self._ensure_shard, dataset, index)
+        else:
+            yield partial(
+                _ensure_file,
+                directory.dataset_path,
+                directory.read_dataset,
+                partial(self._fetch_dataset, removed),
+            )
 
     def _iterate_update_jobs(self, final_round: FinalRound) -> Iterator[_Job]:
         for index in range(self._manifest.recipe.stripe_count):
@@ -208,25 +220,26 @@ class _Exporter:
         read_state = partial(file.snapshot.read_state, self._directory)
         await _ensure_file(file.snapshot.get_path(self._directory), read_state, get_data)
 
-    async def _fetch_dataset(self) -> bytes:
-        dataset = PartialDataset(self._manifest.recipe.dataset)
-        byte_ranges = [range(dataset.spec.byte_count)] if dataset.spec.byte_count else []
-        await self._downloader.fill_dataset(dataset, byte_ranges)
-        return dataset.read_ranges(byte_ranges)
+    async def _fetch_dataset(self, removed: RemovedChunks) -> bytes:
+        return (await self._downloader.fetch_text(self._manifest.recipe.dataset, removed)).text
 
     async def _ensure_shard(self, dataset: ShardedDataset, shard_index: int) -> None:
         with suppress(VerificationError):
             await asyncio.to_thread(dataset.verify_shard, shard_index)
             return
-        layout, size = dataset.layout, dataset.spec.chunk_bytes
+        layout, removed = dataset.layout, dataset.removed.ranges
         indexes, name = layout.get_chunk_indexes(shard_index), layout.get_file_name(shard_index)
         with replace_file(dataset.directory / name) as path, path.open("wb") as file:
             for start in range(0, len(indexes), SHARD_BATCH_CHUNKS):
                 batch, chunks = indexes[start:][:SHARD_BATCH_CHUNKS], PartialDataset(dataset.spec)
-                await self._downloader.fill_dataset(
-                    chunks, [range(batch[0] * size, batch[-1] * size + 1)]
-                )
-                records = map(layout.encode_record, map(chunks.get_chunk, batch))
+                kept = (index for index in batch if not contains_chunk(removed, index))
+                await self._downloader.fill_chunks(chunks, kept)
+                records = [
+                    layout.encode_record(chunks.get_chunk(index))
+                    if chunks.has_chunk(index)
+                    else bytes(layout.record_bytes)
+                    for index in batch
+                ]
                 await asyncio.to_thread(file.writelines, records)
 
     async def _ensure_initial_weights(self, stripe_index: int) -> None:

@@ -21,12 +21,12 @@ from roundledger.protocol.manifest import Run, SignedManifest, verify_manifest
 from roundledger.protocol.merkle import compute_merkle_root
 from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.signatures import PublicKey
-from roundledger.storage.dataset_shards import ShardedDataset
 from roundledger.storage.local_files import read_file, read_record_file, write_record_file
+from roundledger.storage.stored_dataset import StoredDataset
 from roundledger.training.aggregation import StripeSum, count_optimizer_bytes, deserialize_weights
 from roundledger.training.codecs import create_codec
 from roundledger.training.codecs.base import Int32Array
-from roundledger.training.dataset import Dataset, verify_text
+from roundledger.training.dataset import Dataset
 from roundledger.training.layout import get_delta_bytes, get_update_bytes, get_weights_bytes
 from roundledger.verify.certificates import VerifiedCertificate, verify_certificate
 from roundledger.verify.proof_files import CERTIFICATE_NAME, CertificateEvidence, read_proof_file
@@ -165,14 +165,16 @@ class ExportDirectory:
                 raise VerificationError(f"it is not a certificate of the run in {MANIFEST_NAME}")
             return verify_certificate(evidence.certificate, self.run.manifest.owner_key)
 
+    @property
+    def stored_dataset(self) -> StoredDataset:
+        return StoredDataset(self.run.manifest.recipe, self.dataset_path, self.root / "shards")
+
     def read_dataset(self) -> Dataset:
-        spec = self.run.manifest.recipe.dataset
-        if shards := self.run.manifest.recipe.shards:
-            return ShardedDataset(self.root / "shards", spec, shards)
+        if self.run.manifest.recipe.shards:
+            return self.stored_dataset.open_dataset()
         with label_errors(self.dataset_path):
-            return verify_text(
-                spec, read_file(require_regular_file(self.dataset_path), spec.byte_count)
-            )
+            require_regular_file(self.dataset_path)
+            return self.stored_dataset.open_dataset()
 
     def read_delta(self, stripe_index: int, digest: Digest) -> bytes:
         byte_count = get_delta_bytes(self.run.manifest.recipe, stripe_index)

@@ -11,6 +11,7 @@ from typing import Any
 
 import numpy as np
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from roundledger.protocol.audits import AuditPass, compute_knowledge_digest, get_claimed_result
 from roundledger.protocol.contributions import Header, Slot
@@ -23,8 +24,10 @@ from roundledger.protocol.identifiers import (
 from roundledger.protocol.merkle import compute_merkle_root
 from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.signatures import PublicKey, Signed, verify_signature
+from roundledger.protocol.takedowns import Exclusion
 from roundledger.training.aggregation import StripeSum, deserialize_weights
 from roundledger.training.dataset import Dataset
+from roundledger.training.exclusions import apply_exclusions, reads_chunks
 from roundledger.training.execution import execute_contribution
 from roundledger.training.program import Program
 from roundledger.training.registry import build_initial_weights, load_program
@@ -51,11 +54,12 @@ class JobContext:
     def load_kernels(self, reexecute: bool) -> None:
         """Load what the jobs need once, so that forked workers inherit it."""
         load_aggregation_kernels(self.program.recipe)
-        if reexecute:
+        slot = Slot(RoundNumber(1), bytes(32), ParticipantIndex(0))
+        if reexecute and not reads_chunks(self.program, slot, (), self.dataset.removed.ranges):
             weights = build_initial_weights(self.program)
             execute_contribution(
                 self.program,
-                Slot(RoundNumber(1), weights.digest, ParticipantIndex(0)),
+                replace(slot, base_digest=weights.digest),
                 weights,
                 self.dataset,
             )
@@ -141,13 +145,15 @@ class ReexecutionJob(Struct, frozen=True, tag=True):
     # For a pruned round: the update file of each stripe, and the offset of `items` in the round.
     output_paths: list[bytes]
     first_offset: int
+    exclusions: tuple[Exclusion, ...]
 
     def run(self, context: JobContext) -> list[Mismatch]:
         weights = Weights(self.stripe_digests, tuple(map(deserialize_weights, self.stripes)))
         run_id, mismatches = context.directory.run.run_id, []
         for offset, item in enumerate(self.items, self.first_offset):
             header, slot = item.header, item.header.slot
-            execution = execute_contribution(context.program, slot, weights, context.dataset)
+            dataset = apply_exclusions(context.program, slot, context.dataset, self.exclusions)
+            execution = execute_contribution(context.program, slot, weights, dataset)
             for path, payload in zip(self.output_paths, execution.stripe_payloads, strict=False):
                 with Path(os.fsdecode(path)).open("r+b") as file:
                     file.seek(offset * len(payload))

@@ -17,9 +17,11 @@ from roundledger.protocol.evidence import Verdict
 from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.identifiers import ParticipantIndex
 from roundledger.protocol.schedule import Schedule
+from roundledger.protocol.takedowns import Exclusion
 from roundledger.storage.dataset_shards import ShardedDataset
 from roundledger.training.aggregation import StripeState, advance_stripe, serialize_weights
 from roundledger.training.codecs import create_codec
+from roundledger.training.exclusions import apply_exclusions
 from roundledger.training.execution import execute_contribution
 from roundledger.training.layout import get_update_bytes
 from roundledger.training.program import create_initial_stripe
@@ -85,8 +87,9 @@ class Recomputation:
         directory, program = runner.context.directory, runner.context.program
         # Complete once `window` has closed.
         self.mismatches: list[Mismatch] = []
-        # An amendment changes only later rounds, so earlier tasks may see it too.
+        # An amendment or exclusion changes only later rounds, so earlier tasks may see it too.
         self.amended_schedules: Sequence[Schedule] = ()
+        self.exclusions: tuple[Exclusion, ...] = ()
         self._directory = directory
         self._run_id = directory.run.run_id
         self._program = program
@@ -234,7 +237,12 @@ class Recomputation:
         weights = _wait_for_weights(base)
         stripes = tuple(map(serialize_weights, weights.get_stripes()))
         job = ReexecutionJob(
-            list(batch), weights.stripe_digests, stripes, list(map(bytes, paths)), start
+            list(batch),
+            weights.stripe_digests,
+            stripes,
+            list(map(bytes, paths)),
+            start,
+            self.exclusions,
         )
         self.mismatches.extend(self._runner.run_job(job, list[Mismatch]))
 
@@ -243,7 +251,8 @@ class Recomputation:
     ) -> None:
         slot = verdict.header.body.slot
         weights = self._derive_base(path, checkpoint)
-        execution = execute_contribution(self._program, slot, weights, self._dataset)
+        dataset = apply_exclusions(self._program, slot, self._dataset, self.exclusions)
+        execution = execute_contribution(self._program, slot, weights, dataset)
         if execution.compute_result(self._run_id, slot) != verdict.reexecution:
             raise VerificationError(
                 f"ledger entry {log_index}: the referee's re-execution for host {slot.host_index} "

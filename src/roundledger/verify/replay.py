@@ -23,7 +23,7 @@ from roundledger.ledger.certification import (
 from roundledger.ledger.state import LedgerState, create_state, decode_state
 from roundledger.protocol import entries
 from roundledger.protocol.certificates import Finalization
-from roundledger.protocol.contributions import Header, build_contribution_tree
+from roundledger.protocol.contributions import Header, Slot, build_contribution_tree
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.errors import ForkError, VerificationError
@@ -43,6 +43,8 @@ from roundledger.protocol.identifiers import (
 )
 from roundledger.protocol.orders import Withdraw
 from roundledger.protocol.signatures import PublicKey, parse_public_key
+from roundledger.protocol.takedowns import NO_REMOVED_CHUNKS
+from roundledger.training.exclusions import reads_chunks
 from roundledger.verify import spans
 from roundledger.verify.bases import TaintCheck
 from roundledger.verify.checkpoint_files import load_checkpoint
@@ -89,6 +91,8 @@ class ReplayReport:
     withdrawals: tuple[Withdraw, ...]
     # How many of each kind of object the replay checked.
     checked_counts: dict[str, int]
+    # The slots that it could not re-execute, because the owner has removed data that they read.
+    skipped_slots: tuple[Slot, ...]
 
 
 def replay_export(
@@ -134,6 +138,11 @@ def replay_export(
     state = decode_state(result.last_state)
     with label_errors(directory.certificate_path):
         finalization = replay.verify_finalization(state)
+    if runner.context.dataset.removed not in (NO_REMOVED_CHUNKS, state.removed_chunks):
+        raise VerificationError(
+            f"{directory.stored_dataset.removed_path} does not match the ledger's removals; "
+            "repeat `roundledger export`"
+        )
     if fetched and fetched.checkpoint != state.build_checkpoint(
         replay.get_final_commit(fetched.round_number)
     ):
@@ -155,6 +164,7 @@ def replay_export(
         advisories=tuple(state.advisories),
         withdrawals=list_withdrawals(state),
         checked_counts={"entries": state.log_index, **replay.counts},
+        skipped_slots=tuple(replay.skipped_slots),
     )
     _check_uncertified_entries(directory, state)
     return report
@@ -254,6 +264,8 @@ class _Replay:
             fraud_proofs=0,
             equivocation_proofs=0,
         )
+        # A set in insertion order.
+        self.skipped_slots: dict[Slot, None] = {}
         self._certified = certified
         self._window = window
         self._reexecute = reexecute
@@ -292,6 +304,8 @@ class _Replay:
                         by_auditor.setdefault(item.auditor_index, []).append(item.knowledge_digest)
                 case spans.VerdictLogged(log_index, verdict, party_keys):
                     self._check_verdict(log_index, verdict, party_keys)
+                case spans.DataExcluded(exclusions):
+                    self.recomputation.exclusions = exclusions
                 case spans.EquivocationLogged():
                     self.counts["equivocation_proofs"] += 1
                 case spans.FinalSlotClaimed(log_index, header, final_slot):
@@ -335,9 +349,16 @@ class _Replay:
             commit, slot = self._final_commits.get(self.final_round_count), verdict.header.body.slot
             with label_errors(f"ledger entry {log_index}"):
                 path = find_base_path(self._run.manifest, self._lineage, commit, slot)
-            self.recomputation.submit_verdict(log_index, verdict, path)
             self._taint_check.add_verdict(verdict)
-            self.counts["referee_reexecutions"] += 1
+            if not self._skip_if_removed(slot):
+                self.recomputation.submit_verdict(log_index, verdict, path)
+                self.counts["referee_reexecutions"] += 1
+
+    def _skip_if_removed(self, slot: Slot) -> bool:
+        ranges = self._runner.context.dataset.removed.ranges
+        if is_removed := reads_chunks(self._program, slot, self.recomputation.exclusions, ranges):
+            self.skipped_slots[slot] = None
+        return is_removed
 
     def _find_final_slot(self, header: Header) -> entries.FinalSlot | None:
         """Challenges after finality are rare, so a span is run again instead of kept in memory."""
@@ -362,7 +383,11 @@ class _Replay:
         if self._reexecute or is_pruned:
             details = event.decode_details()
             columns = details.headers, details.contribution_ids, details.final_round.contributions
-            audited_headers = list(map(self._attach_passes, *columns))
+            audited_headers = [
+                item
+                for item in map(self._attach_passes, *columns)
+                if is_pruned or not self._skip_if_removed(item.header.slot)
+            ]
         self.recomputation.amended_schedules = event.amended_schedules
         self.recomputation.submit_round(
             commit, event.update_digests, event.bases, audited_headers, is_pruned

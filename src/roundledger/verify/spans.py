@@ -28,8 +28,10 @@ from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
 from roundledger.protocol.manifest import Run
+from roundledger.protocol.orders import ExcludeData
 from roundledger.protocol.schedule import Schedule
 from roundledger.protocol.signatures import PublicKey
+from roundledger.protocol.takedowns import Exclusion
 from roundledger.verify.bases import RoundBases, describe_bases
 from roundledger.verify.draws import SpanDraws
 from roundledger.verify.jobs import JobContext, SignatureJob
@@ -79,6 +81,11 @@ class VerdictLogged(Struct, frozen=True, tag=True):
     party_keys: list[PublicKey]
 
 
+class DataExcluded(Struct, frozen=True, tag=True):
+    # All of the run's so far.
+    exclusions: tuple[Exclusion, ...]
+
+
 class EquivocationLogged(Struct, frozen=True, tag=True):
     """The transition has checked that the two signed headers conflict."""
 
@@ -96,6 +103,7 @@ Event = (
     | PassesLogged
     | VerdictLogged
     | EquivocationLogged
+    | DataExcluded
     | FinalSlotClaimed
 )
 
@@ -159,6 +167,8 @@ class SpanJob(Struct, frozen=True, tag=True):
             case entries.Finalize() if entry.outcome.final_round:
                 event = _describe_final_round(entry.outcome.final_round, entry.final_contributions)
                 yield replace(event, amended_schedules=tuple(state.amended_schedules))
+            case entries.ApplyOrder(order) if isinstance(order.body.action, ExcludeData):
+                yield DataExcluded(state.exclusions)
             case entries.RecordEquivocation():
                 yield EquivocationLogged()
             case entries.OpenDispute(challenge, final_slot) if final_slot:

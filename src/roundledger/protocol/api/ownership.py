@@ -1,4 +1,4 @@
-"""Replica endpoints for what the owner has issued: numbers, and invites to a successor run."""
+"""Replica endpoints for what the owner has issued: numbers, takedowns and inherited invites."""
 
 from roundledger.protocol.api.common import Empty, Reply
 from roundledger.protocol.api.reads import build_read_route
@@ -7,12 +7,20 @@ from roundledger.protocol.enrollment import Invite
 from roundledger.protocol.identifiers import ParticipantField
 from roundledger.protocol.rpc import Endpoint, NodeRole, Route
 from roundledger.protocol.signatures import PublicKey, Signed, Statement
+from roundledger.protocol.takedowns import Exclusion, RemovedChunks
 
 
 class UsedNumbers(Reply, frozen=True):
     # One more than the highest enrolled or revoked participant index.
     invite_count: Unsigned
     order_count: Unsigned
+
+
+class Takedowns(Reply, frozen=True):
+    # No later order changes what the rounds up to this one read.
+    last_opened_round: Unsigned
+    exclusions: tuple[Exclusion, ...]
+    removed: RemovedChunks
 
 
 class InviteClaim(Statement, frozen=True):
@@ -49,4 +57,11 @@ GET_USED_NUMBERS = Endpoint(
     UsedNumbers,
     "The participant indexes and order numbers that the ledger has seen.",
     build_read_route("/v1/used-numbers"),
+)
+GET_TAKEDOWNS = Endpoint(
+    "get_takedowns",
+    Empty,
+    Takedowns,
+    "The chunks of the dataset that the owner has excluded or removed.",
+    build_read_route("/v1/takedowns"),
 )

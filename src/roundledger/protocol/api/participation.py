@@ -19,6 +19,7 @@ from roundledger.protocol.orders import HandOver, Order
 from roundledger.protocol.replies import Assignment
 from roundledger.protocol.rpc import Endpoint, NodeRole, Route
 from roundledger.protocol.signatures import Signed, Statement
+from roundledger.protocol.takedowns import Exclusion
 
 # The deltas of a model up to this size travel with duties, at about one byte per parameter.
 MAX_ATTACHED_PARAMETER_COUNT = 128 * 1024
@@ -49,6 +50,7 @@ class PollRequest(Message, frozen=True):
     wait_ms: Unsigned = 0
     # The weights that the participant holds or is loading, if it accepts `Duties.deltas`.
     held_weights_digest: Digest | None = None
+    known_exclusion_count: Unsigned = 0
 
 
 class AuditTask(Message, frozen=True):
@@ -93,6 +95,8 @@ class Duties(Reply, frozen=True):
     round_ms: Unsigned | None = None
     # Set once the run is complete, if it has a successor.
     handover: HandOver | None = None
+    # All of the run's, if it has more than the request's `known_exclusion_count`.
+    exclusions: tuple[Exclusion, ...] = ()
 
 
 class PresentedPass(Message, frozen=True):

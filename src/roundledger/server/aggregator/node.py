@@ -9,10 +9,7 @@ from functools import partial
 from roundledger.concurrency import run_concurrently
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.api import stripes
-from roundledger.protocol.api.stripes import ByteRange, DatasetRead
-from roundledger.protocol.encoding import encode
-from roundledger.protocol.errors import VerificationError
-from roundledger.protocol.replies import InvalidRequestError, NotFoundError, UnavailableError
+from roundledger.protocol.replies import InvalidRequestError, UnavailableError
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Service
 from roundledger.server.aggregator import endpoints
 from roundledger.server.aggregator.derive.screening import Screener
@@ -24,7 +21,7 @@ from roundledger.server.aggregator.ledger_view import LedgerView
 from roundledger.server.aggregator.member import GroupMember, SharedComponents
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.reporter import Reporter
-from roundledger.server.aggregator.serve.downloads import select_range
+from roundledger.server.aggregator.serve.dataset import DatasetService, DatasetSource
 from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.server.aggregator.store.archive import Archive, ArchiveClient
 from roundledger.server.aggregator.store.data_format import check_format
@@ -37,7 +34,6 @@ from roundledger.server.aggregator.tasks import (
 from roundledger.server.node import NodeContext
 from roundledger.storage.disk import StorageError
 from roundledger.training.aggregation import InitialStripeSource
-from roundledger.training.dataset import Dataset, count_chunks, verify_text
 from roundledger.training.program import create_initial_stripe
 from roundledger.training.registry import load_program
 from roundledger.training.warmup import load_aggregation_kernels
@@ -53,7 +49,7 @@ class Aggregator:
         self,
         context: NodeContext,
         settings: AggregatorSettings,
-        dataset: bytes | Dataset,
+        dataset: DatasetSource,
         load_initial_weights: InitialStripeSource | None = None,
         archive: Archive | None = None,
     ) -> None:
@@ -61,11 +57,9 @@ class Aggregator:
         manifest = context.run.manifest
         self._context = context
         self._settings = settings
-        self._dataset = (
-            verify_text(manifest.recipe.dataset, dataset) if isinstance(dataset, bytes) else dataset
-        )
         self._is_started = False
         self.ledger = ledger = LedgerView(context)
+        self._dataset = DatasetService(context, ledger, dataset)
         stripe_indexes = [
             index
             for index, group in enumerate(manifest.stripe_groups)
@@ -106,6 +100,7 @@ class Aggregator:
             self.ledger.reset_listeners.append(detector.observe_reset)
             self._is_started = True
             tasks.create_task(detector.run())
+            tasks.create_task(self._dataset.run())
             tasks.create_task(self._spool.run_after_catch_up(self._settings.retry_interval_ms))
             tasks.create_task(self._reporter.run())
             for member in self.members.values():
@@ -166,7 +161,7 @@ class Aggregator:
             stripes.GET_STRUCK_UPDATE,
             lambda r: member(r.stripe_index).downloads.get_struck_update(r),
         )
-        bind(stripes.GET_DATASET_CHUNK, self._get_dataset_chunk)
+        bind(stripes.GET_DATASET_CHUNK, self._dataset.get_chunk)
         bind(endpoints.RELAY_UPDATES, lambda r: member(r.stripe_index).replicator.handle_relay(r))
         bind(endpoints.FETCH_UPDATES, lambda r: member(r.stripe_index).group.get_updates(r))
         bind(endpoints.FETCH_OBJECT, lambda r: member(r.stripe_index).group.get_object(r))
@@ -212,19 +207,3 @@ class Aggregator:
 
     async def _get_statistics(self, request: StatisticsRequest) -> StatisticsReply:
         return await self._get_member(request.stripe_index).statistics.get_statistics(request)
-
-    async def _get_dataset_chunk(self, request: DatasetRead) -> ByteRange:
-        spec = self._dataset.spec
-        if request.digest != spec.root or request.chunk_index >= count_chunks(spec):
-            raise NotFoundError(
-                f"dataset {request.digest.hex()} has no chunk_index={request.chunk_index}"
-            )
-        if self._context.run.manifest.recipe.shards is None:
-            return select_range(request, encode(self._dataset.get_chunk(request.chunk_index)))
-        try:
-            chunk = await asyncio.to_thread(self._dataset.get_chunk, request.chunk_index)
-        except VerificationError as error:
-            advice = "copy it from another aggregator, and restart this one"
-            self._context.problems.report_problem("dataset_damaged", f"{error}; {advice}")
-            raise NotFoundError(f"chunk_index={request.chunk_index} is damaged here") from error
-        return select_range(request, encode(chunk))

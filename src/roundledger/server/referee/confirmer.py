@@ -16,6 +16,7 @@ from roundledger.protocol.manifest import Run
 from roundledger.protocol.signatures import PublicKey
 from roundledger.server.referee.settings import RefereeSettings
 from roundledger.training.dataset import Dataset, list_chunk_indexes
+from roundledger.training.exclusions import MappedDataset
 from roundledger.training.execution import ExecutionFailedError
 from roundledger.training.graph import serialize_value
 from roundledger.training.program import Program
@@ -67,7 +68,8 @@ class ProcessConfirmer:
     ) -> SlotResult:
         byte_ranges = program.get_data_ranges(slot.round_number, slot.host_index)
         chunks = tuple(map(dataset.get_chunk, list_chunk_indexes(dataset.spec, byte_ranges)))
-        task = ExecuteSlot(self._run_id, slot, weights.stripe_digests, chunks)
+        exclusions = dataset.chunk_map.exclusions if isinstance(dataset, MappedDataset) else ()
+        task = ExecuteSlot(self._run_id, slot, weights.stripe_digests, chunks, exclusions)
         stripes = weights.get_stripes() if program.reads_weights else ()
         digests = await self._call_worker(task, map(serialize_value, stripes), worker_index)
         return SlotResult(*digests)

@@ -2,14 +2,16 @@
 
 import asyncio
 import logging
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 
 from roundledger.client.compute import ComputeEngine, ComputeJob, Purpose
 from roundledger.client.context import RunResources
+from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
 from roundledger.concurrency import run_concurrently
+from roundledger.ledger.state import LedgerState
 from roundledger.protocol.audits import SlotResult
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest
@@ -19,7 +21,8 @@ from roundledger.server.referee.cases import Case
 from roundledger.server.referee.confirmer import Confirmer
 from roundledger.server.referee.settings import RefereeSettings
 from roundledger.server.waiting import ChangeNotifier
-from roundledger.training.dataset import Dataset
+from roundledger.training.dataset import Dataset, list_chunk_indexes
+from roundledger.training.exclusions import ChunkMap
 from roundledger.training.execution import Execution, ExecutionFailedError, iterate_contribution
 from roundledger.training.registry import is_built_in
 from roundledger.training.self_test import verify_program
@@ -44,6 +47,7 @@ class Evaluator:
         settings: RefereeSettings,
         engine: ComputeEngine,
         confirmer: Confirmer,
+        get_state: Callable[[], LedgerState],
         retry_timeout_ms: int | None = None,
     ) -> None:
         manifest = context.run.manifest
@@ -54,6 +58,7 @@ class Evaluator:
         self.reexecution_count = self.disagreement_count = 0
         self._run = context.run
         self._engine = engine
+        self._get_state = get_state
         self._confirmer = confirmer
         is_plugin = not is_built_in(manifest.recipe.program.name)
         self._confirmation_count = settings.plugin_confirmations if is_plugin else 1
@@ -92,6 +97,7 @@ class Evaluator:
                 outcomes = await self._run_trial(slot, *inputs, confirmation_count)
                 results = [outcome for outcome in outcomes if isinstance(outcome, SlotResult)]
                 if results and len(set(outcomes)) == 1:
+                    await self._confirm_sources(slot, inputs[1])
                     return results
                 logger.warning("the executions of %s gave no single result", subject)
                 self.disagreement_count += 1
@@ -109,6 +115,21 @@ class Evaluator:
             f"{len(results)} executions of {subject} gave {len(set(results))} different results: "
             f"program {self._run.manifest.recipe.program.name!r} is not deterministic"
         )
+
+    async def _confirm_sources(self, slot: Slot, dataset: Dataset) -> None:
+        """All executions had this node's exclusions, so compare their effect with a replica's."""
+        if not self._get_state().exclusions:
+            return
+        reply = await Reader(self.downloader.session).fetch_takedowns()
+        chunk_map = ChunkMap(reply.exclusions, slot.round_number)
+        byte_ranges = self.resources.program.get_data_ranges(slot.round_number, slot.host_index)
+        for index in list_chunk_indexes(dataset.spec, byte_ranges):
+            if dataset.get_chunk(index).proof.leaf_index != chunk_map.map_index(index):
+                raise CorruptMemoryError(f"a replica has another source for dataset chunk {index}")
+
+    def refresh_exclusions(self) -> None:
+        state = self._get_state()
+        self.resources.exclusions.observe_ledger(state.exclusions, state.last_opened_round)
 
     async def _run_trial(
         self, slot: Slot, weights: Weights, dataset: Dataset, confirmation_count: int
@@ -161,4 +182,5 @@ class Evaluator:
             return slot in ordered[: self._max_loaded_count]
 
         await self._queue_changes.wait_until(is_admitted, None)
+        self.refresh_exclusions()
         return await self.resources.load_inputs(self.downloader, slot, stripe_weights)

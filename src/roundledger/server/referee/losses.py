@@ -26,6 +26,7 @@ class LossRecorder:
     ) -> None:
         self._problems = context.problems
         self._follower = follower
+        self._evaluator = evaluator
         self._resources = evaluator.resources
         self._downloader = evaluator.downloader
         self._get_standby_delay_ms = get_standby_delay_ms
@@ -68,12 +69,13 @@ class LossRecorder:
 
     async def _compute_micronats(self, commit: CommittedRound) -> int | None:
         """Report a problem if the program gives no finite loss."""
-        resources, dataset = self._resources, self._resources.dataset
+        resources = self._resources
         weights = await resources.weights_cache.load_weights(
             self._downloader, commit.round_number, build_checkpoint(commit.results).stripe_weights
         )
         byte_ranges = resources.program.get_held_out_ranges()
-        await self._downloader.fill_dataset(dataset, byte_ranges)
+        self._evaluator.refresh_exclusions()
+        dataset = await resources.load_ranges(self._downloader, commit.round_number, byte_ranges)
         with resources.discard_corrupt_inputs():
             await asyncio.to_thread(rehash_inputs, weights, dataset, byte_ranges)
         loss = None

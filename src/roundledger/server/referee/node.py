@@ -51,11 +51,13 @@ class Referee:
         self._follower = follower = LedgerFollower(context, NodeRole.REFEREE)
         self._confirmer = confirmer
         self.engine = engine = ComputeEngine(settings.max_reexecutions)
-        self._evaluator = Evaluator(context, settings, engine, confirmer)
+        self._evaluator = Evaluator(context, settings, engine, confirmer, lambda: follower.state)
         engine.rank_job = lambda job: (self._evaluator.rank_slot(job.slot),)
         # Other jobs may wait for weights that only a repair can restore, and so may the repair of
         # another stripe. Repairs therefore have their own queue, and do not wait for weights.
-        self._repair_evaluator = Evaluator(context, settings, engine, confirmer, retry_timeout_ms=0)
+        self._repair_evaluator = Evaluator(
+            context, settings, engine, confirmer, lambda: follower.state, retry_timeout_ms=0
+        )
         self._repairs: SingleFlight[Slot, Execution] = SingleFlight()
         self._repaired_executions: LruCache[Header, Execution] = LruCache(MAX_CACHED_EXECUTIONS)
         # The headers that a repair did not reproduce.

@@ -42,6 +42,8 @@ from roundledger.server.replica.state.voided_passes import VoidedPasses
 
 # Sufficient for `MAX_PASSES_PER_REQUEST` passes of 450 steps each.
 MAX_PASSES_REQUEST_BYTES = 4 * 1024 * 1024
+# A removal of data takes about 3 bytes for each contribution that read it.
+MAX_ORDER_REQUEST_BYTES = 1024 * 1024
 
 
 class Replica:
@@ -205,7 +207,11 @@ class Replica:
             max_request_bytes=MAX_PASSES_REQUEST_BYTES,
         )
         bind(participation.SUBMIT_CHALLENGE, self._writes.submit_challenge)
-        bind(participation.SUBMIT_ORDER, self._writes.submit_order)
+        bind(
+            participation.SUBMIT_ORDER,
+            self._writes.submit_order,
+            max_request_bytes=MAX_ORDER_REQUEST_BYTES,
+        )
         bind(reads.GET_RUN, self._reads.get_run)
         bind(reads.GET_STATUS, self._status.get_status)
         bind(reads.LIST_ROUNDS, self._reads.list_rounds)

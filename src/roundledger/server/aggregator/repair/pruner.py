@@ -1,5 +1,8 @@
 """Deletes the updates of old, fully re-executed rounds, if `retention_rounds` is set."""
 
+from bisect import bisect_left
+
+from roundledger.ledger.takedowns import awaits_removal
 from roundledger.server.aggregator.store.archived_rounds import (
     INDEX_OBJECT_NAME,
     encode_index_object,
@@ -28,10 +31,18 @@ class Pruner:
         self._candidates.update(range(self._listed_round + 1, last_round + 1))
         self._listed_round = max(self._listed_round, last_round)
         for number in sorted(self._candidates):
-            if number not in store.incomplete_rounds:
+            if number not in store.incomplete_rounds and not self._is_held(number):
                 async with store.history.lock_round(number):
                     await self._prune_round(await store.history.read_index(number))
                 self._candidates.remove(number)
+
+    def _is_held(self, round_number: int) -> bool:
+        """Replay recomputes pruned updates, which it cannot do without their data."""
+        state = self._store.ledger.state
+        readers = state.removal.readers if state.removal else ()
+        index = bisect_left(readers, round_number, key=lambda item: item.round_number)
+        is_reader = index < len(readers) and readers[index].round_number == round_number
+        return is_reader or awaits_removal(state, round_number)
 
     async def _prune_round(self, index: FinalIndex) -> None:
         store, number = self._store, index.commit.round_number

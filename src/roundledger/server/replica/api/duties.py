@@ -11,7 +11,6 @@ from roundledger.ledger.order_effects import find_handover
 from roundledger.ledger.transition import Outcome
 from roundledger.protocol.api.common import MAX_WAIT_MS
 from roundledger.protocol.api.participation import AuditTask, Duties, PollRequest, Presence
-from roundledger.protocol.digests import Digest
 from roundledger.protocol.entries import OpenRound
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
@@ -85,7 +84,7 @@ class DutyService:
                 await self._applier.wait_for_index(request.min_log_index, timeout_ms=0)
         finally:
             self._liveness.finish_poll(presence)
-        return self._build_duties(index, request.held_weights_digest)
+        return self._build_duties(index, request)
 
     async def _verify_presence(self, presence: Signed[Presence]) -> None:
         state, index = self._state, presence.body.participant_index
@@ -129,11 +128,12 @@ class DutyService:
         blocker = self._liveness.view.round_blocker or blocker
         return blocker.message if blocker else None
 
-    def _build_duties(self, index: ParticipantIndex, held_digest: Digest | None) -> Duties:
+    def _build_duties(self, index: ParticipantIndex, request: PollRequest) -> Duties:
         state = self._state
         round_, open_slots = duties.find_open_slots(state, index)
         assignment = duties.build_assignment(state, self._applier.estimate_time_ms(), round_)
         is_head_new = round_ is not None and round_.base.commit != state.head_commit
+        has_new_exclusions = len(state.exclusions) > request.known_exclusion_count
         return Duties(
             position=state.position,
             version=self._versions.get_version(index),
@@ -149,9 +149,10 @@ class DutyService:
             round_ms=state.amended_policy.round_ms if state.amended_policy else None,
             handover=find_handover(state) if state.is_run_complete else None,
             waiting_for=None if assignment else self._describe_delay(),
-            deltas=self._deltas.get_deltas(assignment, held_digest)
+            deltas=self._deltas.get_deltas(assignment, request.held_weights_digest)
             if assignment and open_slots
             else (),
             head_commit=state.head_commit if is_head_new else None,
+            exclusions=state.exclusions if has_new_exclusions else (),
             busy_replica_name=self._liveness.view.busy_replica_name,
         )

@@ -17,6 +17,7 @@ class OwnershipService:
 
     def bind_endpoints(self, service: Service) -> None:
         service.bind(ownership.GET_USED_NUMBERS, self.get_used_numbers)
+        service.bind(ownership.GET_TAKEDOWNS, self.get_takedowns)
         service.bind(ownership.CLAIM_INVITE, self.claim_invite)
 
     async def claim_invite(self, request: ownership.ClaimRequest) -> ownership.ClaimReply:
@@ -34,3 +35,10 @@ class OwnershipService:
         )
         order_count = state.orders[-1].body.sequence_number if state.orders else 0
         return ownership.UsedNumbers(state.position, invite_count, order_count)
+
+    async def get_takedowns(self, _: Empty) -> ownership.Takedowns:
+        await self._applier.synchronize()
+        state = self._state
+        return ownership.Takedowns(
+            state.position, state.last_opened_round, state.exclusions, state.removed_chunks
+        )

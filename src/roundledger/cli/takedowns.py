@@ -1,0 +1,121 @@
+"""`data`."""
+
+from __future__ import annotations
+
+import re
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, TypeVar
+
+import typer
+
+from roundledger.cli.options import JsonOption, RunDirectoryArgument
+from roundledger.cli.orders import OutputOption, YesOption, confirm_action, issue_order
+from roundledger.cli.output import create_retry_printer, print_report
+from roundledger.protocol.errors import ConfigurationError
+
+if TYPE_CHECKING:
+    from roundledger.owner.takedowns import TakedownPlanner
+    from roundledger.protocol.takedowns import ChunkRange
+
+T = TypeVar("T")
+
+app = typer.Typer()
+
+_DocumentsOption = Annotated[
+    list[Path] | None, typer.Option("--document", help="A file with documents to find. Repeatable.")
+]
+_BytesOption = Annotated[
+    list[str] | None,
+    typer.Option("--bytes", help="The first and last byte in the dataset, such as 4096-6143."),
+]
+_TextFieldOption = Annotated[str, typer.Option(help="The JSON key or Parquet column of the text.")]
+
+
+@app.command("rounds")
+def list_reading_rounds(
+    directory: RunDirectoryArgument,
+    documents: _DocumentsOption = None,
+    byte_ranges: _BytesOption = None,
+    text_field: _TextFieldOption = "text",
+    as_json: JsonOption = False,
+) -> None:
+    """List the committed rounds that read the chunks of some documents."""
+    ranges = _locate_chunks(directory, documents or [], byte_ranges or [], text_field)
+    readers = _query_planner(directory, lambda planner: planner.list_readers(ranges))
+    print_report(
+        {"chunks": ranges, "rounds": readers},
+        f"{len(readers)} rounds read the {sum(item.stop - item.start for item in ranges)} chunks.",
+        *(
+            f"  round {item.round_number}: hosts {' '.join(map(str, item.host_indexes))}"
+            for item in readers
+        ),
+        as_json=as_json,
+    )
+
+
+@app.command("exclude")
+def exclude_data(
+    directory: RunDirectoryArgument,
+    documents: _DocumentsOption = None,
+    byte_ranges: _BytesOption = None,
+    text_field: _TextFieldOption = "text",
+    output: OutputOption = None,
+    is_confirmed: YesOption = False,
+    as_json: JsonOption = False,
+) -> None:
+    """Keep documents out of the rounds that have not opened. This cannot be undone."""
+    ranges = _locate_chunks(directory, documents or [], byte_ranges or [], text_field)
+    from roundledger.owner.directory import RunDirectory
+    from roundledger.owner.takedowns import build_exclusion
+
+    action = build_exclusion(RunDirectory(directory).read_run().manifest.recipe, ranges)
+    confirm_action(f"Exclude {sum(item.stop - item.start for item in ranges)} chunks", is_confirmed)
+    issue_order(directory, action, output, as_json)
+
+
+@app.command("remove")
+def remove_data(
+    directory: RunDirectoryArgument,
+    output: OutputOption = None,
+    is_confirmed: YesOption = False,
+    as_json: JsonOption = False,
+) -> None:
+    """Make the aggregators erase all excluded data. This cannot be undone."""
+    action = _query_planner(directory, lambda planner: planner.build_removal())
+    count = sum(len(item.host_indexes) for item in action.readers)
+    confirm_action(f"Erase data that re-executing {count} contributions needs", is_confirmed)
+    issue_order(directory, action, output, as_json)
+
+
+def _parse_byte_range(text: str) -> range:
+    match = re.fullmatch(r"([0-9]{1,15})-([0-9]{1,15})", text.strip())
+    if not match or not (byte_range := range(int(match[1]), int(match[2]) + 1)):
+        raise ConfigurationError(f"--bytes {text!r:.40} is not a range like 4096-6143")
+    return byte_range
+
+
+def _locate_chunks(
+    directory: Path, documents: list[Path], range_texts: list[str], text_field: str
+) -> tuple[ChunkRange, ...]:
+    if not (documents or range_texts):
+        raise ConfigurationError("name the data with --document or --bytes")
+    byte_ranges = list(map(_parse_byte_range, range_texts))
+    return _query_planner(
+        directory, lambda planner: planner.locate_chunks(byte_ranges, documents, text_field)
+    )
+
+
+def _query_planner(directory: Path, query: Callable[[TakedownPlanner], Awaitable[T]]) -> T:
+    import asyncio
+
+    from roundledger.owner.directory import RunDirectory
+    from roundledger.owner.requests import open_session
+    from roundledger.owner.takedowns import TakedownPlanner
+
+    async def run_query() -> T:
+        run_directory = RunDirectory(directory)
+        async with open_session(run_directory, create_retry_printer()) as session:
+            return await query(TakedownPlanner(run_directory, session))
+
+    return asyncio.run(run_query())

@@ -1,0 +1,60 @@
+"""The rules for excluding chunks of the dataset, and for removing their bytes."""
+
+from roundledger.ledger.state import LedgerState, RejectedCommandError
+from roundledger.protocol.orders import ExcludeData, RemoveData
+from roundledger.protocol.takedowns import (
+    MAX_EXCLUDED_RANGES,
+    Exclusion,
+    count_kept_chunks,
+    merge_exclusions,
+)
+
+
+def build_exclusion(state: LedgerState, action: ExcludeData) -> Exclusion:
+    """A round that has opened keeps its data, also when a rollback recomputes it."""
+    return Exclusion(state.last_opened_round + 1, action.ranges, action.training_chunk_count)
+
+
+def check_exclusion(state: LedgerState, action: ExcludeData) -> None:
+    if state.manifest.format_version == 1:
+        raise RejectedCommandError("the data of a version 1 run is fixed; start a successor run")
+    recipe, exclusions = state.manifest.recipe, (*state.exclusions, build_exclusion(state, action))
+    chunk_count = -(-recipe.dataset.byte_count // recipe.dataset.chunk_bytes)
+    limit = min(
+        [chunk_count, *(item.offset // recipe.dataset.chunk_bytes for item in recipe.files)]
+    )
+    merged = merge_exclusions(exclusions)
+    if not action.ranges or max(merged[-1].stop, action.training_chunk_count) > limit:
+        raise RejectedCommandError(
+            f"an exclusion must name chunks below {limit}, where the dataset ends "
+            "or the model's files begin"
+        )
+    if sum(len(item.ranges) for item in exclusions) > MAX_EXCLUDED_RANGES:
+        raise RejectedCommandError(f"a run can exclude at most {MAX_EXCLUDED_RANGES} ranges")
+    if not count_kept_chunks(merged, action.training_chunk_count):
+        raise RejectedCommandError("the exclusion would leave no training data")
+
+
+def check_removal(state: LedgerState, action: RemoveData) -> None:
+    ranges, is_sharded = action.chunks.ranges, state.manifest.recipe.shards is not None
+    if not ranges or ranges != merge_exclusions(state.exclusions):
+        raise RejectedCommandError("a removal must name exactly the excluded chunks")
+    digest_count = 0 if is_sharded else sum(item.stop - item.start for item in ranges)
+    if len(action.chunks.digests) != digest_count:
+        raise RejectedCommandError(f"the removal must have {digest_count} chunk digests")
+    if state.final_round < (last_round := state.exclusions[-1].first_round - 1):
+        raise RejectedCommandError(f"round {last_round} may read the data and is not final yet")
+    for slot in (dispute.header.slot for dispute in state.disputes):
+        if action.includes_slot(slot):
+            raise RejectedCommandError(
+                f"an open dispute about round {slot.round_number} needs the data"
+            )
+
+
+def awaits_removal(state: LedgerState, round_number: int) -> bool:
+    """Return whether the round may have read excluded chunks that are not removed yet."""
+    return (
+        bool(state.exclusions)
+        and round_number < state.exclusions[-1].first_round
+        and merge_exclusions(state.exclusions) != state.removed_chunks.ranges
+    )

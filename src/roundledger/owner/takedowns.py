@@ -1,0 +1,168 @@
+"""Finds a document in the dataset and the rounds that read it, and builds the orders about it."""
+
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+from roundledger.client.reader import Reader
+from roundledger.client.session import Session
+from roundledger.client.transfers import Downloader
+from roundledger.owner.directory import RunDirectory
+from roundledger.protocol.api.stripes import GET_UPDATES, UpdatesRead
+from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.identifiers import RoundNumber
+from roundledger.protocol.orders import ExcludeData, RemoveData
+from roundledger.protocol.recipe import Recipe
+from roundledger.protocol.replies import NotFoundError
+from roundledger.protocol.takedowns import (
+    MAX_EXCLUDED_RANGES,
+    ChunkRange,
+    RemovedChunks,
+    RoundReaders,
+    contains_chunk,
+    list_range_indexes,
+    merge_exclusions,
+    merge_ranges,
+)
+from roundledger.storage.dataset_shards import ShardedDataset
+from roundledger.storage.local_files import read_file
+from roundledger.training.dataset import Dataset, PartialDataset, count_chunks, hash_chunk
+from roundledger.training.exclusions import reads_chunks
+from roundledger.training.registry import load_program
+
+MAX_DOCUMENT_BYTES = 64 * 1024**2
+SEARCH_BATCH_CHUNKS = 1024
+
+
+def find_occurrences(dataset: Dataset, patterns: Sequence[bytes]) -> Iterator[tuple[int, range]]:
+    """Yield the index of a pattern and a byte range that holds it, in one pass over `dataset`."""
+    chunk_bytes, chunk_count = dataset.spec.chunk_bytes, count_chunks(dataset.spec)
+    overlap_count = -(-max(map(len, patterns)) // chunk_bytes)
+    batch_count = max(SEARCH_BATCH_CHUNKS, overlap_count)
+    for first_index in range(0, chunk_count, batch_count):
+        data = b"".join(
+            bytes(chunk_bytes)
+            if contains_chunk(dataset.removed.ranges, index)
+            else dataset.get_chunk(index).data
+            for index in range(first_index, chunk_count)[: batch_count + overlap_count]
+        )
+        for pattern_index, pattern in enumerate(patterns):
+            offset = -1
+            while 0 <= (offset := data.find(pattern, offset + 1)) < batch_count * chunk_bytes:
+                start = first_index * chunk_bytes + offset
+                yield pattern_index, range(start, start + len(pattern))
+
+
+def build_exclusion(recipe: Recipe, ranges: tuple[ChunkRange, ...]) -> ExcludeData:
+    """Held-out data and the model's files follow the training data, and replace nothing."""
+    offsets = [item.start for item in load_program(recipe).get_held_out_ranges()]
+    offsets += [recipe.dataset.byte_count, *(item.offset for item in recipe.files)]
+    if not (training_chunk_count := min(offsets) // recipe.dataset.chunk_bytes):
+        raise ConfigurationError("the dataset has no whole chunk of training data")
+    if len(ranges) > MAX_EXCLUDED_RANGES:
+        raise ConfigurationError(f"{len(ranges)} ranges exceed the limit of {MAX_EXCLUDED_RANGES}")
+    return ExcludeData(ranges, training_chunk_count)
+
+
+class TakedownPlanner:
+    def __init__(self, directory: RunDirectory, session: Session) -> None:
+        self._directory = directory
+        self._session = session
+        self._reader = Reader(session)
+        self._manifest = manifest = directory.read_run().manifest
+        self._spec = manifest.recipe.dataset
+        self._program = load_program(manifest.recipe)
+        self._downloader = Downloader(session, manifest)
+
+    async def locate_chunks(
+        self, byte_ranges: Sequence[range], paths: Sequence[Path], text_field: str
+    ) -> tuple[ChunkRange, ...]:
+        """Return the chunks that overlap `byte_ranges` or any copy of a document in `paths`."""
+        for item in byte_ranges:
+            if item.stop > self._spec.byte_count:
+                raise ConfigurationError(
+                    f"byte {item.stop - 1} is beyond the dataset's {self._spec.byte_count} bytes"
+                )
+        found = await self._find_documents(paths, text_field) if paths else []
+        size = self._spec.chunk_bytes
+        return merge_ranges(
+            ChunkRange(item.start // size, -(-item.stop // size)) for item in (*byte_ranges, *found)
+        )
+
+    async def _find_documents(self, paths: Sequence[Path], text_field: str) -> list[range]:
+        recipe, removed = self._manifest.recipe, (await self._reader.fetch_takedowns()).removed
+        dataset: Dataset
+        if recipe.shards:
+            from roundledger.owner.models.tokenization import encode_documents
+
+            dataset = ShardedDataset(
+                self._directory.shards_path, self._spec, recipe.shards, removed
+            )
+            groups = [encode_documents(recipe, dataset, path, text_field) for path in paths]
+        else:
+            dataset = await self._downloader.fetch_text(self._spec, removed)
+            groups = [[read_file(path, MAX_DOCUMENT_BYTES).strip()] for path in paths]
+        names: list[str] = []
+        patterns: list[bytes] = []
+        for path, group in zip(paths, groups, strict=True):
+            if not any(group):
+                raise ConfigurationError(f"{path} holds no document")
+            names += [f"document {index} of {path}" for index, item in enumerate(group, 1) if item]
+            patterns += filter(None, group)
+        occurrences = list(find_occurrences(dataset, patterns))
+        if absent := set(range(len(patterns))) - {index for index, _ in occurrences}:
+            raise ConfigurationError(
+                f"{names[min(absent)]} is not in the dataset; it must match exactly, "
+                "line ends included, and not be removed yet"
+            )
+        return [byte_range for _, byte_range in occurrences]
+
+    async def list_readers(self, ranges: Sequence[ChunkRange]) -> list[RoundReaders]:
+        """Return the contributions to committed rounds, struck ones too, that read `ranges`."""
+        last_round = (await self._reader.fetch_status()).head_round
+        exclusions, readers = (await self._reader.fetch_takedowns()).exclusions, []
+        for round_number in range(1, last_round + 1):
+            reply = await self._reader.fetch_round(round_number)
+            headers = (*reply.headers, *(item.header for item in reply.struck))
+            if host_indexes := {
+                header.body.slot.host_index
+                for header in headers
+                if reads_chunks(self._program, header.body.slot, exclusions, ranges)
+            }:
+                readers.append(RoundReaders(round_number, tuple(sorted(host_indexes))))
+        return readers
+
+    async def build_removal(self) -> RemoveData:
+        """Raise unless every round that read an excluded chunk is final and has its updates."""
+        takedowns = await self._reader.fetch_takedowns()
+        if not (ranges := merge_exclusions(takedowns.exclusions)):
+            raise ConfigurationError("nothing is excluded; run `roundledger data exclude` first")
+        last_round = takedowns.exclusions[-1].first_round - 1
+        if (await self._reader.fetch_status()).final_round < last_round:
+            raise ConfigurationError(f"round {last_round} is not final yet; try again once it is")
+        readers = await self.list_readers(ranges)
+        for item in readers:
+            await self._require_stored_updates(RoundNumber(item.round_number))
+        if self._manifest.recipe.shards:
+            return RemoveData(RemovedChunks(ranges), tuple(readers))
+        previous, dataset = takedowns.removed, PartialDataset(self._spec)
+        digests = dict(zip(list_range_indexes(previous.ranges), previous.digests, strict=True))
+        new_indexes = [index for index in list_range_indexes(ranges) if index not in digests]
+        await self._downloader.fill_chunks(dataset, new_indexes)
+        digests |= {index: hash_chunk(dataset.get_chunk(index).data) for index in new_indexes}
+        chunks = RemovedChunks(ranges, tuple(digests[index] for index in sorted(digests)))
+        return RemoveData(chunks, tuple(readers))
+
+    async def _require_stored_updates(self, round_number: RoundNumber) -> None:
+        commit = (await self._reader.fetch_round(round_number)).summary.commit
+        if commit is None or not commit.contribution_count:
+            return
+        for stripe_index, result in enumerate(commit.results):
+            request = UpdatesRead(stripe_index, round_number, result.aggregate, max_bytes=1)
+            for name in self._manifest.list_group_names(stripe_index):
+                try:
+                    await self._session.call([name], GET_UPDATES, request)
+                except NotFoundError as error:
+                    raise ConfigurationError(
+                        f"{name} lacks the updates of round {round_number}, so replay needs the "
+                        f"excluded data to recompute them: {error}"
+                    ) from error

@@ -1,0 +1,64 @@
+import pytest
+
+from roundledger.ledger.disputes import check_challenge
+from roundledger.ledger.participants import apply_order
+from roundledger.ledger.state import RejectedCommandError
+from roundledger.ledger.takedowns import awaits_removal
+from roundledger.protocol.audits import Challenge, SlotResult
+from roundledger.protocol.entries import FinalSlot, OpenDispute
+from roundledger.protocol.manifest import PolicyV2
+from roundledger.protocol.orders import ExcludeData, Order, RemoveData
+from roundledger.protocol.signatures import Signed
+from roundledger.protocol.takedowns import ChunkRange, RemovedChunks, RoundReaders
+from tests.ledger.script import SIGNATURE, LedgerScript
+from tests.support.runs import build_test_run
+
+RANGES = (ChunkRange(0, 1),)
+REMOVAL = RemoveData(RemovedChunks(RANGES, (bytes(32),)), (RoundReaders(1, (0,)),))
+
+
+def apply_action(state, action):
+    """The script drives version 1 audits, so only this order sees a version 2 manifest."""
+    manifest, state.manifest = state.manifest, build_test_run(PolicyV2()).run.manifest
+    try:
+        apply_order(state, Signed(Order(len(state.orders) + 1, action), SIGNATURE))
+    finally:
+        state.manifest = manifest
+
+
+@pytest.mark.parametrize(
+    ("action", "message"),
+    [
+        (ExcludeData(RANGES, 1), "no training data"),
+        (ExcludeData((), 2), "must name chunks"),
+        (ExcludeData((ChunkRange(1, 2**40),), 2), "must name chunks"),
+        (REMOVAL, "exactly the excluded chunks"),
+    ],
+)
+def test_invalid_orders_are_rejected(action, message):
+    with pytest.raises(RejectedCommandError, match=message):
+        apply_action(LedgerScript().state, action)
+
+
+def test_a_version_1_run_takes_no_exclusion():
+    with pytest.raises(RejectedCommandError, match="version 1"):
+        apply_order(LedgerScript().state, Signed(Order(1, ExcludeData(RANGES, 2)), SIGNATURE))
+
+
+def test_a_removal_waits_for_finality_and_then_bars_challenges():
+    script = LedgerScript()
+    script.run_rounds()
+    header = script.state.rounds[1].contributions[0].signed_header
+    apply_action(script.state, ExcludeData(RANGES, 2))
+    assert [awaits_removal(script.state, number) for number in (1, 2)] == [True, False]
+    with pytest.raises(RejectedCommandError, match="not final"):
+        apply_action(script.state, REMOVAL)
+    script.settle_rounds()
+    apply_action(script.state, REMOVAL)
+    assert not awaits_removal(script.state, 1)
+
+    challenger_index = max(script.state.active_auditors)
+    challenge = Challenge(challenger_index, header, SlotResult(bytes(32), bytes(32)))
+    command = OpenDispute(Signed(challenge, SIGNATURE), FinalSlot((), ()))
+    with pytest.raises(RejectedCommandError, match="removed data"):
+        check_challenge(script.state, command)
