@@ -1,6 +1,8 @@
 """The codecs and the outer optimizer of docs/codecs.md, in plain Python integers."""
 
+from bisect import bisect_right
 from fractions import Fraction
+from itertools import accumulate
 from math import isqrt
 
 from roundledger.protocol.recipe import CodecName
@@ -147,7 +149,40 @@ class TopKReference(ReferenceCodec):
         return [codes.get(index, 0) for index in range(value_count)]
 
 
+class SpreadReference(TopKReference):
+    def quantize(self, values, energy_limit):
+        magnitudes = list(map(abs, values))
+        indexes = self.select_indexes(magnitudes)
+        codes = [copy_sign(int(index in indexes), value) for index, value in enumerate(values)]
+        scale = divide_rounded(sum(magnitudes), len(indexes))
+        return min(scale, isqrt(energy_limit // len(indexes)), self.max_scale), codes
+
+
+class BalancedReference(SpreadReference):
+    def select_indexes(self, magnitudes):
+        scores = magnitudes + [0] * (CHUNK_SIZE - len(magnitudes))
+        rows = [slice(start, start + 64) for start in range(0, CHUNK_SIZE, 64)]
+        for line in rows + [slice(column, None, 64) for column in range(64)]:
+            reciprocal = 2**36 // (isqrt(sum_squares(scores[line])) + 1)
+            scores[line] = [score * reciprocal // 2**24 for score in scores[line]]
+        ranking = sorted((-score, index) for index, score in enumerate(scores) if score)
+        return {index for _, index in ranking[: self.capacity]}
+
+
+class SampledReference(SpreadReference):
+    def select_indexes(self, magnitudes):
+        checksum = sum(weight * value for weight, value in enumerate(magnitudes, 1))
+        fraction, total = checksum % 2**31 * 0x9E3779B1 // 2**16 % 2**16, sum(magnitudes)
+        bounds = list(accumulate(self.capacity * value for value in magnitudes))
+        points = (fraction * total // 2**16 + entry * total for entry in range(self.capacity))
+        return {bisect_right(bounds, point) for point in points}
+
+
 def create_reference(spec):
+    if spec.name is CodecName.BALANCED:
+        return BalancedReference(spec.entries_per_chunk, 1)
+    if spec.name is CodecName.SAMPLED:
+        return SampledReference(spec.entries_per_chunk, 1)
     if spec.name is CodecName.TOP_K:
         return TopKReference(spec.entries_per_chunk, spec.value_bits)
     return Int8Reference() if spec.name is CodecName.INT8 else TernaryReference()

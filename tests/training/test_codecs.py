@@ -22,10 +22,12 @@ norm_caps = st.none() | st.integers(1, 300) | st.sampled_from([2**20, 2**53 - 1]
 
 
 def draw_spec(data, name):
-    if name is not CodecName.TOP_K:
+    if not name.is_sparse:
         return CodecSpec(name)
     capacities = st.integers(1, 130) | st.sampled_from([1024, 2049, 4096])
-    return CodecSpec(name, data.draw(capacities), data.draw(st.integers(1, 8)))
+    return CodecSpec(
+        name, data.draw(capacities), data.draw(st.integers(1, 8 if name is CodecName.TOP_K else 1))
+    )
 
 
 @st.composite
@@ -173,3 +175,16 @@ def test_buffer_types_share_one_compilation():
 def test_unusable_spec_is_rejected(fields):
     with pytest.raises(ValueError, match=r"entries_per_chunk|value_bits"):
         CodecSpec(CodecName(fields[0]), *fields[1:])
+
+
+@pytest.mark.parametrize("name", [CodecName.BALANCED, CodecName.SAMPLED])
+def test_spread_selections_reach_the_rows_that_top_k_never_selects(name):
+    updates = np.random.default_rng(0).normal(0, 100, (50, 64, 64))
+    updates[:, :8] *= 10
+
+    def count_selected_rows(codec):
+        payloads = (codec.encode(item.ravel().astype(np.int32), None) for item in updates)
+        return len({i // 64 for item in payloads for i in codec.decode(item, 4096).nonzero()[0]})
+
+    assert count_selected_rows(create_codec(CodecSpec(CodecName.TOP_K, 57, 1))) == 8
+    assert count_selected_rows(create_codec(CodecSpec(name, 57, 1))) == 64

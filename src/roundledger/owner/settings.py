@@ -45,9 +45,9 @@ _OPTIMIZER = OptimizerSpec()
 
 
 class CodecSettings(Struct, frozen=True, forbid_unknown_fields=True):
-    # "int8", "ternary" or "top_k".
+    # "int8", "ternary", or the sparse "top_k", "balanced" and "sampled".
     name: CodecName = CodecName.INT8
-    # For top_k only: the entries kept of each 4,096 parameters, and the bits of each value.
+    # For sparse codecs: the entries kept of each 4,096 parameters, and the bits of each value.
     entries_per_chunk: Unsigned = 0
     value_bits: Unsigned = 0
 
@@ -136,6 +136,8 @@ class TrainingSettings(Struct, frozen=True, forbid_unknown_fields=True):
 
     def __post_init__(self) -> None:
         self._build_optimizer_spec(CodecSpec())
+        if (codec := self.delta_codec) and codec.name in (CodecName.BALANCED, CodecName.SAMPLED):
+            raise ValueError(f"delta_codec cannot be {codec.name}, which is for updates only")
 
     def build_recipe(self, text: bytes | DatasetSpec | None = None) -> RecipeV2:
         recipe = build_recipe(
@@ -161,7 +163,7 @@ class TrainingSettings(Struct, frozen=True, forbid_unknown_fields=True):
     def _build_optimizer_spec(self, delta_codec: CodecSpec) -> OptimizerSpec:
         if self.rate_shift is not None:
             return OptimizerSpec(self.rate_shift, self.error_feedback)
-        if delta_codec.name == CodecName.TOP_K and not self.error_feedback:
+        if delta_codec.name.is_sparse and not self.error_feedback:
             return LARGE_MODEL_OPTIMIZER
         return OptimizerSpec(error_feedback=self.error_feedback)
 

@@ -35,11 +35,15 @@ _CODEC_SPECS = {
     CodecName.INT8: (CodecSpec(),),
     CodecName.TERNARY: (CodecSpec(CodecName.TERNARY),),
     CodecName.TOP_K: (CodecSpec(CodecName.TOP_K, 64, 2), LARGE_MODEL_CODEC),
+    CodecName.BALANCED: (CodecSpec(CodecName.BALANCED, 57, 1),),
+    CodecName.SAMPLED: (CodecSpec(CodecName.SAMPLED, 57, 1),),
 }
 _CODEC_KNOWN_ANSWERS = {
     CodecName.INT8: "542da5ed8043a76add5baf8ca17875dd629509b9b1316ea82b7421dd2a03e79d",
     CodecName.TERNARY: "551b0712fb1d2582d2375726280d9f0197cf8e8f541320aa359cf74a2ad6edb0",
     CodecName.TOP_K: "91f7a0cc991f9c4bc4cbcd6741ef3a09fc86face6624e6e9e7ed4524e1c0398b",
+    CodecName.BALANCED: "098c921dce6ea72f4cc60d0ac313cbca5e18cf12abbef3eba83368a7cdd40a70",
+    CodecName.SAMPLED: "62c13b4b41176fd0c98c9cf4792e779c0d11419df39286504cddd0e8f8df3907",
 }
 
 

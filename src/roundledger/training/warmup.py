@@ -15,7 +15,12 @@ from roundledger.training.hash_tree import HashTree
 from roundledger.training.registry import build_recipe, run_self_test
 from roundledger.training.screens import StatisticsCollector
 
-ALL_CODECS = (CodecSpec(), CodecSpec(CodecName.TERNARY), CodecSpec(CodecName.TOP_K, 64, 2))
+ALL_CODECS = (
+    CodecSpec(),
+    CodecSpec(CodecName.TERNARY),
+    CodecSpec(CodecName.TOP_K, 64, 2),
+    CodecSpec(CodecName.BALANCED, 64, 1),
+)
 _PARAMETER_COUNT = 64
 # Under the largest norm cap, the first count is summed in int32 and the second in int64.
 _UPDATE_COUNTS = (1, 2**31 // MAX_MAGNITUDE)
