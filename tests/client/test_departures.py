@@ -21,11 +21,12 @@ from roundledger.training.execution import ExecutionFailedError
 from tests.simulation.loop import SimulatedLoop
 from tests.support.runs import build_test_run
 
-DISPUTE = Mock()
+DISPUTE = Mock(**{"header.body.slot.round_number": 1})
 
 
 def build_duties(**fields):
     defaults = {"is_convicted": False, "is_run_complete": True, "disputes": (), "round_ms": None}
+    defaults |= {"assignment": None, "audits": (), "exclusions": (), "final_round": 0}
     return Mock(**(defaults | fields))
 
 

@@ -23,7 +23,9 @@ def test_a_poll_outlasts_the_usual_commit_but_not_an_outage(opening_delays_ms, e
         await asyncio.sleep((ROUND_MS + delays_ms[len(requests)]) / 1000)
         requests.append(request)
         assignment = SimpleNamespace(round_number=len(requests), remaining_ms=ROUND_MS)
-        return SimpleNamespace(version=0, assignment=assignment, busy_replica_name=None)
+        return SimpleNamespace(
+            version=0, assignment=assignment, busy_replica_name=None, exclusions=()
+        )
 
     session = SimpleNamespace(
         pause_count=0, replica_names=["a"], min_hedge_ms=100, call_replica=call_replica

@@ -71,6 +71,9 @@ class CodecName(StrEnum):
     INT8 = "int8"
     TERNARY = "ternary"
     TOP_K = "top_k"
+    # For updates: with 600 hosts, about half the rounds of top_k in the same bytes. They are not
+    # the default because the screens then miss doubled updates; use balanced when every
+    # contribution is audited. See journal/update-selection.md.
     BALANCED = "balanced"
     SAMPLED = "sampled"
 
