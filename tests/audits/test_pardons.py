@@ -3,6 +3,7 @@
 import pytest
 
 from roundledger.ledger.admission import Admission, judge_header
+from roundledger.ledger.audits.standing import is_still_verified
 from roundledger.protocol import entries
 from roundledger.protocol.evidence import EquivocationProof, Verdict
 from roundledger.protocol.orders import Order, Pardon
@@ -58,3 +59,68 @@ def test_a_pardon_needs_a_settled_conviction_in_a_version_2_run():
     script = AuditScript(3, 3, version=1)
     script.convict_participant(0)
     script.expect_rejection(PARDON, "version 1")
+
+
+@pytest.mark.parametrize("variants", [("honest", "fake"), ("fake", "honest")])
+def test_old_equivocation_does_not_convict_again_once_one_of_its_headers_is_accepted(variants):
+    script = AuditScript(3, 3)
+    script.open_round()
+    proof = EquivocationProof(*(script.build_header(0, variant) for variant in variants))
+    script.apply(entries.RecordEquivocation(proof))
+    script.apply(PARDON)
+    script.accept_hosts()
+    script.expect_rejection(entries.RecordEquivocation(proof), "pardoned")
+    script.close_round()
+    script.open_round()
+    proof = EquivocationProof(*(script.build_header(0, variant) for variant in variants))
+    script.apply(entries.RecordEquivocation(proof))
+
+
+def test_no_round_becomes_final_on_a_pass_that_certificates_would_not_count():
+    script = AuditScript(2, 1)
+    script.run_rounds(fakes=[1])
+    script.answer_audits()
+    script.reexecute_header(script.get_header(1, 1))
+    script.apply_order(Pardon((1000,)))
+    script.close_round()
+    script.run_rounds()
+    script.settle_rounds()
+    [first], [second] = (final_round.contributions for final_round in script.final_rounds)
+    assert is_still_verified(script.state, 1, first) and is_still_verified(script.state, 2, second)
+    assert (first.auditor_indexes, second.auditor_indexes) == ((), (1000,))
+
+
+def test_pardoned_offence_does_not_hide_a_later_false_pass():
+    script = AuditScript(2, 1)
+    script.run_rounds()
+    script.settle_rounds()
+    script.convict_participant(1000)
+    script.apply_order(Pardon((1000,)))
+    script.run_rounds(fakes=[1])
+    script.answer_audits()
+    contribution = script.final_rounds[0].contributions[0]
+    assert is_still_verified(script.state, 1, contribution)
+    script.reexecute_header(script.get_header(2, 1))
+    assert not is_still_verified(script.state, 1, contribution)
+
+
+def test_fraud_proof_that_convicts_nobody_does_not_end_a_dispute():
+    """Otherwise the audit would start again after each game, and hold its round for good."""
+    script = AuditScript(3, 3)
+    script.run_rounds(fakes=[1])
+    script.run_rounds(fakes=[0])
+    first, abandoned = script.get_header(1, 0), script.get_header(2, 0)
+    script.reexecute_header(script.get_header(1, 1))
+    script.close_round()
+    script.open_round()
+    script.convict_participant(0)
+    script.reexecute_header(first)
+    script.apply(PARDON)
+    script.convict_participant(1002)
+    script.run_planner()
+    [audit] = (i for i in script.state.audits.pending.values() if i.signed_header == abandoned)
+    script.apply(script.build_challenge(audit.latest_auditor, abandoned))
+    script.expect_rejection(script.build_proved_verdict(abandoned), "without a re-execution")
+    script.reexecute_header(abandoned)
+    assert audit.contribution_id not in script.state.audits.pending
+    assert list(script.state.convictions) == [1, 1002]

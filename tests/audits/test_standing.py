@@ -4,6 +4,7 @@ import pytest
 
 from roundledger.ledger.audits.duties import group_audit_tasks, list_referee_audits
 from roundledger.ledger.audits.standing import is_still_verified, is_verified
+from roundledger.ledger.duties import list_struck_checks
 from roundledger.protocol import entries
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.draws import Recheck, RequestRechecks
@@ -133,6 +134,7 @@ def test_another_offence_of_an_auditor_does_so_only_with_the_executor_convicted(
 def test_the_referee_and_no_pardon_verifies_a_final_contribution_again():
     script, contribution, recheck = finalize_on_a_colluder(version=2)
     script.apply_order(Pardon((1000,)))
+    script.pass_all_audits()
     script.apply(RequestRechecks((recheck, recheck)))
     [task] = list_referee_audits(script.state)
     assert not is_still_verified(script.state, 1, contribution)
@@ -143,3 +145,29 @@ def test_the_referee_and_no_pardon_verifies_a_final_contribution_again():
         script.state.link,
         (),
     )
+
+
+def test_correct_struck_slot_does_not_take_the_coverage_audit_from_its_substitute():
+    script = AuditScript(20, 3, sample_ppm=0)
+    script.run_rounds(fakes=[0])
+    script.run_rounds(hosts=range(1, 19))
+    script.run_rounds()
+    for header in [script.get_header(number, 0) for number in (1, 3)]:
+        script.reexecute_header(header)
+    script.close_round()
+    for absent_host in (18, 19):
+        round_ = script.open_round()
+        appointment = entries.Appointment(absent_host, 1)
+        script.apply(entries.AppointSubstitutes(round_.open_index, (appointment,)))
+        script.apply(entries.Accept((script.build_header(absent_host, executor_index=1),)))
+        script.accept_hosts()
+        script.close_round()
+    script.convict_participant(19)
+    for check in list_struck_checks(script.state):
+        script.reexecute_header(check.header)
+    for round_ in script.state.open_rounds:
+        script.apply(entries.Seal(round_.open_index))
+        script.apply(script.build_commit())
+    script.settle_rounds()
+    assert script.state.final_round == 3
+    assert script.final_rounds[1].contributions[-1].is_reexecuted

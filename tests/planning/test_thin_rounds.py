@@ -1,8 +1,13 @@
 """The first seal of a round with far fewer contributions than the one before."""
 
+import pytest
+
+from roundledger.ledger.duties import list_struck_checks
 from roundledger.planning.thin_rounds import MAX_RETURN_COUNT, MAX_STALE_PRESENCE_MS, ThinRoundGuard
 from roundledger.protocol.api.participation import Presence
-from roundledger.protocol.entries import Seal
+from roundledger.protocol.entries import RecordVariation, Seal
+from roundledger.protocol.orders import Pardon
+from tests.audits.script import AuditScript
 from tests.ledger.script import LedgerScript
 from tests.replica.test_planner import STEP_MS, ScriptedLeader
 
@@ -91,3 +96,21 @@ def test_key_that_keeps_returning_delays_the_seal_for_a_bounded_time():
         for step in range(2 * MAX_RETURN_COUNT + 5)
     ]
     assert all(blockers[: 2 * MAX_RETURN_COUNT]) and blockers[-1] is None
+
+
+@pytest.mark.parametrize("is_varying", [False, True], ids=["pardoned", "varying"])
+def test_round_does_not_wait_for_hosts_that_can_no_longer_fill_their_slots(is_varying):
+    script = AuditScript(2, 1)
+    script.run_rounds()
+    script.settle_rounds()
+    script.open_round()
+    script.accept_hosts(fakes=[0, 1])
+    for header in [script.get_header(2, index) for index in (0, 1)]:
+        script.apply(RecordVariation(header)) if is_varying else script.reexecute_header(header)
+    leader = ScriptedLeader(script)
+    if not is_varying:
+        for check in list_struck_checks(script.state):
+            script.reexecute_header(check.header)
+        script.apply_order(Pardon((0, 1)))
+    while not script.state.rounds[2].is_sealed:
+        assert wait_for_seal(leader, range(2), 2 * ROUND_MS)

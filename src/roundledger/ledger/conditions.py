@@ -41,6 +41,11 @@ def find_open_blocker(state: LedgerState) -> Blocker | None:
     return None
 
 
+def count_delivered_slots(state: LedgerState, round_: Round) -> int:
+    """Include those that active hosts cannot fill again, after a pardon or a varying result."""
+    return len(round_.contributions) + len(round_.removed_hosts & state.active_hosts)
+
+
 def find_seal_blocker(state: LedgerState, round_: Round, time_ms: int) -> Blocker | None:
     """Return why the open `round_` cannot seal at `time_ms`, or None if it can."""
     name, filled_count = f"round {round_.round_number}", len(round_.contributions)
@@ -55,7 +60,8 @@ def find_seal_blocker(state: LedgerState, round_: Round, time_ms: int) -> Blocke
     )
     if time_ms < round_.deadline_ms and not is_complete:
         return Blocker("deadline", f"{name} takes updates for {round_.deadline_ms - time_ms} ms")
-    if filled_count < state.policy.min_contributions and not state.is_ending:
+    delivered_count = count_delivered_slots(state, round_)
+    if delivered_count < state.policy.min_contributions and not state.is_ending:
         return Blocker(
             "min_contributions",
             f"{name} has {filled_count} of min_contributions={state.policy.min_contributions}",

@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Iterator
 
 from roundledger.ledger.audits import hooks as audit_hooks
-from roundledger.ledger.audits.pardons import is_pardoned
+from roundledger.ledger.audits.pardons import is_pardoned, is_slot_pardoned
 from roundledger.ledger.audits.rechecks import complete_recheck, has_recheck
 from roundledger.ledger.rollback import apply_convictions
 from roundledger.ledger.state import (
@@ -202,6 +202,8 @@ def needs_reexecution(state: LedgerState, header: Header, proofs: Iterable[Fraud
         or bool(_list_passing_auditors(state, header))
         # The round is final, or a rollback has dropped the record that a second audit needs.
         or not _list_contributions(state, header)
+        # No conviction would end its audit.
+        or is_pardoned(state, header.executor_index, header)
     )
 
 
@@ -261,7 +263,7 @@ def check_equivocation(state: LedgerState, proof: EquivocationProof) -> None:
         raise RejectedCommandError("the headers are not two results for one slot and executor")
     if executor_index not in state.participants or executor_index in state.convictions:
         raise RejectedCommandError(f"participant {executor_index} is convicted or not enrolled")
-    if is_pardoned(state, executor_index, proof.first.body):
+    if is_slot_pardoned(state, executor_index, proof.first.body.slot):
         raise RejectedCommandError(f"participant {executor_index} is pardoned for this slot")
 
 

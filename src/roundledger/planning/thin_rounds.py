@@ -7,6 +7,7 @@ that arrives. See journal/thin-rounds.md.
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from roundledger.ledger.conditions import count_delivered_slots
 from roundledger.ledger.state import LedgerState, Round
 from roundledger.protocol.api.common import MAX_WAIT_MS
 from roundledger.protocol.api.reads import Blocker
@@ -39,7 +40,7 @@ class ThinRoundGuard:
         self, round_: Round, time_ms: int, count_live_hosts: Callable[[], int]
     ) -> Blocker | None:
         """Call for an open `round_` in every plan."""
-        state, filled_count = self._state, len(round_.contributions)
+        state, filled_count = self._state, count_delivered_slots(self._state, round_)
         parent = round_.base.commit
         if parent is None or round_.has_roster or time_ms < round_.deadline_ms or state.is_ending:
             return None

@@ -93,7 +93,11 @@ class AuditRules:
         elapsed_ms = time_ms - (attempt.window_start_ms or 0)
         if elapsed_ms < self._policy.window_ms:
             yield Violation(Check.CHALLENGE_WINDOW, f"only {elapsed_ms} ms of its window elapsed")
-        executors = {accepted.header.executor_index for accepted in attempt.slots.values()}
+        # A substitute of an earlier attempt still takes part, unless it was convicted.
+        contributions = self._timeline.iterate_round_contributions(attempt.round_number)
+        executors = {accepted.header.executor_index for accepted in contributions}
+        executors.difference_update(self._timeline.conviction_indexes)
+        executors.update(accepted.header.executor_index for accepted in attempt.slots.values())
         for header, last_round in self.held_rounds.items():
             accused = header.executor_index
             if attempt.round_number <= last_round and accused in executors | attempt.slots.keys():
@@ -165,11 +169,11 @@ class AuditRules:
         if auditor_index in (header.slot.host_index, header.executor_index):
             return "it is of the auditor's own work"
         keys = self._timeline.invite_keys
-        operator_keys = (keys.get(header.slot.host_index), keys.get(header.executor_index))
-        if self._timeline.draws_at_acceptance and keys.get(auditor_index) in operator_keys:
-            return "the auditor has the same operator"
         if auditor_index in accepted.auditors:
             return "it repeats the auditor's own pass"
+        parties = (header.slot.host_index, header.executor_index, *accepted.auditors)
+        if self._timeline.draws_at_acceptance and keys.get(auditor_index) in map(keys.get, parties):
+            return "the auditor has the same operator"
         if self._timeline.is_barred(auditor_index, log_index):
             return "the auditor is convicted or revoked"
         if header in self.held_rounds:

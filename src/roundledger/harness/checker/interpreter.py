@@ -161,7 +161,9 @@ class LedgerInterpreter:
             yield Violation(Check.CONTRIBUTION_SET, message)
         if attempt.roster is not None:
             return
-        if len(slots) < policy.min_contributions and not self._terms.is_ended:
+        inactive = {*timeline.list_convicted(self._log_index), *self._terms.revocations}
+        delivered_count = len(slots) + len(attempt.barred_hosts.keys() - inactive)
+        if delivered_count < policy.min_contributions and not self._terms.is_ended:
             yield Violation(Check.ROUND_DEADLINE, f"it has only {len(slots)} contributions")
         if (remaining_ms := attempt.deadline_ms - self._time_ms) > 0:
             hosts = {index for index, member in timeline.members.items() if member.is_host}

@@ -7,6 +7,7 @@ from roundledger.ledger.audits.lifecycle import is_fully_audited, select_contrib
 from roundledger.ledger.state import Contribution, LedgerState, Round
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.digests import Digest, hash_values
+from roundledger.protocol.history import Finding
 from roundledger.protocol.identifiers import (
     ContributionId,
     ParticipantIndex,
@@ -39,7 +40,9 @@ def is_coverage_due(state: LedgerState, round_: Round, time_ms: int) -> bool:
 
 
 def extend_coverage(state: LedgerState, contribution: Contribution, is_final: bool = False) -> None:
-    if contribution.is_reexecuted:
+    # No pass of a struck contribution stands, but a varying slot counts as checked.
+    is_void = contribution.strike_index and contribution.finding is not Finding.VARYING
+    if contribution.is_reexecuted and not is_void:
         executor = state.participants[contribution.header.executor_index]
         indexes = (
             executor.audits.final_covered_indexes if is_final else executor.audits.covered_indexes

@@ -1,5 +1,6 @@
 """Who may audit a contribution in a version 2 ledger, and when the referee must."""
 
+from roundledger.ledger.audits.pardons import is_round_pardoned
 from roundledger.ledger.audits.pool import is_pool_depleted
 from roundledger.ledger.audits.state import Audit
 from roundledger.ledger.state import Contribution, LedgerState
@@ -15,6 +16,9 @@ def may_audit(
         # A pass contradicts the challengers, and only the referee can convict either side.
         if passed_indexes or challenge.challenger_index == auditor_index:
             return False
+    # Certificates count none of its passes in such a round.
+    if state.audits.pardons and is_round_pardoned(state, auditor_index, header.slot.round_number):
+        return False
     participants = state.participants
     invite_key = participants[auditor_index].audits.invite_key
     return invite_key not in [participants[index].audits.invite_key for index in party_indexes]

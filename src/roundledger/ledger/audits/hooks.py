@@ -187,6 +187,6 @@ def find_audit_blocker(state: LedgerState, round_: Round, is_window_open: bool) 
 
 def record_finalization(state: LedgerState, round_: Round) -> None:
     """Call before the state drops `round_`."""
-    for contribution in round_.iterate_all_contributions():
+    for contribution in (*round_.iterate_all_contributions(), *round_.struck.values()):
         discard_audit(state, contribution.contribution_id)  # Only best-effort audits remain.
         extend_coverage(state, contribution, is_final=True)

@@ -3,12 +3,9 @@
 from collections.abc import Sequence
 
 from roundledger.ledger.state import LedgerState, RejectedCommandError
-from roundledger.protocol.contributions import Header
-from roundledger.protocol.history import Conviction, PardonedConviction
-from roundledger.protocol.identifiers import (
-    ParticipantIndex,
-    RoundNumber,
-)
+from roundledger.protocol.contributions import Header, Slot
+from roundledger.protocol.history import Conviction, Offence, PardonedConviction
+from roundledger.protocol.identifiers import ParticipantIndex, RoundNumber
 
 PROBATION_CONTRIBUTION_COUNT = 32
 
@@ -54,24 +51,41 @@ def list_offenders(state: LedgerState) -> list[ParticipantIndex]:
 def find_conviction(
     state: LedgerState, index: ParticipantIndex, round_number: RoundNumber
 ) -> Conviction | None:
-    """Return the conviction, pardoned or not, that casts doubt on a key's work in a round."""
-    for pardon in state.audits.pardons.get(index, ()):
-        if round_number <= pardon.last_round:
-            return pardon.conviction
-    return state.convictions.get(index)
+    """Return the conviction, pardoned or not, that casts most doubt on a key's work in a round."""
+    current = state.convictions.get(index)
+    if not is_round_pardoned(state, index, round_number):
+        return current
+    pardons = state.audits.pardons[index]
+    pardoned = (item.conviction for item in pardons if round_number <= item.last_round)
+    convictions = filter(None, (*pardoned, current))
+    return max(convictions, key=lambda item: item.offence is Offence.FALSE_PASS)
+
+
+def is_round_pardoned(
+    state: LedgerState, index: ParticipantIndex, round_number: RoundNumber
+) -> bool:
+    """Return whether the round had opened by the key's latest pardon."""
+    pardons = state.audits.pardons.get(index)
+    return pardons is not None and round_number <= pardons[-1].last_round
 
 
 def is_pardoned(state: LedgerState, index: ParticipantIndex, header: Header) -> bool:
     """Return whether evidence about `header` is old, and must not convict `index` again."""
-    if not (pardons := state.audits.pardons.get(index)):
-        return False
-    is_same_slot = any(pardon.conviction.slot == header.slot for pardon in pardons)
     if index != header.executor_index:
-        return is_same_slot and not state.list_disputes(header)
-    is_old = is_same_slot or header.slot.round_number <= pardons[-1].last_round
-    return is_old and state.find_contribution(header) is None
+        return _was_convicted_for(state, index, header.slot) and not state.list_disputes(header)
+    return is_slot_pardoned(state, index, header.slot) and state.find_contribution(header) is None
 
 
-def can_convict_executor(state: LedgerState, header: Header) -> bool:
+def _was_convicted_for(state: LedgerState, index: ParticipantIndex, slot: Slot) -> bool:
+    return any(pardon.conviction.slot == slot for pardon in state.audits.pardons.get(index, ()))
+
+
+def is_slot_pardoned(state: LedgerState, index: ParticipantIndex, slot: Slot) -> bool:
+    """Return whether the key may have signed a header for `slot` before its latest pardon."""
+    is_old = is_round_pardoned(state, index, slot.round_number)
+    return is_old or _was_convicted_for(state, index, slot)
+
+
+def can_convict_equivocator(state: LedgerState, header: Header) -> bool:
     index = header.executor_index
-    return index not in state.convictions and not is_pardoned(state, index, header)
+    return index not in state.convictions and not is_slot_pardoned(state, index, header.slot)

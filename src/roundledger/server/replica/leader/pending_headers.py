@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from roundledger.ledger.admission import Admission, judge_header
-from roundledger.ledger.audits.pardons import can_convict_executor
+from roundledger.ledger.audits.pardons import can_convict_equivocator
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.contributions import SignedHeader, Slot
 from roundledger.protocol.evidence import EquivocationProof
@@ -62,7 +62,7 @@ class PendingHeaders:
         return [
             proof
             for proof in proofs.values()
-            if can_convict_executor(self._state, proof.first.body)
+            if can_convict_equivocator(self._state, proof.first.body)
         ]
 
     def reconsider_headers(self) -> None:
