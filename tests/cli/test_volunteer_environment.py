@@ -94,3 +94,14 @@ def test_repeated_misses_name_the_slow_resource(owner, phase_count, has_failures
         end = events.SlotEnded(slot, events.SlotOutcome.CANCELLED)
         lines += filter(None, [diagnosis.observe_event(end, round_number + 1)])
     assert [expected in line for line in lines] == ([True] if expected else [])
+
+
+def test_key_skips_an_existing_directory_that_is_read_only(owner, tmp_path, monkeypatch):
+    [invitation], home = owner.create_invitations(1), tmp_path / "home"
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("XDG_STATE_HOME", str(home))
+    # No mode makes a directory read-only for root.
+    monkeypatch.setattr(
+        os, "access", lambda path, mode: mode == os.W_OK and home not in path.parents
+    )
+    assert find_state_directory(invitation).parent == tmp_path / "roundledger-state"

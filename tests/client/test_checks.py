@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from roundledger.client import node_urls, succession, transfers, volunteer
+from roundledger.client import connection, node_urls, succession, transfers, volunteer
 from roundledger.client.auditor import reexecute_header
 from roundledger.client.context import ParticipantSettings, RunResources
 from roundledger.client.invitation import (
@@ -43,7 +43,12 @@ from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.manifest import ParentLink, sign_manifest
 from roundledger.protocol.merkle import compute_merkle_root
 from roundledger.protocol.orders import HandOver
-from roundledger.protocol.replies import InvalidRequestError, NotFoundError, Position
+from roundledger.protocol.replies import (
+    InvalidRequestError,
+    NotFoundError,
+    Position,
+    UnavailableError,
+)
 from roundledger.protocol.versions import FormatVersionError
 from roundledger.storage.disk import FileDisk
 from roundledger.training.aggregation import apply_delta, hash_weights
@@ -334,3 +339,38 @@ def test_volunteer_adopts_only_the_urls_of_its_own_run(
 
     SimulatedLoop(0).run(follow_urls())
     assert node_urls.read_node_urls(tmp_path / "urls") == (urls if is_same_run else {})
+
+
+def test_volunteer_keeps_its_options_and_waits_out_an_outage_only_with_a_saved_key(
+    keyed_run, invitation, tmp_path, monkeypatch
+):
+    fetch_run, create_participant = AsyncMock(return_value=(keyed_run.run, {})), Mock()
+    create_participant.return_value.enroll = AsyncMock()
+    monkeypatch.setattr(volunteer, "_fetch_run", fetch_run)
+    monkeypatch.setattr(volunteer, "Participant", create_participant)
+    monkeypatch.setattr(node_urls.UrlFollower, "run", AsyncMock())
+    settings = ParticipantSettings(max_audits_per_round=2)
+    limits = volunteer.ResourceLimits(cpu_cores=1.5)
+    monkeypatch.setattr(volunteer, "ComputeEngine", create_engine := Mock())
+
+    async def join_twice():
+        for expected_timeout_ms in (connection.DEFAULT_RETRY_TIMEOUT_MS, None):
+            async with volunteer.join_run(invitation, tmp_path, settings=settings, limits=limits):
+                assert fetch_run.call_args.args[2] == expected_timeout_ms
+
+    asyncio.run(join_twice())
+    assert settings in create_participant.call_args.args
+    create_engine.assert_called_with(2, duty_cycle=0.75)
+
+
+def test_connection_retries_without_a_callback(keyed_run, monkeypatch):
+    run = keyed_run.run
+    reply = SimpleNamespace(position=Position(0, 0), manifest=run.signed_manifest, node_urls={})
+    call_node = AsyncMock(side_effect=[UnavailableError("starting"), reply])
+    monkeypatch.setattr(connection.HttpTransport, "call", call_node)
+
+    async def fetch_run_id():
+        async with connection.connect_run("https://a.invalid", run.manifest.owner_key) as reader:
+            return reader.run.run_id
+
+    assert (asyncio.run(fetch_run_id()), call_node.call_count) == (run.run_id, 2)

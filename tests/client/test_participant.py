@@ -60,7 +60,10 @@ def test_honest_hosts_finalize_every_round_with_few_requests():
 @pytest.mark.parametrize("stripe_count", [1, 3])
 def test_rollback_keeps_every_honest_slot_and_uses_substitutes(stripe_count):
     recipe = build_decoder_recipe(stripe_count)
-    cluster = create_cluster(recipe=recipe, last_round=6, start_host_count=5)
+    # The window keeps the offender's honest first round non-final until the auditors reach a fake.
+    cluster = create_cluster(
+        recipe=recipe, last_round=6, start_host_count=5, window_ms=6 * ROUND_MS
+    )
 
     async def run_scenario():
         cluster.start_nodes()
@@ -85,11 +88,7 @@ def test_rollback_keeps_every_honest_slot_and_uses_substitutes(stripe_count):
     (conviction,) = cluster.observer.state.convictions.values()
     assert (conviction.participant_index, conviction.offence) == (4, Offence.FALSE_OPERATION)
     assert cluster.list_events(ParticipantEnded, 4) == [ParticipantEnded(Departure.CONVICTED)]
-    # The resumed auditors can finalize the offender's honest first round before they reach a fake.
-    first_round, (rollback,) = cluster.observer.final_rounds[0], cluster.observer.state.rollbacks
-    assert first_round.link.log_index > rollback.abandoned[-1].commit_index
-    first_hosts = range(5 if first_round.link.log_index < conviction.log_index else 4)
-    assert_final_lineage(cluster, [first_hosts] + [range(4)] * 2 + [range(3)] * 3)
+    assert_final_lineage(cluster, [range(4)] * 3 + [range(3)] * 3)
 
 
 def test_equivocator_is_convicted():

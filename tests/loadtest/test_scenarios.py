@@ -85,7 +85,7 @@ def test_second_conviction_and_leader_kills_during_a_rollback(tmp_path):
 
 def test_conviction_at_the_history_bound_rolls_back_every_round(tmp_path):
     report = run_small_scenario("history-bound", tmp_path)
-    assert report.rollbacks[0].round_count == 16
+    assert (len(report.convicted_participants), report.rollbacks[0].round_count) == (1, 16)
     # A later fake can be proved first. The fake of round 1 then starts the last epoch.
     assert report.rollbacks[-1].reopened_round_count == 15
 

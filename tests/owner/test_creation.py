@@ -10,7 +10,7 @@ from roundledger.owner.placement import plan_placement
 from roundledger.owner.settings import AuditSettings, ClusterSettings, RoundSettings, RunSettings
 from roundledger.owner.signing import Owner
 from roundledger.protocol.errors import ConfigurationError
-from roundledger.protocol.manifest import AuditPolicy, PolicyV2
+from roundledger.protocol.manifest import AuditPolicy, PolicyV2, sign_manifest
 from roundledger.server.config import read_key_file, read_manifest
 from roundledger.storage.settings_files import read_settings
 from tests.support.commands import create_small_run
@@ -153,3 +153,12 @@ def test_quoted_format_version_is_reported_as_a_wrong_type(tmp_path):
     (tmp_path / "run.toml").write_text('format_version = "1"')
     with pytest.raises(ConfigurationError, match="got `str` - at `format_version`"):
         read_settings(tmp_path / "run.toml", RunSettings)
+
+
+def test_operator_keeps_its_invite_key_in_a_successor_that_inherits_its_invites(tmp_path):
+    owner = create_small_run(tmp_path)
+    [inherited] = owner.create_invitations(1, operator="Lab A")
+    owner.run = sign_manifest(replace(owner.run.manifest, name="successor"), owner.key)
+    [same], [other] = (owner.create_invitations(1, operator=name) for name in ("lab a", "Lab B"))
+    assert inherited.invite.body.invite_key == same.invite.body.invite_key
+    assert inherited.invite.body.invite_key != other.invite.body.invite_key

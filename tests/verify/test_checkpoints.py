@@ -144,8 +144,9 @@ def test_fetch_selects_by_finality_and_audit_coverage(tmp_path):
             )
 
     cluster.loop.run(play_scenario())
-    with pytest.raises(VerificationError, match="no certificate"):
-        load_checkpoint(tmp_path / "head", cluster.run.manifest.owner_key)
+    for read_file in (load_checkpoint, verify_file):
+        with pytest.raises(VerificationError, match="no certificate"):
+            read_file(tmp_path / "head", cluster.run.manifest.owner_key)
     with pytest.raises(ConfigurationError, match="generates no text"):
         generate_text(load_checkpoint(tmp_path / "head", None), b"", 1, temperature=1, seed=0)
 
