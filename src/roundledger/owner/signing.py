@@ -152,7 +152,8 @@ class Owner:
             raise ConfigurationError(
                 f"operator must be 1 to {MAX_OPERATOR_CHARACTERS} printable characters"
             )
-        return hash_values("operator", self._seed, self.run.run_id, name)
+        # Not bound to the run id, because a successor inherits the invites of this run.
+        return hash_values("operator", self._seed, name)
 
     def _check_participants(self, participant_indexes: Sequence[ParticipantIndex]) -> None:
         if len(participant_indexes) > MAX_PARTICIPANTS_PER_ORDER:
