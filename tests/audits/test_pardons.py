@@ -124,3 +124,33 @@ def test_fraud_proof_that_convicts_nobody_does_not_end_a_dispute():
     script.reexecute_header(abandoned)
     assert audit.contribution_id not in script.state.audits.pending
     assert list(script.state.convictions) == [1, 1002]
+
+
+def test_only_the_keys_own_open_cases_delay_its_pardon():
+    script = AuditScript(3, 3)
+    script.run_rounds()
+    script.apply(script.build_challenge(1000, script.get_header(1, 1), "false"))
+    for index in (0, 1000, 1001):
+        script.convict_participant(index)
+    order = entries.ApplyOrder(Signed(Order(1, Pardon((1000,))), SIGNATURE))
+    script.expect_rejection(order, "still checking")
+    script.apply_order(Pardon((1001,)))
+
+
+def test_new_offence_in_a_round_that_preceded_the_pardon_convicts():
+    script = AuditScript(3, 3)
+    script.open_round()
+    script.accept_hosts([1])
+    honest = script.get_header(1, 1)
+    script.convict_participant(0)
+    script.apply(PARDON)
+    for _ in range(2):
+        script.apply(script.build_challenge(1000, honest, "false"))
+        script.reexecute_header(honest)
+        script.apply_order(Pardon((1000,)))
+    old_fake = script.build_header(0, "old")
+    verdict = Verdict(old_fake, (), compute_result(old_fake.body.slot))
+    script.expect_rejection(entries.RecordVerdict(verdict), "already settled")
+    script.accept_hosts([0], fakes=[0])
+    script.reexecute_header(script.get_header(1, 0))
+    assert list(script.state.convictions) == [0]

@@ -1,0 +1,306 @@
+"""Draws, timeouts and passes that are stale or wrong change nothing."""
+
+import pytest
+from msgspec.structs import replace
+
+from roundledger.ledger.audits import pool
+from roundledger.ledger.audits.coverage import is_coverage_due, is_predictable
+from roundledger.ledger.audits.dealer import Dealer, build_draw
+from roundledger.ledger.audits.draw_check import DrawChecker, RevealedBeacon
+from roundledger.ledger.audits.duties import list_referee_audits
+from roundledger.ledger.audits.eligibility import may_audit, needs_referee
+from roundledger.ledger.audits.standing import find_standing_blocker, is_still_verified, is_verified
+from roundledger.ledger.audits.state import AuditPhase
+from roundledger.protocol import entries
+from roundledger.protocol.audits import AuditPass, AuditReason
+from roundledger.protocol.draws import (
+    AuditTimeout,
+    DrawAudits,
+    DrawKind,
+    Recheck,
+    RepeatDraw,
+    RequestRechecks,
+    Selection,
+    UpdateAuditors,
+)
+from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.manifest import MILLION, Coverage
+from roundledger.protocol.orders import EndRun, Pause, Revoke
+from roundledger.protocol.signatures import Signed
+from tests.audits.script import AuditScript
+from tests.ledger.script import ROUND_MS, SIGNATURE
+
+
+def accept_round(host_count, auditor_count, **audit_fields):
+    """Return a script whose open round 1 has no draw yet, and the contribution of host 0."""
+    script = AuditScript(host_count, auditor_count, **audit_fields)
+    script.open_round()
+    script.accept_hosts()
+    return script, script.get_contribution(1, 0)
+
+
+def create_dealer(script):
+    return Dealer(script.state, script.keyed_run.beacon.compute_value)
+
+
+def build_command(script, **fields):
+    state = script.state
+    return DrawAudits(
+        state.audits.pool.version, input_digest=pool.hash_draw_inputs(state), **fields
+    )
+
+
+def apply_draw(script, contribution, kind, *auditor_indexes):
+    """Return whether the draw changed any assignment."""
+    script.time_ms += 1
+    draw = build_draw(script.state, contribution, kind, *auditor_indexes)
+    script.apply(build_command(script, draws=(draw,)))
+    audit = script.state.audits.pending.get(contribution.contribution_id)
+    return audit and any(item.assigned_ms == script.time_ms for item in audit.assignments.values())
+
+
+def apply_timeouts(script, *auditor_indexes):
+    script.time_ms += script.state.policy.audit_timeout_ms
+    timeouts = (AuditTimeout(key, index, False) for key in (0, 99) for index in auditor_indexes)
+    script.apply(UpdateAuditors(timeouts=tuple(timeouts)))
+
+
+def test_counted_draw_needs_an_unassigned_audit_current_facts_and_a_candidate():
+    script, contribution = accept_round(1, 4)
+    script.apply(UpdateAuditors(online=(0,), offline=(1003,)))
+    assert list(script.state.audits.pool.ready) == [1000, 1001, 1002]
+    stale = replace(build_draw(script.state, contribution, DrawKind.FRESH, 1000), input_checksum=0)
+    script.apply(build_command(script, draws=(stale, replace(stale, round_number=9))))
+    assert not list_referee_audits(script.state)
+    assert not apply_draw(script, contribution, DrawKind.FRESH, 1003)
+    assert not apply_draw(script, contribution, DrawKind.BALANCED, 1000)
+    assert apply_draw(script, contribution, DrawKind.DUPLICATE, 1000)
+    assert apply_draw(script, contribution, DrawKind.FRESH, 1000)
+    assert not apply_draw(script, contribution, DrawKind.FRESH, 1001)
+    apply_timeouts(script, 1000)
+    assert not apply_draw(script, contribution, DrawKind.REPLACEMENT, 1000)
+
+
+def test_uncounted_draw_needs_an_independent_online_auditor_that_has_not_had_the_audit():
+    script, contribution = accept_round(1, 5)
+    participants = script.state.participants
+    participants[1002].audits.invite_key = participants[0].audits.invite_key
+    script.apply(UpdateAuditors(offline=(1003,)))
+    assert apply_draw(script, contribution, DrawKind.DUPLICATE, 1001, 1004)
+    script.pass_audit(audit := script.get_audit(1, 0), 1001)
+    assert not needs_referee(script.state, audit)
+    assert apply_draw(script, contribution, DrawKind.FRESH, 1000)
+    assert not apply_draw(script, contribution, DrawKind.DUPLICATE, 1000, 1001, 1002, 1003)
+    script.convict_participant(1001)
+    assert (contribution.audits.uncounted_indexes, script.state.audits.unassigned_ids) == ((), {})
+    script.pass_audit(audit, 1000)
+    assert not apply_draw(script, contribution, DrawKind.DUPLICATE, 1004)
+
+
+def test_depleted_pool_gets_no_draw_and_its_audits_do_not_reach_the_referee():
+    script, contribution = accept_round(1, 9)
+    participants = script.state.participants
+    script.apply(UpdateAuditors(offline=tuple(script.auditors[1:])))
+    assert create_dealer(script).draw_auditors(contribution) is None
+    assert not apply_draw(script, contribution, DrawKind.FRESH, 1000)
+    participants[1000].audits.invite_key = participants[0].audits.invite_key
+    assert not list_referee_audits(script.state)
+    script.apply_order(Revoke(tuple(script.auditors[2:])))
+    assert list_referee_audits(script.state)
+
+
+def test_only_the_first_timeout_of_a_counted_assignment_draws_three_replacements():
+    script, contribution = accept_round(1, 6)
+    audit = script.get_audit(1, 0)
+    apply_draw(script, contribution, DrawKind.DUPLICATE, 1001)
+    apply_draw(script, contribution, DrawKind.FRESH, 1000)
+    apply_timeouts(script, 1001, 1002, 1000, 1000)
+    assert (audit.replacement_count, script.state.audits.pool.lapsed) == (3, {})
+    apply_draw(script, contribution, DrawKind.REPLACEMENT, 1002, 1003, 1004)
+    apply_timeouts(script, 1002)
+    assert (audit.replacement_count, list(script.state.audits.unassigned_ids)) == (1, [0])
+
+
+def test_replacements_are_distinct_and_two_of_one_operator_count_once():
+    script, contribution = accept_round(1, 3)
+    audit, participants = script.get_audit(1, 0), script.state.participants
+    participants[1002].audits.invite_key = participants[1001].audits.invite_key
+    apply_draw(script, contribution, DrawKind.FRESH, 1000)
+    apply_timeouts(script, 1000)
+    assert sorted(create_dealer(script).draw_auditors(contribution).auditor_indexes) == [1001, 1002]
+    apply_draw(script, contribution, DrawKind.REPLACEMENT, 1001, 1002)
+    for key in (0, 99):
+        audit_pass = AuditPass(1000, key, bytes(32), bytes(32))
+        script.apply(entries.RecordPasses((Signed(audit_pass, SIGNATURE),)))
+    script.pass_audit(audit, 1001)
+    assert not needs_referee(script.state, audit)
+    script.pass_audit(audit, 1002)
+    assert contribution.audits.auditor_indexes == (1001,)
+    assert not is_verified(script.state, contribution)
+    script.convict_participant(1001)
+    assert contribution.audits.needs_repeat
+
+
+@pytest.mark.parametrize(
+    "change", ["none", "attempt", "refill", "reveal", "outage", "growth", "no card"]
+)
+def test_card_is_dealt_only_for_a_first_draw_from_a_secret_and_current_deck(change):
+    script, contribution = accept_round(1, 8)
+    dealer = create_dealer(script)
+    [card] = dealer.draw_auditors(contribution).auditor_indexes
+    number = dealer.compute_number("sample", contribution)
+    match change:
+        case "attempt":
+            contribution.audits.attempt = 1
+        case "refill":
+            contribution.audits.header_count = 1
+        case "reveal":
+            script.apply(entries.RevealBeacon(script.keyed_run.beacon.compute_value(1)))
+            assert dealer.compute_number("sample", contribution) != number
+        case "outage":
+            script.apply(UpdateAuditors(offline=tuple(set(script.auditors) - {card})[:2]))
+        case "growth":
+            for index in (2000, 2001):
+                script.enroll(index, is_auditor=True)
+            script.apply(UpdateAuditors(online=(2000, 2001)))
+        case "no card":
+            script.state.rounds[1].audits.deck.host_indexes = [1]
+    expected = DrawKind.CARD if change == "none" else DrawKind.FRESH
+    assert dealer.draw_auditors(contribution).kind is expected
+
+
+def test_deck_has_a_card_for_recent_and_new_hosts_and_as_many_undealt_ones(monkeypatch):
+    monkeypatch.setattr(pool, "MIN_UNDEALT_CARD_COUNT", 1)
+    script = AuditScript(3, 8)
+    script.run_rounds(hosts=[0, 1])
+    script.enroll(3)
+    deck = pool.build_deck(script.state, None)
+    assert (deck.host_indexes, deck.card_count) == ([0, 1, 3], 6)
+    script.apply(UpdateAuditors(offline=tuple(script.auditors[3:])))
+    assert pool.build_deck(script.state, None) is None
+
+
+def test_lapsed_keys_count_in_the_fleet_unless_audits_would_wait_for_good():
+    script = AuditScript(1, 16)
+    auditors = script.state.audits.pool
+    for ready_count, expected in [(2, 16), (1, 1)]:
+        auditors.ready = dict.fromkeys(script.auditors[:ready_count])
+        assert pool.compute_fleet_size(script.state, 100 * ROUND_MS) == expected
+
+
+def test_sample_draw_leaves_later_contributions_undrawn_and_skips_removed_ones():
+    script, _ = accept_round(3, 1, sample_ppm=MILLION - 1)
+    script.convict_participant(2)
+    selections = tuple(Selection(1, host, host, AuditReason.SAMPLE) for host in (0, 2))
+    command = build_command(script, next_undrawn_id=1, selections=selections)
+    DrawChecker(script.state, script.keyed_run.beacon.compute_value).check_draws(command)
+    script.apply(command)
+    assert list(script.state.rounds[1].audits.undrawn_hosts) == [1]
+    script.apply(build_command(script, selections=(Selection(1, 0, 0, AuditReason.BEST_EFFORT),)))
+    assert script.get_audit(1, 0).is_required
+
+
+def test_replay_judges_exactly_the_secret_draws_that_the_ledger_applies():
+    script, contribution = accept_round(2, 2, sample_ppm=0)
+    script.run_planner()
+    script.seal_round()
+    state, dealer = script.state, create_dealer(script)
+    host = 1 - dealer.draw_seal_sample(state.rounds[1]).contribution_id
+    steered = build_command(script, selections=(Selection(1, host, host, AuditReason.SAMPLE),))
+    checker = DrawChecker(state, script.keyed_run.beacon.compute_value)
+    with pytest.raises(VerificationError, match="the sample of round 1"):
+        checker.check_draws(steered)
+    DrawChecker(state, RevealedBeacon(state, ()).get_value).check_draws(steered)
+    checker.check_draws(replace(steered, pool_version=0))
+    spare = build_draw(state, contribution, DrawKind.SPARE, 1000)
+    checker.check_draws(
+        build_command(
+            script,
+            selections=(Selection(1, host, host, AuditReason.COVERAGE),),
+            repeats=(RepeatDraw(99, True, 0),),
+            draws=(spare, replace(spare, kind=DrawKind.FRESH, input_checksum=0)),
+        )
+    )
+    assert checker.checked_count == 0
+
+
+def test_only_the_first_draw_of_a_predictable_audit_may_follow_free_capacity():
+    script, contribution = accept_round(1, 2, sample_ppm=0, coverage=Coverage.BLOCK)
+    assert not is_predictable(script.state, contribution, AuditReason.COVERAGE)
+    script, contribution = accept_round(1, 2, sample_ppm=0, coverage=Coverage.LATEST)
+    substituted = replace(contribution, signed_header=script.build_header(0, executor_index=1000))
+    assert not is_predictable(script.state, contribution, AuditReason.SAMPLE)
+    assert not is_predictable(script.state, substituted, AuditReason.COVERAGE)
+    script.apply(build_command(script, selections=(Selection(1, 0, 0, AuditReason.COVERAGE),)))
+    assert apply_draw(script, contribution, DrawKind.BALANCED, 1000)
+    apply_timeouts(script, 1000)
+    assert not apply_draw(script, contribution, DrawKind.BALANCED, 1001)
+
+
+def test_winner_of_a_game_and_anybody_after_a_contrary_pass_may_not_confirm_it():
+    script, contribution = accept_round(1, 3)
+    challenge = script.build_challenge(1000, contribution.signed_header, "false").challenge.body
+    contribution.unconfirmed_challenges = (challenge,)
+    assert [i for i in script.auditors if may_audit(script.state, contribution, i)] == [1001, 1002]
+    contribution.audits.auditor_indexes = (1001,)
+    assert not may_audit(script.state, contribution, 1002)
+
+
+def test_share_of_the_passes_is_repeated():
+    script, _ = accept_round(12, 2, repeat_ppm=MILLION // 2)
+    script.answer_audits()
+    contributions = script.state.rounds[1].contributions.values()
+    assert {len(item.audits.auditor_indexes) for item in contributions} == {1, 2}
+
+
+def test_varying_slot_needs_no_audit():
+    script, contribution = accept_round(1, 1)
+    script.apply(entries.RecordVariation(contribution.signed_header))
+    assert not script.state.rounds[1].audits.required_ids
+
+
+@pytest.mark.parametrize("coverage", [Coverage.LATEST, Coverage.BLOCK])
+def test_covering_pass_must_stand_unless_its_slot_varies(coverage):
+    script = AuditScript(1, 2, sample_ppm=0, coverage=coverage, repeat_ppm=MILLION)
+    script.run_rounds(2)
+    first, second = (script.get_contribution(number, 0) for number in (1, 2))
+    first.audits.block_audit_id = second.contribution_id
+    script.pass_audit(audit := script.get_audit(2, 0), audit.latest_auditor)
+    assert second.audits.phase is AuditPhase.PASSED
+    assert find_standing_blocker(script.state, script.state.rounds[1])
+    script.apply(entries.RecordVariation(second.signed_header))
+    assert not find_standing_blocker(script.state, script.state.rounds[1])
+
+
+@pytest.mark.parametrize("cause", [Pause(), EndRun(), "history bound", "delay"])
+def test_coverage_is_due_once_no_further_round_comes(cause):
+    script = AuditScript(1, 1, sample_ppm=0, coverage=Coverage.LATEST, coverage_rounds=9)
+    script.run_rounds(2)
+    state, time_ms = script.state, script.time_ms
+    assert not is_coverage_due(state, state.rounds[1], time_ms)
+    if cause == "history bound":
+        state.amended_policy = replace(state.policy, history_bound=2)
+    elif cause == "delay":
+        time_ms += ROUND_MS
+    else:
+        script.apply_order(cause)
+    expected = [True, not isinstance(cause, str)]
+    assert [is_coverage_due(state, item, time_ms) for item in state.rounds.values()] == expected
+
+
+def test_recheck_needs_a_final_round_and_only_a_correct_result_verifies():
+    script = AuditScript(2, 1, sample_ppm=0)
+    script.run_rounds()
+    state, headers = script.state, [script.get_header(1, host) for host in (0, 1)]
+    request = RequestRechecks(tuple(Recheck(header, ()) for header in headers))
+    script.apply(request)
+    assert not state.audits.rechecks
+    script.settle_rounds()
+    assert sum(is_still_verified(state, 1, i) for i in script.final_rounds[0].contributions) == 1
+    script.apply(request)
+    script.apply(entries.RecordVariation(headers[0]))
+    script.apply(script.build_challenge(1000, headers[1], "false", entries.FinalSlot((), ())))
+    script.reexecute_header(headers[1])
+    assert (state.audits.rechecks, state.audits.rechecked_hosts) == ([], {1: [1]})
+    script.apply(RequestRechecks(request.rechecks[1:]))
+    assert not state.audits.rechecks
