@@ -24,7 +24,6 @@ from roundledger.protocol.encoding import encode
 from roundledger.protocol.entries import ApplyOrder, Command, Enroll, Entry, OpenDispute
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import UnavailableError
-from roundledger.server.polls import Pacer
 from roundledger.server.replica.cluster import BRIEF_WAIT_MS, Cluster
 from roundledger.server.replica.leader.clock import CLOCK_INTERVAL_MS
 from roundledger.server.replica.leader.entry_checks import EntryChecker, SignatureCache
@@ -36,8 +35,6 @@ from roundledger.server.replica.state.applier import Applier
 
 # From this size on, the followers serve the polls and passes of all participants.
 MIN_SHEDDING_HOST_COUNT = 1_000
-# The leader checks their signatures again, and a whole fleet may enroll at once.
-ENROLLMENTS_PER_ITERATION = 16
 
 logger = logging.getLogger(__name__)
 
@@ -88,7 +85,6 @@ class Leader:
         self._proposals_by_index: dict[int, _Proposal] = {}
         self._challenge_locks: dict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._presences = PresenceCollector()
-        self._enrollment_pacer = Pacer(ENROLLMENTS_PER_ITERATION)
         self._has_input = asyncio.Event()
         applier.entry_listeners.append(self._observe_entry)
 
@@ -101,8 +97,6 @@ class Leader:
             planner.record_outage()
 
     async def propose(self, request: nodes.ProposeRequest) -> nodes.ProposeReply:
-        if isinstance(request.command, Enroll):
-            await self._enrollment_pacer.wait_for_turn()
         if not isinstance(request.command, OpenDispute):
             return await self._commit_request(request)
         # One at a time, so that the check of the limit sees the auditor's previous challenge.
