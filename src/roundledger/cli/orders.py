@@ -13,13 +13,10 @@ import typer
 from roundledger.cli.options import JsonOption, RunDirectoryArgument, check_new_file
 from roundledger.cli.output import create_retry_printer, escape_text, print_report
 from roundledger.protocol.errors import ConfigurationError
-from roundledger.protocol.identifiers import (
-    ParticipantIndex,
-    RoundNumber,
-)
 
 if TYPE_CHECKING:
     from roundledger.owner.signing import Owner
+    from roundledger.protocol.identifiers import ParticipantIndex
     from roundledger.protocol.orders import Action, Order
     from roundledger.protocol.replies import Position
     from roundledger.protocol.signatures import Signed
@@ -127,6 +124,7 @@ def withdraw_rounds(
     as_json: JsonOption = False,
 ) -> None:
     """Tell users, in the certificates, not to use the checkpoints of some rounds."""
+    from roundledger.protocol.identifiers import RoundNumber
     from roundledger.protocol.orders import Withdraw
     from roundledger.protocol.signatures import parse_public_key
 
@@ -197,6 +195,7 @@ def save_orders(
 
 def parse_indexes(arguments: Sequence[str]) -> tuple[ParticipantIndex, ...]:
     from roundledger.owner.signing import MAX_PARTICIPANTS_PER_ORDER
+    from roundledger.protocol.identifiers import ParticipantIndex
 
     indexes: set[int] = set()
     for word in " ".join(arguments).replace(",", " ").split() or [""]:

@@ -7,9 +7,6 @@ import typer
 
 from roundledger.cli.options import JsonOption
 from roundledger.protocol.errors import ConfigurationError
-from roundledger.protocol.identifiers import (
-    ParticipantIndex,
-)
 
 DEFAULT_CPU_CORES = 1.0
 MAX_CPU_CORES = 64
@@ -83,6 +80,7 @@ def audit_run(
 ) -> None:
     """Re-execute the contributions that the ledger assigns, and challenge any that differs."""
     from roundledger.cli.participant_runner import ParticipantRunner, build_limits
+    from roundledger.protocol.identifiers import ParticipantIndex
 
     if (round_number is None) != (host_index is None):
         raise ConfigurationError("--round and --host must be given together")

@@ -18,9 +18,6 @@ from roundledger.cli.downstream import (
 from roundledger.cli.options import JsonOption, check_new_file, parse_owner_key
 from roundledger.cli.output import ExitStatus, print_error, print_report
 from roundledger.protocol.errors import ConfigurationError, ForkError, RoundledgerError
-from roundledger.protocol.identifiers import (
-    ParticipantIndex,
-)
 
 if TYPE_CHECKING:
     from roundledger.client.session import Session
@@ -133,6 +130,7 @@ def download_proof(
     as_json: JsonOption = False,
 ) -> None:
     """Download the proof that convicted a participant, or one of its work."""
+    from roundledger.protocol.identifiers import ParticipantIndex
     from roundledger.verify import downloads
     from roundledger.verify.absence import fetch_absence_evidence
     from roundledger.verify.findings import verify_evidence
