@@ -36,3 +36,23 @@ behind a conviction was itself rejected.
 A one-off transcription of the reduced rules agreed with the transition on simulator seeds 0 to 59: the
 same `finalize`, commit and headers for all 359 final rounds, across 60 rollbacks and 73 rejected
 commands, one of them a `finalize`.
+
+## Manifest version 2
+
+Records are positional and reject unknown fields, so a released record cannot gain one. Three ways to add
+settings were considered:
+
+| Option | Result |
+|---|---|
+| Append fields with defaults | Old bytes decode, but encode to other bytes, so the run id and the signature break |
+| Convert version 1 to version 2 when loading | Certificates and replies must carry the original bytes for volunteers of 0.1.0, so both forms would travel together |
+| Subclasses in a union whose tag is `format_version` (chosen) | The version was already the first element, so version 1 keeps its bytes. A property on the released class gives each new setting its old meaning |
+
+Two checks of compatibility:
+
+- Release 0.1.0 generated 400 random ledgers with untimely entries. The new transition gives the same
+  rejections, epochs, convictions, audits and final rounds at every entry. Twelve of them are a fixture.
+- A five-replica run of 0.1.0 with 42 hosts, 4 auditors and 20 readers of that release was stopped in round
+  10 with a dispute open, and started with the new release, under load. A volunteer of each release
+  took part until round 24. The cheater was convicted, none of 959 due slots was lost, the history checker of
+  0.1.0 found no violation, `replay --reexecute` passed from round 1, and `fetch` of 0.1.0 worked. One run.

@@ -33,12 +33,13 @@ SKIPPED_COMMANDS = {
     r"^curl .*\.example\.org": "it needs the deployed machines",
     r"^roundledger loadtest .* --attach": "it needs the deployed machines",
     r"^python -m tests\.(compatibility|formats)": "it rewrites files of the checkout",
+    r"^roundledger hand-over .*&&": "the page's run has no final round; another test hands over",
     r"^pip ": "it changes the installation; test_package.py installs in a temporary directory",
 }
 # Applied in order. Test suites and benchmarks are only checked to exist.
 SUBSTITUTIONS = {
     r"^make ": f"make --dry-run --directory '{ROOT}' ",
-    r"^(python -m (benchmarks\.\w+|experiments\.\w+|tests\.simulation)).*": r"\1 --help",
+    r"^(python -m (benchmarks\.\w+|experiments\.\w+|tests\.(simulation|mutation))).*": r"\1 --help",
     r"^pytest": f"cd '{ROOT}' && pytest --collect-only",
     r"^for node .* systemctl enable .*": "roundledger up run",
     r"^(roundledger up [^-].*)": r"\1 --ephemeral-ports",
