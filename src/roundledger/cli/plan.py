@@ -51,6 +51,10 @@ def plan_run(
         float | None, typer.Option(help="Try this rate instead of the run's.")
     ] = None,
     dropout: Annotated[float, typer.Option(help="The chance that a host misses a round.")] = 0.08,
+    downlink_mbit: Annotated[float, typer.Option(help="A host's downlink, in Mbit/s.")] = 100,
+    server_mbit: Annotated[
+        float, typer.Option(help="What all servers and caches can send together, in Mbit/s.")
+    ] = 10_000,
     as_json: JsonOption = False,
 ) -> None:
     """Forecast what an audit capacity buys, and the bandwidth and storage per day."""
@@ -60,6 +64,7 @@ def plan_run(
     from roundledger.owner.directory import RunDirectory
     from roundledger.owner.fixed_settings import check_fixed_settings
     from roundledger.owner.forecast.audits import forecast_audits
+    from roundledger.owner.forecast.deltas import recommend_delta
     from roundledger.owner.forecast.disks import forecast_disks
     from roundledger.owner.forecast.fleet import MIXED_DUTIES, Workload
     from roundledger.owner.forecast.resources import forecast_resources
@@ -92,6 +97,19 @@ def plan_run(
     disks = forecast_disks(settings, hosts, recipe)
     audits = forecast_audits(settings.build_policy(), workload)
     ledger_bytes = round(audits.ledger_bytes_per_round * resources.rounds_per_day)
+    delta, delta_lines = None, []
+    if (recipe or settings.training.build_recipe()).delta_codec.name.is_sparse:
+        delta = recommend_delta(
+            resources.parameter_count,
+            settings.rounds.round_seconds,
+            workload.participant_count,
+            downlink_mbit,
+            server_mbit,
+        )
+        delta_lines.append(
+            f"With balanced updates, the recommended delta_codec has entries_per_chunk = "
+            f"{delta.entries_per_chunk} and takes {delta.download_seconds:,.1f} s to download."
+        )
     print_report(
         {
             **vars(workload),
@@ -99,6 +117,7 @@ def plan_run(
             **asdict(resources),
             **asdict(disks),
             "ledger_bytes_per_day": ledger_bytes,
+            "recommended_delta": delta,
         },
         describe_assurance(settings.audits.build_policy()),
         f"{hosts:,} hosts with {dropout:.0%} dropout, of which {auditing_share:.0%} audit, and "
@@ -109,6 +128,7 @@ def plan_run(
         *_format_rows(_describe_resources(resources, ledger_bytes)),
         "Disk space of the aggregators, besides that growth:",
         *_format_rows(_describe_disks(disks)),
+        *delta_lines,
         as_json=as_json,
     )
 

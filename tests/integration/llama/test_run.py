@@ -10,7 +10,7 @@ import pytest
 from benchmarks.llama_run import measure_run
 from roundledger.owner.directory import RunDirectory
 from roundledger.verify.checkpoint_files import load_checkpoint
-from tests.support.commands import run_failing, run_json
+from tests.support.commands import run_failing, run_json, start_cluster
 
 
 @pytest.fixture(scope="module")
@@ -57,3 +57,19 @@ def test_a_successor_starts_from_the_fetched_weights(finished_run, tmp_path):
     initial = RunDirectory(tmp_path).read_run().manifest.initial_checkpoint
     fetched = load_checkpoint(path / "checkpoint", owner_key).checkpoint
     assert initial.stripe_weights == fetched.stripe_weights
+
+
+def test_a_document_is_found_in_the_shards_and_a_chunk_is_removed(finished_run, tmp_path):
+    path, _, owner_key = finished_run
+    run_path = shutil.copytree(path / "run", tmp_path / "run")
+    first_bytes = min((run_path / "shards").iterdir()).read_bytes()[:4096]
+    with start_cluster(run_path) as cluster:
+        listed = run_json("data", "rounds", run_path, "--document", path / "text.txt")
+        assert [item["round_number"] for item in listed["rounds"]] == [1, 2, 3, 4]
+        run_json("data", "exclude", run_path, "--bytes", "0-2047")
+        run_json("data", "remove", run_path)
+        url = cluster["node_urls"]["replica-0"]
+        run_json("export", tmp_path / "export", "--url", url, "--owner-key", owner_key)
+    for directory in (tmp_path / "export", run_path / "nodes" / "aggregator-0"):
+        assert not min((directory / "shards").iterdir()).read_bytes().startswith(first_bytes)
+    assert run_json("replay", tmp_path / "export")["final_rounds"] == 4
