@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from roundledger.ledger.audits import pool
-from roundledger.ledger.audits.coverage import is_coverage_due, is_predictable
+from roundledger.ledger.audits.coverage import is_coverage_due, is_covered, is_predictable
 from roundledger.ledger.audits.dealer import Dealer, build_draw
 from roundledger.ledger.audits.draw_check import DrawChecker, RevealedBeacon
 from roundledger.ledger.audits.duties import list_referee_audits
@@ -25,7 +25,7 @@ from roundledger.protocol.draws import (
 )
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.manifest import MILLION, Coverage
-from roundledger.protocol.orders import EndRun, Pause, Revoke
+from roundledger.protocol.orders import EndRun, Pardon, Pause, Revoke
 from roundledger.protocol.signatures import Signed
 from tests.audits.script import AuditScript
 from tests.ledger.script import ROUND_MS, SIGNATURE
@@ -304,3 +304,75 @@ def test_recheck_needs_a_final_round_and_only_a_correct_result_verifies():
     assert (state.audits.rechecks, state.audits.rechecked_hosts) == ([], {1: [1]})
     script.apply(RequestRechecks(request.rechecks[1:]))
     assert not state.audits.rechecks
+
+
+def test_best_effort_audit_holds_nothing_and_gets_a_full_timeout_once_it_is_required():
+    script, contribution = accept_round(1, 2, sample_ppm=0, repeat_ppm=MILLION)
+    selection = Selection(1, 0, 0, AuditReason.BEST_EFFORT)
+    script.apply(build_command(script, selections=(selection,)))
+    apply_draw(script, contribution, DrawKind.FRESH, 1000)
+    apply_timeouts(script, 1000)
+    audit = script.get_audit(1, 0)
+    assert not (audit.is_required or audit.replacement_count)
+    start_ms, selection = script.time_ms, replace(selection, reason=AuditReason.SAMPLE)
+    for _ in range(2):
+        script.apply(build_command(script, selections=(selection,)))
+        script.time_ms += 1
+    assert audit.assignments[1000].assigned_ms == start_ms
+
+
+@pytest.mark.parametrize("coverage", [Coverage.LATEST, Coverage.BLOCK])
+def test_unaudited_work_covers_nothing(coverage):
+    script = AuditScript(2, 2, sample_ppm=0, coverage=coverage)
+    script.run_rounds(2)
+    script.convict_participant(1000)
+    assert not is_covered(script.state, script.state.rounds[1])
+    assert not script.get_contribution(1, 0).audits.has_voided_pass
+
+
+def test_pass_of_the_referee_stands_while_the_auditor_is_contradicted():
+    script, contribution = accept_round(2, 1)
+    script.answer_audits()
+    script.enroll(1001, is_auditor=True)
+    contribution.audits.is_passed_by_referee = True
+    script.apply(script.build_challenge(1001, script.get_header(1, 1), "false"))
+    assert is_verified(script.state, contribution)
+
+
+def test_probation_overrides_the_sample_and_later_passes_stand():
+    script = AuditScript(1, 2, sample_ppm=0)
+    for index in (0, 1000):
+        script.convict_participant(index)
+    script.apply_order(Pardon((0, 1000)))
+    script.open_round()
+    script.accept_hosts()
+    script.answer_audits()
+    assert len(script.get_contribution(1, 0).audits.auditor_indexes) == 2
+
+
+def test_empty_round_needs_no_sample_and_no_screens():
+    script = AuditScript(1, 1, screen_count=1)
+    script.open_round()
+    script.apply_order(EndRun())
+    script.seal_round()
+    audits = script.state.rounds[1].audits
+    assert audits.is_sample_drawn and audits.is_screened
+
+
+def test_full_audits_need_no_block_draw():
+    script = AuditScript(2, 1, coverage=Coverage.BLOCK, coverage_rounds=1)
+    script.run_rounds()
+    script.settle_rounds()
+    assert (script.state.final_round, script.state.audits.block_draw_count) == (1, 0)
+
+
+def test_best_effort_pass_can_be_repeated_and_a_strike_ends_its_repeat():
+    script, contribution = accept_round(1, 2, sample_ppm=0, repeat_ppm=MILLION)
+    script.apply(build_command(script, selections=(Selection(1, 0, 0, AuditReason.BEST_EFFORT),)))
+    apply_draw(script, contribution, DrawKind.FRESH, 1000)
+    script.pass_audit(script.get_audit(1, 0), 1000)
+    script.run_planner()
+    apply_timeouts(script, 1001)
+    assert script.get_audit(1, 0).replacement_count == 1
+    script.convict_participant(0)
+    assert not script.state.audits.pending

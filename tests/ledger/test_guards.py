@@ -6,9 +6,9 @@ from msgspec.structs import replace
 from roundledger.ledger.admission import Admission, is_eligible, judge_header
 from roundledger.ledger.audits.hooks import count_backlog_rounds
 from roundledger.ledger.authentication import verify_command_signatures
-from roundledger.ledger.bases import list_retained_commits
+from roundledger.ledger.bases import find_abandoned_base, list_retained_commits, list_summed_headers
 from roundledger.ledger.conditions import find_open_blocker
-from roundledger.ledger.duties import list_dispute_tasks, list_struck_checks
+from roundledger.ledger.duties import build_assignment, list_dispute_tasks, list_struck_checks
 from roundledger.protocol import entries, orders
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.evidence import EquivocationProof, Verdict
@@ -267,3 +267,69 @@ def test_run_pauses_at_the_configured_number_of_diverged_losses(script):
     state.amended_policy = replace(state.policy, divergence_loss_count=0)
     state.add_final_loss(RoundLoss(3, NON_FINITE_MICRONATS))
     assert find_open_blocker(state) is None
+
+
+def test_final_round_names_its_abandoned_base_and_that_base_its_updates(script):
+    script.run_rounds(2, hosts=[2])
+    state, old_commit = script.state, script.state.rounds[1].commit
+    script.convict_participant(1)
+    for round_ in state.open_rounds:
+        script.apply(entries.Seal(round_.open_index))
+    script.apply(script.build_commit())
+    assert [item.round_number for item in state.sealed_rounds] == [2, 3]
+    first, second, _ = state.rounds.values()
+    assert [find_abandoned_base(state, item) for item in (first, second)] == [None, old_commit]
+    assert [len(list_summed_headers(first, item)) for item in (old_commit, first.commit)] == [3, 2]
+
+
+@pytest.mark.parametrize(
+    ("version", "history", "expected"),
+    [(2, "unanswered", 1), (2, "passed", 0), (2, "voided", 0), (1, "voided", 1)],
+)
+def test_disputed_audit_is_backlog_only_if_it_was_before(version, history, expected):
+    script = AuditScript(1, 1, version)
+    script.enroll(1001, is_host=False, is_auditor=True)
+    script.run_rounds()
+    if history != "unanswered":
+        script.answer_audits()
+    if history == "voided":
+        script.convict_participant(1000)
+    assert count_backlog_rounds(script.state) == expected
+    script.apply(script.build_challenge(1001, script.get_header(1, 0), "false"))
+    assert count_backlog_rounds(script.state) == expected
+
+
+def test_strike_in_an_abandoned_round_starts_no_epoch_and_ends_the_audit(script):
+    script.enroll(3)
+    script.run_rounds(hosts=[3])
+    script.reexecute_header(script.get_header(1, 0))
+    script.convict_participant(3)
+    assert (script.state.epoch, script.state.rounds[2].abandoned) == (1, {})
+
+
+@pytest.mark.parametrize("version", [1, 2])
+def test_only_version_1_keeps_appointments_on_a_new_base(version):
+    script = AuditScript(4, 1, version)
+    script.run_rounds(fakes=[0, 1])
+    script.run_rounds(hosts=[2])
+    for host_index in (0, 1):
+        script.reexecute_header(script.get_header(1, host_index))
+        script.run_rounds() if version == 1 else script.close_round()
+        round_ = script.open_round()
+        assert bool(round_.substitutions) == (host_index == version == 1)
+        appointment = entries.Appointment(2, 1000)
+        script.apply(entries.AppointSubstitutes(round_.open_index, (appointment,)))
+
+
+def test_reexecution_leaves_no_challenge_to_confirm(script):
+    script.apply(script.build_challenge(1000, header := script.get_header(1, 1), "false"))
+    script.reexecute_header(header)
+    assert script.get_contribution(1, 1).unconfirmed_challenges == ()
+
+
+def test_assignment_describes_the_requested_round_and_its_remaining_time(script):
+    deadline_ms = script.open_round().deadline_ms
+    script.convict_participant(1)
+    state = script.state
+    assert build_assignment(state, 0, state.rounds[1]).round_number == 1
+    assert [build_assignment(state, deadline_ms + i).remaining_ms for i in (-5, 5)] == [5, 0]
