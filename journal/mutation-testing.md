@@ -37,3 +37,11 @@ that builds the one message or file that it needs.
 With 25 to 60 s per mutant, the tests then killed 628 of 827 and 410 of 523. Of those, 73 ended by a
 timeout. `tests/mutation/survivors/` gives a reason for the others, often one for a whole function that
 decides only timing. The reasons are arguments, not proofs.
+
+## The ledger
+
+Its own tests left 568 of 1,254 mutants at 2 s each, and the tests of the replica, the referee and the
+simulator's fixed seeds killed only 61 more. A correct leader logs almost no stale draw, timeout or
+appointment, so no run reaches those guards. Tests that log such entries by hand take about a second in
+all. With them, 1,087 of 1,302 mutants were killed and 148 have a reason. The other 67 have neither, most
+of them in sampled coverage, version 1 assignment and takedowns, so the command still fails for `ledger`.

@@ -359,7 +359,8 @@ def test_volunteer_keeps_its_options_and_waits_out_an_outage_only_with_a_saved_k
                 assert fetch_run.call_args.args[2] == expected_timeout_ms
 
     asyncio.run(join_twice())
-    assert settings in create_participant.call_args.args
+    first, second = (call.args for call in create_participant.call_args_list)
+    assert (second[2].public_key, second[3]) == (first[2].public_key, settings)
     create_engine.assert_called_with(2, duty_cycle=0.75)
 
 
