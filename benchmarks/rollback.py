@@ -41,6 +41,7 @@ from roundledger.owner.settings import (
 from roundledger.protocol.api.stripes import UPLOAD_STRIPE, StripeUpload
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import DIGEST_BYTES
+from roundledger.protocol.manifest import Rederivation
 from roundledger.protocol.merkle import MerkleTree
 from roundledger.protocol.replies import RequestError
 from roundledger.training.dataset import WholeDataset, load_default_text
@@ -85,6 +86,8 @@ def build_settings(options: argparse.Namespace) -> RunSettings:
             min_contributions=options.hosts,
             seal_when_complete=True,
             history_bound=options.rounds,
+            # The accepted header is correct, so a selective rollback would recompute nothing.
+            rederivation=Rederivation.FULL,
         ),
         audits=AuditSettings(audit_rate=0.05, best_effort=False),
         cluster=ClusterSettings(replica_count=options.replicas, beacon_length=BEACON_LENGTH),
