@@ -52,7 +52,7 @@ the referee had evaluated it.
 
 ## The GPU
 
-No GPU could be had. Without one, these checks passed:
+No GPU was available. Without one, these checks passed:
 
 | Check | Result |
 |---|---|

@@ -29,3 +29,16 @@ saved no time, because the rollback after the last proof is the same. It saved 3
 recomputation here, but in a live run the hosts would spend the wait on a lineage that is about to
 be abandoned, and every lone conviction would be late by the batch's length. Simultaneous proofs
 wasted nothing without batching.
+
+## Depth and failover
+
+`benchmarks.rollback` with 600 hosts and full re-derivation on 32 cores, before aggregators used direct I/O:
+
+| Rounds | Leader killed | Machine | Rollback of each run, s | Floor, s | Target, s |
+|---|---|---|---|---|---|
+| 4 | No | Dedicated | 1.72, 1.82, 1.72 | 0.84 to 0.90 | 2.21 to 2.28 |
+| 16 | No | Dedicated | 8.06, 8.49, 8.72 | 4.13 to 4.30 | 9.76 to 9.96 |
+| 4 | No | Shared | 2.09 (**missed**), 1.88, 1.88 | 0.55, 0.62, 0.68 | 1.86, 1.94, 2.02 |
+| 16 | No | Shared | 9.08 (**missed**) | 2.94 | 8.32 |
+| 4 | Yes | Shared | 2.01 | 0.56 | 3.38 |
+| 16 | Yes | Shared | 9.08 | 3.08 | 10.00 |
