@@ -187,3 +187,12 @@ async def test_replicas_that_lost_the_ledger_overwrite_no_final_round(has_archiv
     await cluster.wait_until_ready()
     await cluster.wait_for_history()
     await cluster.check_all_rounds(1)
+
+
+@run_simulated
+async def test_no_client_receives_a_wrong_log_index():
+    cluster = await Cluster().start()
+    await cluster.fill_round()
+    cluster.nodes[0].state.log_index += 2**30
+    with pytest.raises(UnavailableError, match="has not applied log_index"):
+        await cluster.send_upload(0, cluster.build_uploads(0)[0])

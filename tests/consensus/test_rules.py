@@ -221,3 +221,11 @@ def test_changed_outline_is_neither_written_nor_extended(use_log):
     force_setattr(log.outline, "term_starts", (LogPosition(0, 0),))
     with pytest.raises(CorruptMemoryError):
         use_log(log)
+
+
+def test_a_wrong_sequence_number_in_the_leaders_memory_does_not_hide_later_replies():
+    group, a, _, _ = start_group()
+    progress = a.core.role.progress[1]
+    wrong_reply = progress.reply = replace(progress.reply, sequence=2**30)
+    group.run_for(1000)
+    assert progress.reply.sent_ms > wrong_reply.sent_ms

@@ -127,7 +127,7 @@ class Leadership:
             self.progress[replica_index], was_in_flight = progress, False
         self._admit_replica(reply.sender)
         self.is_predecessor_alive |= reply.sender.nonce == self._predecessor_nonce
-        _record_reply(progress, reply)
+        _record_reply(progress, reply, self._next_sequence)
         if reply.conflict is None:
             progress.is_probing &= progress.matched_index < progress.next_index - 1
         elif was_in_flight:
@@ -257,12 +257,13 @@ class Leadership:
         self._log.append((create_entry(self._term, self._log.last_index + 1, change=change),))
 
 
-def _record_reply(progress: Progress, reply: AppendReply) -> None:
+def _record_reply(progress: Progress, reply: AppendReply, next_sequence: int) -> None:
     """Merge `reply` into `progress`. Replies can arrive twice and in any order."""
     progress.contact_ms = max(progress.contact_ms, reply.request_sent_ms)
     progress.matched_index = max(progress.matched_index, reply.matched_index)
     progress.durable_index = max(progress.durable_index, reply.durable_index)
-    if progress.reply is None or reply.sequence >= progress.reply.sequence:
+    # A stored sequence number that was never sent is a wrong value, and would hide every reply.
+    if progress.reply is None or not reply.sequence < progress.reply.sequence < next_sequence:
         progress.reply = reply
     progress.is_paused = reply.is_backlogged
     if not reply.sender.is_disk_failing:

@@ -12,7 +12,12 @@ from typing import Any, Generic, Literal, Protocol, TypeVar
 
 from roundledger.protocol.checksums import verify_checksum
 from roundledger.protocol.errors import VerificationError
-from roundledger.protocol.replies import InvalidRequestError, Position
+from roundledger.protocol.replies import (
+    InvalidRequestError,
+    Position,
+    RequestError,
+    UnavailableError,
+)
 
 RequestT = TypeVar("RequestT")
 ReplyT = TypeVar("ReplyT")
@@ -138,6 +143,8 @@ class Service:
     """The handlers of one node. Other nodes can call all of them; clients, those with a route."""
 
     get_position: Callable[[], Position]
+    # The highest applied log index, which the node stores apart from its ledger state.
+    get_applied_index: Callable[[], int] | None = None
     bindings: dict[str, Binding[Any, Any]] = field(default_factory=dict)
 
     def bind(
@@ -157,6 +164,18 @@ class Service:
         binding: Binding[RequestT, ReplyT] = self.bindings[endpoint.name]
         verify_checksum(request)
         try:
-            return await binding.handler(request)
+            reply = await binding.handler(request)
         except VerificationError as error:
+            self._check_position(endpoint, self.get_position())
             raise InvalidRequestError(str(error)) from error
+        except RequestError as error:
+            self._check_position(endpoint, error.position or self.get_position())
+            raise
+        self._check_position(endpoint, getattr(reply, "position", None))
+        return reply
+
+    def _check_position(self, endpoint: Endpoint[Any, Any], position: Position | None) -> None:
+        """A client never goes back, so one wrongly high index would bar it from every node."""
+        get_index = self.get_applied_index
+        if endpoint.route and position and get_index and position.log_index > get_index():
+            raise UnavailableError(f"this node has not applied log_index={position.log_index}")

@@ -77,6 +77,9 @@ class LedgerFollower:
         self._changes = ChangeNotifier()
         self._barriers: Batcher[None] = Batcher(self._run_barrier)
 
+    def get_applied_index(self) -> int:
+        return self._applied_index
+
     @property
     def is_current(self) -> bool:
         """Whether the state has lately been as new as that of a serving replica."""

@@ -82,7 +82,7 @@ class Aggregator:
         # By stripe index.
         self.members = {stripe.index: GroupMember(stripe, shared) for stripe in held_stripes}
         self._reporter = Reporter(shared, settings, list(self.members.values()))
-        self.service = Service(lambda: ledger.state.position)
+        self.service = Service(lambda: ledger.state.position, ledger.get_applied_index)
         self._bind_endpoints()
 
     @property

@@ -69,7 +69,9 @@ class Referee:
         self._job_event = asyncio.Event()
         follower.entry_listeners.append(lambda _: self._job_event.set())
         follower.reset_listeners.append(self._job_event.set)
-        self.service = Service(lambda: self._follower.state.position)
+        self.service = Service(
+            lambda: self._follower.state.position, self._follower.get_applied_index
+        )
         self.service.bind(GET_QUESTION, judge.router.get_question)
         self.service.bind(SUBMIT_MOVE, judge.router.submit_move, max_request_bytes=MAX_MOVE_BYTES)
         self.service.bind(REEXECUTE_STRIPE, self._reexecute_stripe)

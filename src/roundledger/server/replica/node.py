@@ -63,7 +63,9 @@ class Replica:
         self._settings = settings
         self._keys = keys
         self._beacons = beacons
-        self.service = Service(lambda: self.state.position)
+        self.service = Service(
+            lambda: self.state.position, lambda: self.applier.get_applied_index()
+        )
         self._assemble_parts(snapshot)
 
     def _assemble_parts(self, snapshot: Snapshot) -> None:

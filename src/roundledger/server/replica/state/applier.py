@@ -111,6 +111,9 @@ class Applier:
         await self._cluster.wait_until_serving()
         await self._cluster.log.wait_for_read_barrier(PEER_TIMEOUT_MS)
 
+    def get_applied_index(self) -> int:
+        return self._expected_head[0].log_index
+
     def verify_head(self) -> None:
         """Guard the fields from which a leader takes new entries' indexes and times."""
         if self._get_head() != self._expected_head:
