@@ -1,16 +1,24 @@
 """The checker agrees with the ledger about entries whose effect depends on earlier audits."""
 
+from types import SimpleNamespace
+
 import pytest
 from msgspec.structs import replace
 
+from roundledger.harness.checker.calls import CallChecker
+from roundledger.harness.checker.duties import DutyChecker
 from roundledger.harness.checker.inputs import GroundTruth
 from roundledger.harness.checker.interpreter import LedgerInterpreter
 from roundledger.harness.checker.timeline import Timeline
-from roundledger.harness.checker.violations import Check, ViolationLog
+from roundledger.harness.checker.violations import Check, ViolationError, ViolationLog
 from roundledger.harness.decisions import derive_decisions
+from roundledger.ledger.audits.duties import group_audit_tasks, list_referee_audits
+from roundledger.ledger.certification import build_final_slot
 from roundledger.protocol import entries
+from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.manifest import MILLION
-from roundledger.protocol.orders import AmendAuditPolicy
+from roundledger.protocol.orders import AmendAuditPolicy, Pardon
+from tests.audits.script import AuditScript
 from tests.ledger.script import AUDITORS, SAMPLE_ONLY, LedgerScript
 
 FIRST_AUDITOR, SECOND_AUDITOR, THIRD_AUDITOR = AUDITORS
@@ -195,3 +203,56 @@ def test_pass_outside_the_sample_does_not_lift_the_backlog_bound():
     complete_audits(script, SECOND_AUDITOR)
     script.open_round()
     assert list_violations(script) == []
+
+
+def build_timeline(script):
+    run, log = script.keyed_run.run, ViolationLog()
+    timeline = Timeline(run)
+    interpreter = LedgerInterpreter(timeline, GroundTruth(set(), lambda header: False), log)
+    for encoded_entry, decision in derive_decisions(run, script.encoded_entries):
+        interpreter.apply_entry(encoded_entry, decision)
+    return timeline
+
+
+def test_repeat_of_a_best_effort_pass_lapses_with_its_auditors_conviction():
+    script = AuditScript(4, 2, sample_ppm=0, repeat_ppm=MILLION, best_effort=True)
+    script.run_rounds()
+    audit = next(item for item in script.state.audits.pending.values() if not item.is_required)
+    first_index = audit.latest_auditor
+    [second_index] = set(script.auditors) - {first_index}
+    script.pass_audit(audit, first_index)
+    script.run_planner()
+    tasks, log_index = group_audit_tasks(script.state)[second_index], script.state.log_index
+    [task] = [item for item in tasks if item.reason is AuditReason.REPEAT]
+    script.convict_participant(first_index)
+    script.answer_audits(lambda _, item: item.contribution_id != task.contribution_id)
+    for referee_task in list_referee_audits(script.state):
+        script.reexecute_header(referee_task.header)
+    script.time_ms += script.state.policy.window_ms
+    script.finalize_ready_rounds()
+    assert script.state.final_round == 1
+    checker = DutyChecker(build_timeline(script))
+    checker._check_audit_task(second_index, task, log_index)
+    with pytest.raises(ViolationError, match="had not passed"):
+        checker._check_audit_task(second_index, replace(task, reason=AuditReason.SCREEN), log_index)
+
+
+def test_advisory_settles_a_challenge_after_the_executors_pardon():
+    script = AuditScript(3, 3)
+    script.run_rounds(fakes=[0])
+    header = script.get_header(1, 0)
+    script.settle_rounds()
+    final_slot = build_final_slot(script.state, None, script.final_rounds[0].contributions[0])
+    first, second = (
+        script.build_challenge(index, header, final_slot=final_slot)
+        for index in set(script.auditors) - set(final_slot.auditor_indexes)
+    )
+    script.apply(first)
+    open_index = script.state.log_index
+    script.reexecute_header(header)
+    script.apply_order(Pardon((0,)))
+    summary = SimpleNamespace(participants=(), faults=())
+    checker = CallChecker(build_timeline(script), summary, ViolationLog())
+    checker._check_challenge(second.challenge.body, script.state.log_index)
+    with pytest.raises(ViolationError, match="not logged"):
+        checker._check_challenge(second.challenge.body, open_index)

@@ -4,6 +4,8 @@ from contextlib import contextmanager
 from types import SimpleNamespace
 from unittest.mock import patch
 
+from msgspec.structs import replace
+
 from roundledger.harness.behaviors.base import FakeCreated
 from roundledger.harness.checker.history_check import check_ledger_and_calls
 from roundledger.harness.checker.violations import ViolationLog
@@ -36,7 +38,13 @@ class ReferenceClock:
 def check_recorded_calls(simulation):
     """Record the run that the block executes, then raise the history's first violation."""
     calls, create_unrecorded_transport = [], simulation.network.create_transport
-    call_log = SimpleNamespace(append_call=calls.append)
+
+    def append_call(call):
+        # P8 lets the node with the wrong value answer wrongly. The monitor checks its certificates.
+        is_unreliable = call.node_name == simulation.monitor.faulty_name
+        calls.append(replace(call, reply=None, error=None) if is_unreliable else call)
+
+    call_log = SimpleNamespace(append_call=append_call)
 
     def create_transport(name):
         transport = create_unrecorded_transport(name)

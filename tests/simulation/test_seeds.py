@@ -46,7 +46,8 @@ def test_seed_keeps_every_promise(seed):
 def test_wrong_value_does_no_harm(feature_name, pattern, seed):
     set_pattern = partial(dataclasses.replace, corruption_pattern=pattern)
     scenario = Scenario(seed, adjust_configuration=set_pattern, feature_name=feature_name)
-    scenario.run()
+    with check_recorded_calls(scenario.simulation):
+        scenario.run()
     assert scenario.simulation.monitor.wrong_value_description
 
 

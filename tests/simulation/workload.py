@@ -12,6 +12,7 @@ from roundledger.protocol.api import browsing, reads, stripes
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.orders import AmendAuditPolicy, Pardon, Pause, Reinstate, Resume, Revoke
 from roundledger.protocol.replies import InvalidRequestError, RequestError
+from roundledger.training.execution import CorruptInputError
 from roundledger.verify.export import export_run
 from roundledger.verify.replay import replay_export
 from tests.simulation.checkers import ViolationError, require_equal
@@ -206,8 +207,12 @@ async def audit_unassigned(injector):
         injector.record_fault("unassigned_audit", name, slot.round_number, slot.host_index)
 
         async def audit_slot():
-            with suppress(RequestError):
-                await participant.audit_contribution(slot.round_number, slot.host_index)
+            try:
+                with suppress(RequestError):
+                    await participant.audit_contribution(slot.round_number, slot.host_index)
+            except CorruptInputError:
+                if name != monitor.faulty_name:
+                    raise
 
         simulation.processes[name].start(audit_slot())
 

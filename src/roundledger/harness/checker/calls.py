@@ -141,8 +141,10 @@ class CallChecker:
     def _check_challenge(self, challenge: Challenge, log_index: int) -> None:
         timeline, header = self._timeline, challenge.header.body
         parties = (header.executor_index, challenge.challenger_index)
-        if timeline.challenge_indexes.get((header, parties[1]), NEVER) > log_index and not any(
-            timeline.is_convicted(party, log_index) for party in parties
+        if not (
+            timeline.challenge_indexes.get((header, parties[1]), NEVER) <= log_index
+            or any(timeline.is_convicted(party, log_index) for party in parties)
+            or any(item.slot == header.slot for item in timeline.list_advisories(log_index))
         ):
             raise ViolationError(Check.DURABLE_ACKNOWLEDGEMENT, "the challenge is not logged")
 

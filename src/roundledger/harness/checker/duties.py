@@ -123,6 +123,11 @@ class DutyChecker:
         final_round = self._timeline.states[-1].final.round_number
         if task.reason not in _REQUIRED_REASONS or slot.round_number > final_round:
             return
+        # A repeat lapses with the pass that a conviction voids. If the first audit was required,
+        # its own task and the checks of finality still demand a pass.
+        had_pass = any(pass_index <= log_index for pass_index, _ in accepted.passes)
+        if task.reason == AuditReason.REPEAT and had_pass and not accepted.is_reexecuted:
+            return
         attempt = self._timeline.attempts[slot.round_number][-1]
         if attempt.slots.get(slot.host_index) is accepted and not any(
             log_index < pass_index < attempt.final_index for pass_index, _ in accepted.passes
