@@ -5,8 +5,12 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from roundledger.ledger.state import Dispute
+from roundledger.protocol.audits import Challenge, get_claimed_result
+from roundledger.protocol.history import Advisory
 from roundledger.protocol.orders import RemoveData
 from roundledger.protocol.replies import NotFoundError
+from roundledger.protocol.signatures import Signed
 from roundledger.protocol.takedowns import ChunkRange, Exclusion, RemovedChunks, RoundReaders
 from tests.aggregator.cluster import Cluster, create_archive, run_simulated
 
@@ -74,3 +78,27 @@ async def test_rounds_keep_their_updates_while_they_may_have_read_removed_data()
         state.removal = RemoveData(RemovedChunks(ranges), (RoundReaders(2, (0,)),))
     await cluster.run_rounds(1)
     await check_retention(cluster, {1, 3, 4})
+
+
+@run_simulated
+async def test_rounds_keep_their_updates_while_one_is_disputed_or_proved_false():
+    cluster = await Cluster(retention_rounds=2).start()
+    replies = cluster.replica.round_replies
+    states = [cluster.nodes[index].state for index in cluster.indexes]
+    for number in range(1, 7):
+        await cluster.run_rounds(1)
+        summary, headers, hosts = replies[number]
+        replies[number] = replace(summary, reexecuted_count=len(headers)), headers, hosts
+        await cluster.finalize_rounds()
+        header = headers[0].body
+        challenge = Signed(Challenge(1, headers[0], get_claimed_result(header)), b"")
+        for state in states:
+            if number == 1:
+                state.advisories.append(Advisory(1, header.slot, header.executor_index))
+            elif number == 2:
+                state.disputes.append(Dispute(1, challenge, (bytes(32),), False, True, (), (), 0))
+    await check_retention(cluster, {3, 4})
+    for state in states:
+        state.disputes.clear()
+    await cluster.run_rounds(1)
+    await check_retention(cluster, {2, 3, 4})

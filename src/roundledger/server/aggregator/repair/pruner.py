@@ -37,8 +37,12 @@ class Pruner:
                 self._candidates.remove(number)
 
     def _is_held(self, round_number: int) -> bool:
-        """Replay recomputes pruned updates, which it cannot do without their data."""
+        """Replay recomputes pruned updates, which it cannot do for a fake or without their data."""
         state = self._store.ledger.state
+        slots = [advisory.slot for advisory in state.advisories]
+        slots += [dispute.header.slot for dispute in state.disputes]
+        if any(slot.round_number == round_number for slot in slots):
+            return True
         readers = state.removal.readers if state.removal else ()
         index = bisect_left(readers, round_number, key=lambda item: item.round_number)
         is_reader = index < len(readers) and readers[index].round_number == round_number
