@@ -291,3 +291,11 @@ def test_oversized_header_is_not_parsed(tmp_path):
     (tmp_path / "model.safetensors").write_bytes((2**26).to_bytes(8, "little"))
     with pytest.raises(VerificationError, match="header exceeds"):
         load_checkpoint(tmp_path, None)
+
+
+def test_directory_with_an_adapter_is_refused(finished_run, checkpoint_path, tmp_path):
+    shutil.copy(checkpoint_path, tmp_path)
+    (tmp_path / "adapter_config.json").write_text("{}")
+    with pytest.raises(VerificationError, match="load an adapter"):
+        verify_file(tmp_path, finished_run.owner_key)
+    assert "weights" in verify_file(tmp_path / FILE_NAMES[-1], finished_run.owner_key).checks_run

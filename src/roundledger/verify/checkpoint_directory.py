@@ -20,6 +20,7 @@ from roundledger.verify.reporting import require_regular_file
 
 MODEL_CARD_NAME = "README.md"
 FILE_NAMES = (MODEL_CARD_NAME, CERTIFICATE_NAME, WEIGHTS_NAME)
+ADAPTER_CONFIG_NAME = "adapter_config.json"
 
 
 def list_file_names(recipe: Recipe) -> list[str]:
@@ -43,6 +44,11 @@ def write_checkpoint_directory(
 
 def verify_companion_files(directory: Path, loaded: LoadedCheckpoint) -> None:
     """Raise if a file that `fetch` writes is present and says something else than `loaded`."""
+    if (adapter_path := directory / ADAPTER_CONFIG_NAME).exists():
+        raise VerificationError(
+            f"{adapter_path} makes Transformers load an adapter that the run did not certify; "
+            f"delete it, or verify {WEIGHTS_NAME} alone"
+        )
     for file in loaded.run.manifest.recipe.files:
         # Frameworks substitute defaults for a missing file, so these are all required.
         if not (path := require_regular_file(directory / file.name)).exists():
