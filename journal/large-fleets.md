@@ -4,9 +4,9 @@
 
 Audits at acceptance, the checks against wrong values and aiohttp's client arrived together. The
 targets were a leader under half a core with 6,000 fully audited hosts, and rounds 4 and 10 times as
-fast as Flower's. **None is reached, and rounds remain 1.8 times as long as those of `4a58692`.**
+fast as Flower's. **None is reached, and rounds remain 1.8 times as long as those of release 0.1.0.**
 
-| CPU seconds per round of `round_overhead --hosts 6000`, medians | `4a58692` | Before this work | Row 7 below |
+| CPU seconds per round of `round_overhead --hosts 6000`, medians | Release 0.1.0 | Before this work | Row 7 below |
 |---|---|---|---|
 | Hosts | 6.9 | 11.9 | 12.6 |
 | Replicas | 2.8 | 7.4 | 6.7 |
@@ -21,7 +21,7 @@ The last two columns are `scale.toml` with 2,000 hosts, 6 rounds and no cheater 
 
 | Change | Round of 600, s | Round of 6,000, s | Its entries | Leader, cores | Goodput |
 |---|---|---|---|---|---|
-| `4a58692` | 0.29, 0.27, 0.36 | 2.86, 3.20, 2.78 | 107, 106, 100 | | |
+| Release 0.1.0 | 0.29, 0.27, 0.36 | 2.86, 3.20, 2.78 | 107, 106, 100 | | |
 | 1. Before | 0.56, 0.72, 0.50 | 5.46, 5.74, 5.10 | 465, 445, 455 | 0.66, 0.73, 0.70 | 0.982, 0.973, 0.994 |
 | 2. Draws rejudge no pending update; status lists causes only when asked | 0.43, 0.64, 0.65 | 4.93, 5.13, 7.18 | 463, 434, 479 | 0.64, 0.71, 0.74 | 0.965, 0.983, 0.997 |
 | 3. Relays, reports and passes spaced by the fleet's size | 0.60, 0.68, 0.70 | 4.67, 6.90 | 325, 442 | 0.75, 0.74, 0.63 | 0.999, 0.991, 0.972 |
@@ -44,7 +44,7 @@ The last two columns are `scale.toml` with 2,000 hosts, 6 rounds and no cheater 
 ## Failures
 
 - When 6,000 hosts enroll at once, the leader checks both signatures of each again and hands over.
-  Thousands of requests fail and are retried, against none in `4a58692`. Pacing enrollments on the leader
+  Thousands of requests fail and are retried, against none in release 0.1.0. Pacing enrollments on the leader
   did not help (2,759 to 8,295 failures against 443 to 6,233) and was removed.
 - The one run of the whole `scale.toml` was stopped after 540 s without a report, on a machine whose
   cores waited for their host for 47% of their CPU time.

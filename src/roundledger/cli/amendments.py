@@ -24,7 +24,7 @@ _SUBMIT_STEP = "Then pass the file to `roundledger submit`."
 def amend_audit_policy(
     directory: RunDirectoryArgument, output: OutputOption = None, as_json: JsonOption = False
 ) -> None:
-    """Apply the [audits] table of run.toml to later seals."""
+    """Apply the [audits] table of run.toml to later rounds."""
     from roundledger.owner.directory import RunDirectory
     from roundledger.owner.settings import RunSettings
     from roundledger.protocol.orders import AmendAuditPolicy

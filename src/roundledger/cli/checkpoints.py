@@ -33,7 +33,7 @@ def download_checkpoint(
         bool, typer.Option("--fully-verified", help="Require a lineage that was all re-executed.")
     ] = False,
     allow_advisory: Annotated[
-        bool, typer.Option("--allow-advisory", help="Accept a lineage with a proved fake.")
+        bool, typer.Option("--allow-advisory", help="Accept a proved fake or a withdrawn round.")
     ] = False,
     allow_non_final: Annotated[
         bool, typer.Option("--allow-non-final", help="Accept a round that can be rolled back.")
