@@ -9,11 +9,13 @@ from msgspec.structs import replace
 
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.ledger.admission import Admission, judge_header
+from roundledger.ledger.certification import build_finalization
 from roundledger.ledger.state import create_state, encode_state
 from roundledger.planning.substitutes import SubstitutePlanner
 from roundledger.protocol import entries
 from roundledger.protocol.api import nodes, reads, stripes
 from roundledger.protocol.api.common import Reply
+from roundledger.protocol.certificates import Certificate
 from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.digests import hash_object, hash_values
 from roundledger.protocol.manifest import compute_majority
@@ -61,6 +63,8 @@ class ScriptedReplica(LedgerScript):
         self.is_accepting = True
         self.leadership_id = 0
         self.round_replies = {}
+        # By round number: the voided passes that the summaries have yet to subtract.
+        self.voided_counts = Counter()
         self.change_leader()
         for index in (*range(host_count), *AUDITORS):
             self.enroll(index, is_host=index < host_count, is_auditor=index in AUDITORS)
@@ -73,6 +77,7 @@ class ScriptedReplica(LedgerScript):
         self.service.bind(nodes.GET_SKETCH_SEED, self._get_sketch_seed)
         self.service.bind(reads.GET_ROUND, self._get_round)
         self.service.bind(reads.LIST_ROUNDS, self._list_rounds)
+        self.service.bind(reads.GET_CERTIFICATE, self._get_certificate)
 
     def append(self, command):
         self.changes.notify()
@@ -132,6 +137,14 @@ class ScriptedReplica(LedgerScript):
     async def _list_rounds(self, request):
         summary, *_ = self.round_replies[request.first_round]
         return reads.RoundsReply(self.state.position, (summary,))
+
+    async def _get_certificate(self, request):
+        number = request.round_number
+        count = self.round_replies[number][0].reexecuted_count - self.voided_counts[number]
+        body = build_finalization(self.state, self.final_rounds[number - 1], bytes(32), {}, {})
+        manifest = self.keyed_run.run.signed_manifest
+        certificate = Certificate(manifest, replace(body, reexecuted_count=count), ())
+        return reads.CertificateReply(self.state.position, certificate)
 
     async def _record_report(self, report):
         self.reports[report.aggregator_index] = report

@@ -102,3 +102,16 @@ async def test_rounds_keep_their_updates_while_one_is_disputed_or_proved_false()
         state.disputes.clear()
     await cluster.run_rounds(1)
     await check_retention(cluster, {2, 3, 4})
+
+
+@run_simulated
+async def test_voided_pass_prevents_deletion_before_the_summaries_subtract_it():
+    cluster = await Cluster(retention_rounds=2).start()
+    cluster.replica.voided_counts[UNVERIFIED_ROUND] = 1
+    replies = cluster.replica.round_replies
+    for number in range(1, 7):
+        await cluster.run_rounds(1)
+        summary, *rest = replies[number]
+        replies[number] = replace(summary, reexecuted_count=summary.contribution_count), *rest
+        await cluster.finalize_rounds()
+    await check_retention(cluster, {1, 3, 4})

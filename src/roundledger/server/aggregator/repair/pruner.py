@@ -3,6 +3,7 @@
 from bisect import bisect_left
 
 from roundledger.ledger.takedowns import awaits_removal
+from roundledger.protocol.api.reads import GET_CERTIFICATE, CertificateRead
 from roundledger.server.aggregator.store.archived_rounds import (
     INDEX_OBJECT_NAME,
     encode_index_object,
@@ -52,12 +53,11 @@ class Pruner:
         store, number = self._store, index.commit.round_number
         pruned = FinalIndex(index.commit, Location.PRUNED)
         if index != pruned:
-            summary = await store.ledger.fetch_summary(number)
-            if (
-                not summary.reexecuted_count
-                == summary.contribution_count
-                == index.commit.update_count
-            ):
+            # Unlike a summary, a certificate never counts a pass that a conviction has voided.
+            request = CertificateRead(number, min_log_index=store.ledger.state.log_index)
+            certificate = (await store.ledger.call_replica(GET_CERTIFICATE, request)).certificate
+            is_verified = certificate.finalization.reexecuted_count == index.commit.update_count
+            if not is_verified or self._is_held(number):
                 return
             if archive := store.archive:
                 # A member that then misses a block learns from this index that it was not lost.
