@@ -37,7 +37,8 @@ test-full: install
 
 test-integration: install
 	$(BIN)/pip install --quiet --constraint requirements.lock --editable '.[integration]'
-	$(BIN)/pytest tests/integration
+	$(BIN)/pytest --numprocesses $$($(BIN)/python -c '$(PRINT_WORKER_COUNT)') --maxprocesses 6 \
+		--dist worksteal tests/integration
 
 lint: install
 	$(BIN)/ruff check .
