@@ -34,6 +34,7 @@ SKIPPED_COMMANDS = {
     r"^roundledger loadtest .* --attach": "it needs the deployed machines",
     r"^python -m tests\.(compatibility|formats)": "it rewrites files of the checkout",
     r"^roundledger hand-over .*&&": "the page's run has no final round; another test hands over",
+    r"--model HuggingFaceTB/": "it needs the Hub; tests/integration/llama uses a local model",
     r"^pip ": "it changes the installation; test_package.py installs in a temporary directory",
 }
 # Applied in order. Test suites and benchmarks are only checked to exist.
