@@ -182,5 +182,7 @@ class Evaluator:
             return slot in ordered[: self._max_loaded_count]
 
         await self._queue_changes.wait_until(is_admitted, None)
+        # Digests verify the inputs. An index that is too high by mistake would block every read.
+        self.downloader.session.forget_position()
         self.refresh_exclusions()
         return await self.resources.load_inputs(self.downloader, slot, stripe_weights)
