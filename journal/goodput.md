@@ -161,3 +161,39 @@ before these changes (9f9a9da) alternated with the new code on an idle machine.
 
 These are too few runs to resolve half a percent. The longer tail of the lag is what the model predicts
 for [audits of substituted slots](substitute-coverage.md).
+
+## A fleet that computes for most of a round
+
+The figures above let hosts compute for a tenth of a round, and audits and referees take no time. With one paced
+device each, release 0.1.0 scored 0.60 on `scenarios/fleet.toml` in an outside check, and 0.47 with every contribution
+audited. A discrete-event model of the new rules predicted 0.984. Real processes gave 0.980 on a quiet
+machine. Two more seeds ran side by side to save time, on a host that was contended as well, and gave 0.841 and 0.829.
+
+The first run of the new rules lost 0.58 round lengths per accidental fake, against the model's 0.16. Five fakes
+say little, so every slot was treated as a possible fake: its loss is how far into the next round its first audit,
+plus 0.2 for the referee, would end. That estimate was 0.38, and it located the gap. The first answer came after 0.46,
+0.76 and 1.10 round lengths at p50, p80 and p95, against 0.35, 0.51 and 0.77 in the model, and 45% of the audits
+that were unanswered after 0.3 never got a duplicate. Planning duplicates by their expected gain, and a fix of the
+client's queue, brought the estimate to 0.26.
+
+### What each rule gains by itself
+
+`benchmarks.fleets --synthetic --replicas 3 --case half-speed`, with one rule disabled in the source. Each run has
+14 accidents, or 9 hostile keys, so a mean has a standard error of up to 0.1. Losses are in round lengths.
+
+| Rule | How it was disabled | With | Without | The model's gain |
+|---|---|---|---|---|
+| Challenge at the first mismatch | Execute twice, as in version 1; two seeds | 0.13, 0.23 | 0.49, 0.59 | 0.41 |
+| Idle auditors duplicate audits | `MAX_DUPLICATE_COUNT = 0` | 0.13 | 0.49 | 0.42 |
+| Slow auditors have no weight | `DUE_SHARE = 100`, which also moves one timeout rule | 0.13 | 0.17 | 0.34 |
+| The referee does not wait for the game; `hostile` | It waits one move timeout | 0.83 | 2.51 | 1.0 |
+
+Three gains are confirmed. The rule for slow auditors is not: the model added each rule to a design without the others,
+and duplicates evidently rescue the audits of slow keys as well.
+
+### Wrong readings
+
+- `hostile` scored 0.936 in 4 s rounds on six cores, above the model's 0.89. The loaded machine delayed uploads, and in a run
+  with the same timing 12 of 30 late fakes missed the deadline. In 8 s rounds it scored 0.823.
+- For the same reason, an accident cost 0.38 in 4 s rounds and 0.20 in 8 s rounds.
+- Thirteen fakes in every second round gave a goodput of 0.29. None of those 130 fakes became final.

@@ -116,3 +116,19 @@ exited when a peer called its damaged request invalid.
 The check of progress began by revoking silent auditors, and executions took no time, so stalls of hours
 passed. The feature `unresponsive_keys` has paced devices, default timeouts and no revocation, and bounds the
 time between commits. It has no faults of nodes, because those would make any tight bound false.
+
+## What 14,000 seeds of version 2 found
+
+4,800 mixed seeds, and then 9,520 with a wrong value armed, at 2 to 3 CPU seconds each:
+
+| Finding | Seeds | Outcome |
+|---|---|---|
+| A page of a host's slots ended before its latest slot | About 1% | Fixed |
+| A report with a wrong stripe index raised in the leader | 3 | Fixed |
+| A wrong run id in one replica ended the volunteers that polled it, and in the leader made replay fail | 1 | Fixed |
+| No coverage audit started once the only auditor had lapsed. This needed no wrong value | 1 | Fixed |
+| A wrong header count in the leader logged a sample that replay rejects | 1 | Fixed |
+| A wrong log index in the referee's session blocked its reads | 1 | Fixed |
+| The simulator itself read a guarded field of the faulty node | 1 | Fixed |
+| An aggregator with a wrong round number in a commit dropped its copy of an abandoned delta, and did not fetch it again | 1 | Open. The other members kept theirs |
+| A process allocated memory until the kernel killed it, which lost the rest of its batch of seeds | 3 batches | Cause unknown; a wrong number that sizes a collection is likely. Seeds now have a memory limit |
