@@ -2,7 +2,7 @@
 
 ## Problem
 
-Most tests came from the author of the code under test. This check started again from the design's
+Most tests came from the author of the code under test. This check started again from the project's
 promises, the README and `docs/`, and was made by a model that had written none of the code. For each
 promise it asked what compares it with a record of the clients' requests and replies. It then read
 the ledger and the servers for ways to break one, and aimed new scenarios at them.
@@ -213,7 +213,7 @@ load. Recovering a group that lost every disk was not part of these runs.
 ## The third check
 
 The upload path, the coverage of substitutes, the judgement of challengers and reconnection changed
-after the second check. A third model that had written none of that code went through the design, the
+after the second check. A third model that had written none of that code went through the promises, the
 README and `docs/` again. It had seen the tables above, so it compared each promise with the checker's
 source instead of with them. These had no check, and each new one fires on a doctored history or ledger.
 
