@@ -3,9 +3,12 @@
 import pytest
 
 from roundledger.ledger.admission import Admission, judge_header
+from roundledger.ledger.audits.pardons import find_conviction
 from roundledger.ledger.audits.standing import is_still_verified
 from roundledger.protocol import entries
+from roundledger.protocol.contributions import Slot
 from roundledger.protocol.evidence import EquivocationProof, Verdict
+from roundledger.protocol.history import Offence
 from roundledger.protocol.orders import Order, Pardon
 from roundledger.protocol.signatures import Signed
 from tests.audits.script import AuditScript
@@ -154,3 +157,38 @@ def test_new_offence_in_a_round_that_preceded_the_pardon_convicts():
     script.accept_hosts([0], fakes=[0])
     script.reexecute_header(script.get_header(1, 0))
     assert list(script.state.convictions) == [0]
+
+
+def test_false_pass_before_one_pardon_does_not_void_passes_before_the_next():
+    script = AuditScript(2, 1)
+    script.run_rounds(fakes=[1])
+    script.answer_audits()
+    script.reexecute_header(script.get_header(1, 1))
+    script.close_round()
+    script.apply_order(Pardon((1000,)))
+    script.run_rounds()
+    script.apply(script.build_challenge(1000, header := script.get_header(2, 0), "false"))
+    script.reexecute_header(header)
+    script.apply_order(Pardon((1000,)))
+    offences = [find_conviction(script.state, 1000, number).offence for number in (1, 2)]
+    assert offences == [Offence.FALSE_PASS, Offence.FALSE_CHALLENGE]
+
+
+def test_pardon_of_an_auditor_does_not_cover_its_false_pass_of_another_slot():
+    script = AuditScript(1, 1)
+    script.run_rounds(fakes=[0])
+    fake = script.get_header(1, 0)
+    script.settle_rounds()
+    script.convict_participant(1000)
+    script.apply_order(Pardon((1000,)))
+    verdict = Verdict(fake, (), compute_result(fake.body.slot))
+    script.apply(entries.RecordVerdict(verdict, entries.FinalSlot((), (1000,))))
+    assert list(script.state.convictions) == [0, 1000]
+
+
+def test_pardon_covers_an_equivocation_about_a_round_that_has_not_opened():
+    script = AuditScript(1, 1)
+    headers = (build_header(Slot(9, bytes(32), 0), 0, variant) for variant in "ab")
+    script.apply(command := entries.RecordEquivocation(EquivocationProof(*headers)))
+    script.apply(PARDON)
+    script.expect_rejection(command, "pardoned")

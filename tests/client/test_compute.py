@@ -1,6 +1,9 @@
 """The compute engine in virtual time."""
 
 import asyncio
+import gc
+import threading
+import weakref
 
 import pytest
 
@@ -96,3 +99,83 @@ def test_error_of_one_job_reaches_only_its_caller():
             await device.engine.run_computation(job, fail_after_one_step())
 
     assert device.run(run_failing_job(), device.run_job(Purpose.AUDIT)) == [None, 5]
+
+
+def test_error_after_a_cancellation_frees_the_device():
+    device = Device(thread_count=0)
+
+    async def run_cancelled_job():
+        def cancel_and_fail():
+            yield Progress(1 / STEP_COUNT, lambda: None)
+            task.cancel()
+            raise MemoryError
+
+        job = ComputeJob(Purpose.SLOT, Slot(1, bytes(32), 1))
+        task = asyncio.create_task(device.engine.run_computation(job, cancel_and_fail()))
+        await asyncio.sleep(0)
+        return await asyncio.wait_for(device.run_job(Purpose.AUDIT), 9)
+
+    assert device.run(run_cancelled_job()) == [5]
+
+
+def test_reservation_replaces_the_end_of_the_previous_one():
+    device = Device()
+
+    async def run_audit():
+        for end_time in (1, 3):
+            device.engine.reserve_device(-1, end_time)
+        return await device.run_job(Purpose.AUDIT)
+
+    assert device.run(run_audit()) == [7]
+
+
+def test_dispute_does_not_enter_the_speed_estimate():
+    device = Device()
+    device.run(device.run_job(Purpose.DISPUTE))
+    assert device.engine.estimate_speed() == (0, 0)
+
+
+def test_slot_suspends_an_unpaced_audit_on_its_thread():
+    engine, events, is_slot_queued = ComputeEngine(), [], threading.Event()
+
+    async def run_jobs():
+        loop, has_started = asyncio.get_running_loop(), asyncio.Event()
+
+        def iterate_steps(purpose):
+            for _ in range(2):
+                assert threading.current_thread() is not loop_thread
+                loop.call_soon_threadsafe(has_started.set)
+                is_slot_queued.wait()
+                events.append(purpose)
+                yield Progress(1 / 2, lambda: None)
+
+        def run_job(purpose):
+            job = ComputeJob(purpose, Slot(1, bytes(32), 0))
+            return engine.run_computation(job, iterate_steps(purpose))
+
+        async def run_slot():
+            await has_started.wait()
+            loop.call_soon(is_slot_queued.set)
+            await run_job(Purpose.SLOT)
+
+        await asyncio.gather(run_job(Purpose.AUDIT), run_slot())
+
+    loop_thread = threading.current_thread()
+    asyncio.run(run_jobs())
+    assert events == [Purpose.AUDIT, Purpose.SLOT, Purpose.SLOT, Purpose.AUDIT]
+
+
+def test_job_that_is_cancelled_while_it_waits_frees_its_computation():
+    device = Device()
+
+    async def cancel_waiting_job():
+        await asyncio.sleep(1)
+        job = ComputeJob(Purpose.AUDIT, Slot(1, bytes(32), 1))
+        computation = device.iterate_steps(job.purpose)
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(device.engine.run_computation(job, computation), 1)
+        return weakref.ref(computation)
+
+    _, reference = device.run(device.run_job(Purpose.SLOT), cancel_waiting_job())
+    gc.collect()
+    assert reference() is None

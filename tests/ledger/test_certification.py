@@ -11,6 +11,7 @@ def test_each_round_shows_only_its_own_advisories_withdrawals_and_voided_passes(
     state, headers = script.state, [script.get_header(2, host) for host in (0, 1)]
     script.settle_rounds()
     [passed] = (item for item in script.final_rounds[1].contributions if item.is_reexecuted)
+    assert not certification.list_voided_contributions(state, 2, [passed])
     fake, final_slot = headers[passed.host_index], entries.FinalSlot((), (1000,))
     script.apply(script.build_challenge(1000, fake, final_slot=final_slot))
     script.reexecute_header(fake)

@@ -5,6 +5,7 @@ import pytest
 from roundledger.ledger.audits.duties import list_referee_audits
 from roundledger.protocol import entries
 from roundledger.protocol.history import Offence
+from roundledger.protocol.orders import Revoke
 from tests.ledger.script import AUDITORS, LedgerScript
 from tests.ledger.test_audits import get_offences
 
@@ -99,3 +100,10 @@ def test_header_that_a_rollback_dropped_needs_a_reexecution():
     script, header = build_challenged_script("false")
     script.convict_participant(header.body.executor_index)
     script.expect_rejection(script.build_proved_verdict(header), "re-execution")
+
+
+def test_revoked_assignee_cannot_confirm():
+    script, audit = win_challenge("honest")
+    [assignee] = audit.assignees
+    script.apply_order(Revoke((assignee,)))
+    script.expect_rejection(build_confirmation(script, assignee, audit), "has no audit")

@@ -6,10 +6,21 @@ from msgspec.structs import replace
 from roundledger.ledger.admission import Admission, is_eligible, judge_header
 from roundledger.ledger.audits.hooks import count_backlog_rounds
 from roundledger.ledger.authentication import verify_command_signatures
-from roundledger.ledger.bases import find_abandoned_base, list_retained_commits, list_summed_headers
+from roundledger.ledger.bases import (
+    find_abandoned_base,
+    find_first_influenced_round,
+    list_retained_commits,
+    list_summed_headers,
+)
 from roundledger.ledger.conditions import find_open_blocker
-from roundledger.ledger.duties import build_assignment, list_dispute_tasks, list_struck_checks
+from roundledger.ledger.duties import (
+    build_assignment,
+    find_open_slots,
+    list_dispute_tasks,
+    list_struck_checks,
+)
 from roundledger.protocol import entries, orders
+from roundledger.protocol.contributions import Slot
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.evidence import EquivocationProof, Verdict
 from roundledger.protocol.history import Finding, Offence
@@ -333,3 +344,58 @@ def test_assignment_describes_the_requested_round_and_its_remaining_time(script)
     state = script.state
     assert build_assignment(state, 0, state.rounds[1]).round_number == 1
     assert [build_assignment(state, deadline_ms + i).remaining_ms for i in (-5, 5)] == [5, 0]
+
+
+def test_header_that_an_equal_base_keeps_does_not_influence_its_own_round(script):
+    script.run_rounds(hosts=[1, 2])
+    state, results = script.state, script.state.rounds[1].commit.results
+    assert find_abandoned_base(state, state.rounds[2]) is None
+    script.reexecute_header(script.get_header(1, 0))
+    script.seal_round()
+    script.apply(replace(script.build_commit(), results=results))
+    script.open_round()
+    assert find_first_influenced_round(state, script.get_contribution(2, 1)) is None
+
+
+def test_host_refills_an_older_slot_once_it_has_filled_the_current_one(script):
+    reopen_second_round(script)
+    older = script.state.open_round
+    script.apply(entries.AppointSubstitutes(older.open_index, (entries.Appointment(1, 1000),)))
+    script.apply(entries.Accept((script.build_header(1, executor_index=1000),)))
+    script.accept_hosts([2])
+    script.close_round()
+    current = script.open_round()
+    script.convict_participant(1000)
+    assert find_open_slots(script.state, 1) == (current, (1,))
+    script.apply(entries.Accept((build_header(Slot(3, current.base_digest, 1), 1),)))
+    assert find_open_slots(script.state, 1) == (older, (1,))
+
+
+def test_verdicts_without_a_conviction_or_a_recheck_change_no_certificate(script):
+    fake, honest = script.get_header(1, 0), script.get_header(1, 1)
+    script.convict_participant(0)
+    link = script.state.certificate_link
+    for header in (fake, honest):
+        script.reexecute_header(header)
+    assert (script.state.certificate_link, script.state.audits.rechecked_hosts) == (link, {})
+
+
+def test_verdict_on_a_passed_and_undisputed_header_is_rejected(script):
+    script.answer_audits()
+    script.expect_rejection(build_verdict(script.get_header(1, 1)), "already settled")
+
+
+def test_round_without_active_hosts_is_not_complete():
+    script = LedgerScript(1, seal_when_complete=True)
+    round_ = script.open_round()
+    script.apply_order(orders.Revoke((0,)))
+    script.expect_rejection(entries.Seal(round_.open_index), "takes updates")
+
+
+def test_struck_slot_of_a_convicted_host_does_not_count_toward_min_contributions(script):
+    script.enroll(3)
+    script.time_ms = script.open_round().deadline_ms
+    script.accept_hosts([3])
+    script.convict_participant(3)
+    seal = entries.Seal(script.state.open_round.open_index)
+    script.expect_rejection(seal, "0 of min_contributions=1")

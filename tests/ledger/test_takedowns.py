@@ -1,15 +1,22 @@
+from types import SimpleNamespace
+
 import pytest
 
 from roundledger.ledger.disputes import check_challenge
 from roundledger.ledger.participants import apply_order
 from roundledger.ledger.state import RejectedCommandError
-from roundledger.ledger.takedowns import awaits_removal
+from roundledger.ledger.takedowns import awaits_removal, check_removal
 from roundledger.protocol.audits import Challenge, SlotResult
 from roundledger.protocol.entries import FinalSlot, OpenDispute
 from roundledger.protocol.manifest import PolicyV2
 from roundledger.protocol.orders import ExcludeData, Order, RemoveData
 from roundledger.protocol.signatures import Signed
-from roundledger.protocol.takedowns import ChunkRange, RemovedChunks, RoundReaders
+from roundledger.protocol.takedowns import (
+    MAX_EXCLUDED_RANGES,
+    ChunkRange,
+    RemovedChunks,
+    RoundReaders,
+)
 from tests.ledger.script import SIGNATURE, LedgerScript
 from tests.support.runs import build_test_run
 
@@ -32,7 +39,9 @@ def apply_action(state, action):
         (ExcludeData(RANGES, 1), "no training data"),
         (ExcludeData((), 2), "must name chunks"),
         (ExcludeData((ChunkRange(1, 2**40),), 2), "must name chunks"),
+        (ExcludeData(RANGES, 2**40), "must name chunks"),
         (REMOVAL, "exactly the excluded chunks"),
+        (RemoveData(RemovedChunks(), ()), "exactly the excluded chunks"),
     ],
 )
 def test_invalid_orders_are_rejected(action, message):
@@ -62,3 +71,43 @@ def test_a_removal_waits_for_finality_and_then_bars_challenges():
     command = OpenDispute(Signed(challenge, SIGNATURE), FinalSlot((), ()))
     with pytest.raises(RejectedCommandError, match="removed data"):
         check_challenge(script.state, command)
+
+
+def test_only_a_dispute_about_a_reader_delays_a_removal():
+    script = LedgerScript()
+    script.run_rounds()
+    headers = [script.get_header(1, host_index) for host_index in range(3)]
+    challenges = [
+        script.build_challenge(1000 + index, header, "false", FinalSlot((), ()))
+        for index, header in enumerate(headers)
+    ]
+    script.settle_rounds()
+    assert not awaits_removal(script.state, 1)
+    apply_action(script.state, ExcludeData(RANGES, 2))
+    script.apply(challenges[0])
+    script.apply(challenges[1])
+    with pytest.raises(RejectedCommandError, match="open dispute"):
+        apply_action(script.state, REMOVAL)
+    script.reexecute_header(headers[0])
+    apply_action(script.state, REMOVAL)
+    script.apply(challenges[2])
+
+
+def test_a_removal_has_one_digest_per_chunk_of_a_text_and_none_for_shards():
+    state = LedgerScript().state
+    apply_action(state, ExcludeData(RANGES, 2))
+    with pytest.raises(RejectedCommandError, match="must have 1 chunk digests"):
+        check_removal(state, RemoveData(RemovedChunks(RANGES), ()))
+    state.manifest = SimpleNamespace(recipe=SimpleNamespace(shards=object()))
+    with pytest.raises(RejectedCommandError, match="must have 0 chunk digests"):
+        check_removal(state, REMOVAL)
+
+
+def test_exclusions_may_reach_the_last_chunk_and_the_maximum_range_count():
+    state = LedgerScript().state
+    dataset = state.manifest.recipe.dataset
+    chunk_count = -(-dataset.byte_count // dataset.chunk_bytes)
+    ranges = (ChunkRange(1, chunk_count),)
+    apply_action(state, ExcludeData(ranges * MAX_EXCLUDED_RANGES, chunk_count))
+    with pytest.raises(RejectedCommandError, match="at most"):
+        apply_action(state, ExcludeData(ranges, chunk_count))

@@ -6,7 +6,7 @@ from roundledger.ledger.duties import list_struck_checks
 from roundledger.planning.thin_rounds import MAX_RETURN_COUNT, MAX_STALE_PRESENCE_MS, ThinRoundGuard
 from roundledger.protocol.api.participation import Presence
 from roundledger.protocol.entries import RecordVariation, Seal
-from roundledger.protocol.orders import Pardon
+from roundledger.protocol.orders import EndRun, Pardon, Revoke
 from tests.audits.script import AuditScript
 from tests.ledger.script import LedgerScript
 from tests.replica.test_planner import STEP_MS, ScriptedLeader
@@ -114,3 +114,54 @@ def test_round_does_not_wait_for_hosts_that_can_no_longer_fill_their_slots(is_va
         script.apply_order(Pardon((0, 1)))
     while not script.state.rounds[2].is_sealed:
         assert wait_for_seal(leader, range(2), 2 * ROUND_MS)
+
+
+def is_seal_delayed(guard, round_, delay_ms=0, live_count=1):
+    return bool(guard.find_seal_blocker(round_, round_.deadline_ms + delay_ms, lambda: live_count))
+
+
+@pytest.mark.parametrize("cause", ["roster", "end", "minimum share", "growth"])
+def test_round_that_is_not_thin_or_can_gain_nothing_seals_at_its_deadline(cause):
+    script = create_leader().script
+    round_ = script.state.open_round
+    script.accept_hosts(range(1 if cause in ("roster", "end") else 4))
+    if cause == "roster":
+        script.seal_round()
+    elif cause == "end":
+        script.apply_order(EndRun())
+    elif cause == "growth":
+        script.enroll(HOST_COUNT)
+    assert not is_seal_delayed(ThinRoundGuard(script.state, 40), round_)
+
+
+def test_wait_starts_at_the_first_update_and_ends_at_the_usual_count():
+    script = create_leader().script
+    guard, round_ = ThinRoundGuard(script.state, 40), script.state.open_round
+    script.enroll(HOST_COUNT)
+    for delay_ms in (0, MAX_STALE_PRESENCE_MS):
+        assert is_seal_delayed(guard, round_, delay_ms)
+    script.accept_hosts(range(HOST_COUNT))
+    assert not is_seal_delayed(guard, round_, MAX_STALE_PRESENCE_MS)
+
+
+def test_wait_ends_once_all_active_hosts_delivered_and_does_not_reach_the_next_round():
+    script = create_leader().script
+    guard, round_ = ThinRoundGuard(script.state, 40), script.state.open_round
+    assert is_seal_delayed(guard, round_)
+    script.apply_order(Revoke((0,)))
+    script.accept_hosts()
+    assert not is_seal_delayed(guard, round_)
+    script.close_round()
+    round_ = script.open_round()
+    script.accept_hosts(range(1, 6))
+    assert not is_seal_delayed(guard, round_, live_count=5)
+
+
+def test_plans_during_an_outage_do_not_use_up_the_extensions():
+    script = create_leader().script
+    script.accept_hosts([0])
+    guard, round_ = ThinRoundGuard(script.state, 40), script.state.open_round
+    for _ in range(MAX_RETURN_COUNT):
+        assert is_seal_delayed(guard, round_, live_count=0)
+    for delay_ms, live_count in ((0, 2), (1, 3), (2 * ROUND_MS, 4)):
+        assert is_seal_delayed(guard, round_, MAX_STALE_PRESENCE_MS + delay_ms, live_count)
