@@ -43,5 +43,26 @@ decides only timing. The reasons are arguments, not proofs.
 Its own tests left 568 of 1,254 mutants at 2 s each, and the tests of the replica, the referee and the
 simulator's fixed seeds killed only 61 more. A correct leader logs almost no stale draw, timeout or
 appointment, so no run reaches those guards. Tests that log such entries by hand take about a second in
-all. With them, 1,087 of 1,302 mutants were killed and 148 have a reason. The other 67 have neither, most
-of them in sampled coverage, version 1 assignment and takedowns, so the command still fails for `ledger`.
+all. With them, 1,087 of 1,302 mutants were killed and 148 had a reason. Most of the other 67 were in sampled
+coverage, version 1 assignment and takedowns. Further tests killed 63 of those, and 4 are equivalent, which
+makes 1,150 killed and 152 explained.
+
+One guess was wrong: that a varying slot always covers its executor's earlier work. It does so only if it
+had a pass. A conviction also rebuilds coverage without the struck slots of non-final rounds, which can
+cost one more audit, but skips none.
+
+## The planner and the compute engine
+
+| Source | Mutants | Killed at first, at 4 s each | Killed with new tests | Explained |
+|---|---|---|---|---|
+| `server/replica/leader/planner.py` | 133 | 99 | 110 | 23 |
+| `planning/thin_rounds.py` | 51 | 39 | 49 | 2 |
+| `client/compute.py` | 64 | 40 | 48 | 16 |
+
+No survivor showed a fault. The planner's fast tests had not noticed a seal without a majority of
+aggregators, a grace period that an aggregator outage did not restart, or a version 1 round that became
+final on a contradicted pass.
+
+Removing the deferred check of a dispute's credentials also removed the referee's test of a forged
+credential that follows an accepted one. A mutant that skips that comparison survived, and
+`tests/dispute/test_credentials.py` now kills it.
