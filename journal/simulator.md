@@ -130,5 +130,5 @@ time between commits. It has no faults of nodes, because those would make any ti
 | A wrong header count in the leader logged a sample that replay rejects | 1 | Fixed |
 | A wrong log index in the referee's session blocked its reads | 1 | Fixed |
 | The simulator itself read a guarded field of the faulty node | 1 | Fixed |
-| An aggregator with a wrong round number in a commit dropped its copy of an abandoned delta, and did not fetch it again | 1 | Open. The other members kept theirs |
+| An aggregator with a wrong round number in a commit dropped its copy of an abandoned delta, and did not fetch it again | 1 | The scrubber now compares each final round's deltas and struck updates with the ledger |
 | A process allocated memory until the kernel killed it, which lost the rest of its batch of seeds | 3 batches | Cause unknown; a wrong number that sizes a collection is likely. Seeds now have a memory limit |

@@ -12,6 +12,7 @@ from roundledger.protocol.digests import hash_object
 from roundledger.protocol.manifest import PolicyV2, Rederivation
 from roundledger.protocol.merkle import compute_merkle_root
 from roundledger.protocol.replies import NotFoundError
+from roundledger.server.aggregator.repair import final_rounds
 from roundledger.training.aggregation import StripeSum
 from tests.aggregator.cluster import Cluster, create_archive, run_simulated
 from tests.client.scenarios import build_decoder_recipe, create_cluster, wait_for_completion
@@ -103,4 +104,41 @@ def test_a_member_that_is_replaced_after_finality_copies_the_struck_updates():
         replies = [await session.call(["aggregator-0"], GET_STRUCK_UPDATE, item) for item in reads]
         assert compute_merkle_root([hash_object(reply.data) for reply in replies]) == digest
 
+    cluster.loop.run(run_scenario())
+
+
+@pytest.mark.parametrize("lost_part", ["struck update", "abandoned delta"])
+def test_a_member_that_finalized_a_round_without_a_part_fetches_it_later(lost_part, monkeypatch):
+    cluster = create_cluster(
+        policy_type=PolicyV2, rederivation=Rederivation.SELECTIVE, start_host_count=2, last_round=2
+    )
+    collect_result, complete_results = final_rounds.collect_result, {}
+
+    async def lose_part_once(store, peers, commit):
+        result = await collect_result(store, peers, commit)
+        if complete_results or commit.round_number != 1:
+            return result
+        complete_results[store] = result
+        if lost_part == "struck update":
+            return type(result)(result.deltas, {})
+        return type(result)(
+            {commit.result.delta: result.deltas[commit.result.delta]}, result.struck
+        )
+
+    async def run_scenario():
+        cluster.start_nodes()
+        cluster.start_participant(0)
+        cluster.start_participant(1, behaviors=[Equivocate(first_round=2)])
+        await wait_for_completion(cluster)
+        await wait_until(lambda: complete_results)
+        [(store, expected)] = complete_results.items()
+        assert expected.struck and len(expected.deltas) == 2
+        await asyncio.sleep(store.stripe.settings.scrub_interval_ms / 1000 + 1)
+        stored = await store.history.read_result(1)
+        assert (stored.deltas.keys(), stored.struck.keys()) == (
+            expected.deltas.keys(),
+            expected.struck.keys(),
+        )
+
+    monkeypatch.setattr(final_rounds, "collect_result", lose_part_once)
     cluster.loop.run(run_scenario())

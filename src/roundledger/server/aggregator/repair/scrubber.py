@@ -6,6 +6,7 @@ from contextlib import suppress
 from random import Random
 from typing import NoReturn
 
+from roundledger.protocol.digests import Digest
 from roundledger.server.aggregator.store.final_index import LOCAL_LOCATIONS
 from roundledger.server.aggregator.store.states import StateStore
 from roundledger.server.aggregator.store.stripe_store import StripeStore
@@ -95,7 +96,9 @@ class Scrubber:
 
     async def _scrub_final_round(self, round_number: int) -> None:
         history = self._store.history
-        delta_count = len((await history.read_result(round_number)).deltas)
+        result = await history.read_result(round_number)
+        delta_count, held_digests = len(result.deltas), {*result.deltas, *result.struck}
+        del result
         await self._wait_for_rate_limit(delta_count * self._stripe.delta_bytes)
         index = await history.read_index(round_number)
         if await self._weights.load_file(index.commit) is not None:
@@ -107,14 +110,24 @@ class Scrubber:
                 break
             await history.read_updates(index, start, stop)
             await self._wait_for_rate_limit(stop - start)
-        await self._compare_with_ledger(round_number, index.commit)
+        await self._compare_with_ledger(round_number, index.commit, held_digests)
 
-    async def _compare_with_ledger(self, round_number: int, stored: StripeCommit) -> None:
-        """A checksum does not show that the commit was right when it was written."""
-        if not self._compared_rounds >> round_number & 1:
-            store = self._store
-            store.ledger.forget_round(round_number)
-            if stored == self._stripe.extract_commit(await store.ledger.fetch_commit(round_number)):
-                self._compared_rounds |= 1 << round_number
-            else:
-                store.record_damage(round_number)
+    async def _compare_with_ledger(
+        self, round_number: int, stored: StripeCommit, held_digests: set[Digest]
+    ) -> None:
+        """A checksum does not show that the result was right and complete when it was written."""
+        if self._compared_rounds >> round_number & 1:
+            return
+        store, ledger = self._store, self._store.ledger
+        ledger.forget_round(round_number)
+        if stored != self._stripe.extract_commit(await ledger.fetch_commit(round_number)):
+            store.record_damage(round_number)
+            return
+        struck = await ledger.fetch_struck_headers(round_number)
+        abandoned = ledger.list_abandoned_commits(round_number)
+        expected_digests = {header.body.update_digest for header in struck}
+        expected_digests |= {commit.results[self._stripe.index].delta for commit in abandoned}
+        # One repair per process, because a part may be missing from the whole group.
+        self._compared_rounds |= 1 << round_number
+        if not expected_digests <= held_digests:
+            store.record_damage(round_number)
