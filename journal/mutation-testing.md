@@ -45,7 +45,9 @@ simulator's fixed seeds killed only 61 more. A correct leader logs almost no sta
 appointment, so no run reaches those guards. Tests that log such entries by hand take about a second in
 all. With them, 1,087 of 1,302 mutants were killed and 148 had a reason. Most of the other 67 were in sampled
 coverage, version 1 assignment and takedowns. Further tests killed 63 of those, and 4 are equivalent, which
-makes 1,150 killed and 152 explained.
+makes 1,150 killed and 152 explained. That total adds up several runs. In a repeat of all mutants without
+a reason, against the ledger's, audits', planning and specification tests and four files of the replica's,
+22 survived at up to 15 s each. Only the earlier runs, with more tests, count those as killed.
 
 One guess was wrong: that a varying slot always covers its executor's earlier work. It does so only if it
 had a pass. A conviction also rebuilds coverage without the struck slots of non-final rounds, which can

@@ -5,7 +5,7 @@ from collections import Counter
 from roundledger.ledger.audits.version1.assignment import list_due_audits
 from roundledger.ledger.audits.version1.selection import compute_sample_size
 from roundledger.protocol import entries, orders
-from roundledger.protocol.manifest import Coverage
+from roundledger.protocol.manifest import MILLION, Coverage
 from tests.ledger.script import AUDITORS, LedgerScript
 
 
@@ -80,3 +80,24 @@ def test_best_effort_audit_of_the_only_live_auditor_stays_unassigned():
     capacity, target = entries.AuditCapacity(index, 1), entries.AuditTarget(1, index)
     script.apply(entries.AssignAudits((capacity,), (), (target,)))
     assert [audit.assignees for audit in script.state.audits.pending.values()] == [[index], []]
+
+
+def test_stale_targets_are_skipped_and_a_revoked_assignee_is_replaced_at_once():
+    script = LedgerScript()
+    script.run_rounds()
+    script.assign_audits([1000])
+    script.apply_order(orders.Revoke((1000,)))
+    targets = (entries.AuditTarget(9, 0), entries.AuditTarget(1, 9))
+    script.apply(entries.AssignAudits((entries.AuditCapacity(1001, 1),), targets, ()))
+    assert [audit.assignees for audit in script.state.audits.pending.values()] == [[1000, 1001]]
+
+
+def test_auditor_challenges_each_assigned_header_once_and_never_its_own():
+    script = LedgerScript(3, auditors=(0,), audit={"sample_ppm": MILLION})
+    script.run_rounds()
+    script.assign_audits()
+    own, *others = (script.build_challenge(0, script.get_header(1, i), "false") for i in range(3))
+    script.expect_rejection(own, "its own header")
+    for challenge in others:
+        script.apply(challenge)
+        script.expect_rejection(challenge, "already challenges")

@@ -399,3 +399,12 @@ def test_struck_slot_of_a_convicted_host_does_not_count_toward_min_contributions
     script.convict_participant(3)
     seal = entries.Seal(script.state.open_round.open_index)
     script.expect_rejection(seal, "0 of min_contributions=1")
+
+
+def test_unchecked_struck_slot_holds_finality_and_stale_round_entries_are_rejected(script):
+    round_ = script.state.rounds[1]
+    script.convict_participant(1)
+    script.expect_rejection(entries.Seal(round_.open_index - 1), "open")
+    script.close_round()
+    script.expect_rejection(entries.Finalize(round_.seal_index), "struck updates")
+    script.expect_rejection(entries.OpenRound(3), "round")
