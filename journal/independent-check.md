@@ -6,7 +6,7 @@ Most tests came from the author of the code under test. This check started again
 promises, the README and `docs/`, and was made by a model that had written none of the code. For each
 promise it asked what compares it with a record of the clients' requests and replies. It then read
 the ledger and the servers for ways to break one, and aimed new scenarios at them.
-[A second](#the-second-check) and [a third check](#the-third-check) repeated that on later code.
+[A second](#the-second-check), [a third](#the-third-check) and [a fourth check](#the-fourth-check) repeated that on later code.
 
 ## Promises and their checks
 
@@ -315,3 +315,71 @@ The check changed three tests itself, and a model that had not written them read
 `not_found` instead of `invalid`, with a new test of why. One doctored challenge has the `final_slot` that
 the ledger requires. Under `--check-history`, the reference clock gains 0.2 s at each step of the
 leader's monotonic clock, which no process can tell from elapsed time. All three are sound.
+
+## The fourth check
+
+Full audits, selective rollback, pardons and P8 came after the third check. A fourth model that had
+written none of them ran the history checker's checks of P1 to P7 on new workloads, and the simulator's
+wrong values for P8. It compared the blocker codes of the source with the documented waits, which named
+only outages. [The promises](../docs/promises.md#when-a-run-waits) now list each wait and its bound. Those
+bounds come from the source and the other pages; the runs show only that every wait ended.
+
+### Workloads
+
+`experiments/random_scenarios.py` draws 16 rounds of 30 or 150 hosts that compute for 18% to 68% of a
+round, with silent and colluding volunteers and six kinds of cheater. Each has seven faults: a partition in
+a dispute, a crash of the leader at a conviction, another fault in a rollback, an old or empty disk, and
+three at random. Two ran at a time on each 8-core machine, which overloaded it.
+
+`scenarios/separate-fleet.toml` ran on five 3-core servers, with SeaweedFS on a sixth, twice at once: on five
+replicas with the defaults, and on three with a 5% sample and full re-derivation. Within 150 s both met
+two-way and one-way partitions, power loss of all servers, an empty disk, an old disk, and two power losses
+and a partition of the archive. At 8e7e996, a wrong option kept the archive down until after the faults.
+
+### Results
+
+| Commit | Runs | Result |
+|---|---|---|
+| 8e7e996 | 112 random scenarios, from seed 7000 | One false report. Two sampled runs finalized one fake each, which sampling allows; no fully audited run did |
+| 8e7e996 | Two runs on separate machines | No violation and no fake finalized; seven rollbacks each; goodput 0.86 and 0.50 |
+| 8e7e996 | 52,400 simulator seeds with the history checker, from 1,200,000 | 93 failed: findings 1 to 5, and otherwise the false reports, judged by their messages |
+| 7ac99d1 | 16 random scenarios, from seed 7160 | No violation and no fake finalized |
+| 7ac99d1 | Two runs on separate machines | The same; seven rollbacks each; goodput 0.86 and 0.47 |
+| 7ac99d1 | 15,400 seeds, from 2,000,000 | Finding 6 |
+| f5e66f7 | 16 random scenarios, from seed 7320 | No violation and no fake finalized |
+| f5e66f7 | 5,200 seeds of `wrong_message` and 5,200 of `wrong_cache`, from 3,000,000 | None and four failed |
+| f5e66f7 | 13,700 other seeds | Five failed |
+
+The separate machines were not repeated after 7ac99d1. With the challenge window halved in the ledger's
+source, the checker reported 12 violations in a load test, beginning with `challenge-window`.
+
+| | Seed | Finding | Fix |
+|---|---|---|---|
+| 1 | 1270727 | Finality waited forever. The referee's check of a struck slot counted as its substitute's coverage, so no audit was drawn, but not as a standing pass | A struck slot gives no coverage |
+| 2 | 1231177 | A certificate overstated the re-executed count after an auditor's pardon. Three more seeds with pardons failed alike | A pardoned key audits only later rounds |
+| 3 | 1280504 | P8: an aggregator's log index gained 2^30. It healed in 0.6 s, but hosts kept that `min_log_index` and never contributed again | No reply to a client may exceed the applied index, which a node stores apart from its state |
+| 4 | 1230605 | P8: a wrong sequence number in the leader's memory hid a follower's later replies, so it never became ready | A stored number that was never sent is replaced |
+| 5 | 1262890 | P1: aggregators deleted a final round that the archive had not synced, just after steps of their clocks | Open. The likely cause is that a step of the monotonic clock ends `archive_durability_ms`. Counting bounded steps, as ledger time does, would prevent that |
+| 6 | 2270008 | P8: a replica whose `replica_keys` became wrong just after a restart of all nodes stayed suspended | Open; the cause is not known |
+
+Their authors fixed 1 and 2 while the seeds ran. For 3, letting a client forget an index that every node
+refuses would also cover an error in the client's memory, but it could then accept an older state.
+
+These failures at f5e66f7 are open, and their causes are not established:
+
+| Seeds | Wrong value | Failure |
+|---|---|---|
+| 3270438, 3340986 | None | P1: an update is durable on no aggregator. The message is that of finding 5 |
+| 3030000, 3030083, 3290138, 3300031, with `--feature wrong_cache` | A replica's `head_round` or `card_count` | An upload's `min_log_index` precedes its assignment, perhaps one from that replica |
+| 3070773 | A replica's `commit.round_number` | `KeyError` |
+| 3280415 | A replica's `draws_at_acceptance` | Six reveals in a row |
+| 3350692 | A digest in a volunteer's `Lineage.links` | `VerificationError` |
+
+| False report | Change |
+|---|---|
+| A repeat had not passed at finality, but a conviction had voided the best-effort pass that it repeated | Such a repeat lapses, if the slot is final as unaudited |
+| An acknowledged challenge was not logged. An advisory had settled it, and its executor was pardoned | An advisory for the slot counts |
+| The history checker judged replies of the node with the wrong value | The simulator's recorder omits them, as its monitor does. That node's certificates are still checked |
+| A volunteer with a wrong cache raised `CorruptInputError` in an audit of its choice | That is expected of that volunteer only |
+
+No other model has reviewed these four changes. A killed referee's worker also logs a `BrokenPipeError`.
