@@ -369,7 +369,7 @@ These failures at f5e66f7 are open, and their causes are not established:
 
 | Seeds | Wrong value | Failure |
 |---|---|---|
-| 3270438, 3340986 | None | P1: an update is durable on no aggregator. The message is that of finding 5 |
+| 3270438, 3340986 | None | P1: an update is durable on no aggregator. As in finding 5, both have an archive and fail just after steps of aggregators' clocks |
 | 3030000, 3030083, 3290138, 3300031, with `--feature wrong_cache` | A replica's `head_round` or `card_count` | An upload's `min_log_index` precedes its assignment, perhaps one from that replica |
 | 3070773 | A replica's `commit.round_number` | `KeyError` |
 | 3280415 | A replica's `draws_at_acceptance` | Six reveals in a row |
