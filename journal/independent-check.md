@@ -383,3 +383,8 @@ These failures at f5e66f7 are open, and their causes are not established:
 | A volunteer with a wrong cache raised `CorruptInputError` in an audit of its choice | That is expected of that volunteer only |
 
 No other model has reviewed these four changes. A killed referee's worker also logs a `BrokenPipeError`.
+
+Seeds 3270438 and 3340986 were a fault of the archiver: a step of the monotonic clock ended the wait for the
+archive's durability at once. It now adds up only gaps of at most 1.5 s between its polls. Both seeds pass,
+and a test pins the behaviour. The independent check was not repeated after this change, and the other
+seeds of the table remain open.

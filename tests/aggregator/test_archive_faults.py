@@ -6,6 +6,7 @@ from random import Random
 import pytest
 
 from roundledger.protocol.replies import UnavailableError
+from roundledger.server.aggregator.repair import archiver
 from tests.aggregator.cluster import Cluster, create_archive, run_simulated
 from tests.simulation.loop import wait_until
 
@@ -34,6 +35,18 @@ async def test_an_object_that_was_written_again_must_prove_durable_again():
     [key] = [key for key in archive.objects if key.endswith("/000000")]
     await archive.write_object(key, archive.objects.pop(key))
     await asyncio.sleep(9)
+    assert list(map(cluster.count_local_rounds, cluster.indexes)) == [1, 1, 1]
+    await cluster.wait_until_archived()
+
+
+@run_simulated
+async def test_a_clock_step_does_not_shorten_the_wait_for_durability(monkeypatch):
+    cluster = await Cluster(archive=create_archive(), archive_durability_ms=10_000).start()
+    await cluster.run_rounds(1, is_finalized=True)
+    await asyncio.sleep(4)
+    get_monotonic_ms = archiver.get_monotonic_ms
+    monkeypatch.setattr(archiver, "get_monotonic_ms", lambda: get_monotonic_ms() + 3_600_000)
+    await asyncio.sleep(4)
     assert list(map(cluster.count_local_rounds, cluster.indexes)) == [1, 1, 1]
     await cluster.wait_until_archived()
 

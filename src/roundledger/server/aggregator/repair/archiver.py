@@ -35,6 +35,8 @@ from roundledger.training.aggregation import StripeSum
 # A member waits this long, times its rank, without progress before it uploads a round itself.
 TAKEOVER_DELAY_MS = 15_000
 POLL_INTERVAL_MS = 1_000
+# A longer gap between two polls is a clock step, or a pause that the archive may have shared.
+MAX_COUNTED_GAP_MS = 3 * POLL_INTERVAL_MS // 2
 # After an outage, a member polls for this many of the rounds that others have yet to upload.
 MAX_AWAITED_ROUNDS = 32
 
@@ -48,6 +50,13 @@ class _RoundCopy:
     block_digests: list[Digest] = field(default_factory=list)
     has_uploaded: bool = False
     is_complete: bool = False
+    # For how long this process has run since the copy was complete.
+    age_ms: int = 0
+
+    def advance_age(self, now_ms: int) -> None:
+        gap_ms, self.progress_ms = now_ms - self.progress_ms, now_ms
+        if gap_ms <= MAX_COUNTED_GAP_MS:
+            self.age_ms += gap_ms
 
 
 class Archiver:
@@ -143,9 +152,11 @@ class Archiver:
         store = self._store
         for number in self._copies.keys() - self._list_due_rounds():
             del self._copies[number]
-        for number, copy in sorted(self._copies.items()):
-            age_ms = get_monotonic_ms() - copy.progress_ms
-            is_due = copy.is_complete and age_ms >= store.stripe.settings.archive_durability_ms
+        copies = sorted(item for item in self._copies.items() if item[1].is_complete)
+        for _, copy in copies:
+            copy.advance_age(get_monotonic_ms())
+        for number, copy in copies:
+            is_due = copy.age_ms >= store.stripe.settings.archive_durability_ms
             if is_due and not self._states.needs_updates(number):
                 if await self._has_kept_objects(copy):
                     async with store.history.lock_round(number):
