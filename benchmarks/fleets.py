@@ -95,10 +95,11 @@ class FleetBuilder:
             self._add_key(_build_fake(number), speed_class=index % len(self._classes))
 
     def add_catalogue(self) -> None:
-        """Every second round, one key for each kind of cheat uses it once."""
+        """Every second round, one new key for each kind of cheat uses it once."""
         for number in self._list_incident_rounds(2):
             for cheat in (SUBTLE_CHEATS | CONSPICUOUS_CHEATS).values():
-                self._add_key(replace(cheat, first_round=number, max_fake_count=1))
+                forgery = replace(cheat, first_round=number, max_fake_count=1)
+                self._add_key(forgery, join_round=number - 3)
 
     def add_accusations(self) -> None:
         for number in self._list_incident_rounds(3):
@@ -169,10 +170,13 @@ class FleetBuilder:
         first_round = max(FIRST_INCIDENT_ROUND, window_rounds + 2)
         return range(first_round, self._round_count - 5, interval_rounds)
 
-    def _add_key(self, *key_behaviors: behaviors.AnyBehavior, speed_class: int = 0) -> None:
+    def _add_key(
+        self, *key_behaviors: behaviors.AnyBehavior, speed_class: int = 0, join_round: int = 1
+    ) -> None:
         template = replace(
             self._classes[speed_class], dropout_rate=0, straggler_rate=0, lost_reply_rate=0
         )
+        template = replace(template, join_round=join_round)
         self._groups.append(replace(template, name="offender", count=1, behaviors=key_behaviors))
 
 
@@ -213,8 +217,9 @@ def build_case(arguments: argparse.Namespace) -> Scenario:
         arguments.scenario, replica_count=arguments.replicas, seed=arguments.seed
     )
     if arguments.synthetic:
-        run = replace(scenario.run, training=SYNTHETIC_TRAINING)
-        scenario = replace(scenario, run=run, readers=())
+        scenario = replace(scenario, run=replace(scenario.run, training=SYNTHETIC_TRAINING))
+    if arguments.synthetic or arguments.no_readers:
+        scenario = replace(scenario, readers=())
     fleet = FleetBuilder(scenario, arguments.rounds)
     for name in arguments.case or ["honest"]:
         CASES[name](fleet)
@@ -230,6 +235,7 @@ def create_case_parser() -> argparse.ArgumentParser:
     parser.add_argument(
         "--synthetic", action="store_true", help="a cheap program and no readers, for 8 cores"
     )
+    parser.add_argument("--no-readers", action="store_true", help="drop the scenario's readers")
     return parser
 
 

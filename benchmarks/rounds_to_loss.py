@@ -12,15 +12,17 @@ from msgspec.structs import replace
 from benchmarks.long_run import load_standard_library
 from benchmarks.reporting import create_parser, print_progress, print_result
 from roundledger.network.runtime import count_usable_cores
+from roundledger.owner.settings import ScheduleSettings
 from roundledger.protocol.recipe import CodecName, CodecSpec, OptimizerSpec
+from roundledger.protocol.schedule import Schedule
 from roundledger.training.dataset import WholeDataset, load_default_text
 from roundledger.training.execution import Execution
 from roundledger.training.registry import build_recipe
 from roundledger.training.sequential import SequentialRun
 from roundledger.training.weights import Weights
 
-# The program's name, the seed, the update codec, the delta codec and the optimizer.
-Case = tuple[str, int, CodecSpec, CodecSpec, OptimizerSpec]
+# The program's name, the seed, the update codec, the delta codec, the optimizer and its schedule.
+Case = tuple[str, int, CodecSpec, CodecSpec, OptimizerSpec, Schedule]
 
 VALIDATION_TOKENS = 2**19
 # 10.4 million parameters, trained on bytes.
@@ -42,7 +44,7 @@ def parse_codec(text: str) -> CodecSpec:
 
 @cache
 def load_run(case: Case) -> tuple[SequentialRun, WholeDataset]:
-    program_name, seed, update_codec, delta_codec, optimizer = case
+    program_name, seed, update_codec, delta_codec, optimizer, schedule = case
     if program_name == "llama":
         tokens = np.frombuffer(load_standard_library(), np.uint8).astype("<u2")
         dataset = WholeDataset(tokens.tobytes())
@@ -50,7 +52,9 @@ def load_run(case: Case) -> tuple[SequentialRun, WholeDataset]:
     else:
         dataset, settings = WholeDataset(load_default_text()), {}
     recipe = build_recipe(program_name, settings, dataset.spec, seed, optimizer=optimizer)
-    recipe = replace(recipe, update_codec=update_codec, delta_codec=delta_codec)
+    recipe = replace(
+        recipe, update_codec=update_codec, delta_codec=delta_codec, schedules=(schedule,)
+    )
     return SequentialRun(recipe, dataset), dataset
 
 
@@ -69,6 +73,8 @@ def main() -> None:
     for name in ("--update", "--delta"):
         parser.add_argument(name, type=parse_codec, default="top_k:57", help="NAME[:ENTRIES]")
     parser.add_argument("--rate-shift", type=int, default=5, help="of the outer optimizer")
+    parser.add_argument("--peak-rate", type=float, default=1, help="a share of 2 ** -rate_shift")
+    parser.add_argument("--error-feedback", action="store_true", help="for the delta")
     parser.add_argument("--hosts", type=int, default=600, help="contributions per round")
     parser.add_argument("--loss", type=float, default=1.9, help="stop at this held-out loss")
     parser.add_argument("--rounds", type=int, default=300, help="or after this many rounds")
@@ -77,8 +83,9 @@ def main() -> None:
     parser.add_argument("--workers", type=int, default=count_usable_cores(), help="processes")
     options = parser.parse_args()
 
-    optimizer, worker_count = OptimizerSpec(options.rate_shift), options.workers
-    case = (options.program, options.seed, options.update, options.delta, optimizer)
+    optimizer = OptimizerSpec(options.rate_shift, options.error_feedback)
+    schedule, worker_count = ScheduleSettings(options.peak_rate).build_schedule(), options.workers
+    case = (options.program, options.seed, options.update, options.delta, optimizer, schedule)
     os.environ["OPENBLAS_NUM_THREADS"] = os.environ["OMP_NUM_THREADS"] = "1"
     run, dataset = load_run(case)
     batches = [range(index, options.hosts, worker_count) for index in range(worker_count)]
