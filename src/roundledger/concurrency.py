@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Callable, Coroutine, Iterable
 from contextlib import suppress
 from types import TracebackType
-from typing import Any, Self, TypeVar
+from typing import Any, Self, TypeVar, cast
 
 # Hashing fewer bytes takes less time than a switch to a thread.
 MAX_INLINE_BYTES = 256 * 1024
@@ -13,14 +13,23 @@ T = TypeVar("T")
 
 
 class TaskScope:
-    """A task group that cancels its tasks at the end of the block and raises its first error."""
+    """A task group that cancels its tasks at the end of the block and raises its first error.
+
+    A cancellation from outside takes precedence over that error. `asyncio.TaskGroup` drops the
+    cancellation instead, so a loop that handles the error would outlive its node's shutdown.
+    """
 
     def __init__(self) -> None:
-        self._group = asyncio.TaskGroup()
         self._tasks: dict[asyncio.Task[Any], None] = {}
+        # The task that runs the block, until the block ends.
+        self._owner: asyncio.Task[Any] | None = None
+        self._initial_cancel_count = 0
+        self._task_error: BaseException | None = None
+        self._all_done: asyncio.Future[None] | None = None
 
     async def __aenter__(self) -> Self:
-        await self._group.__aenter__()
+        self._owner = cast(asyncio.Task[Any], asyncio.current_task())
+        self._initial_cancel_count = self._owner.cancelling()
         return self
 
     async def __aexit__(
@@ -29,26 +38,54 @@ class TaskScope:
         error: BaseException | None,
         traceback: TracebackType | None,
     ) -> None:
-        for task in self._tasks:
-            task.cancel()
-        if isinstance(error, asyncio.CancelledError):
-            # The group would raise it again, in a reference cycle that keeps every cancelled
-            # frame, and the weights in it, until a full collection. It propagates without that.
-            error_type = error = traceback = None
-        try:
-            await self._group.__aexit__(error_type, error, traceback)
-        except BaseExceptionGroup as errors:
-            first_error = errors.exceptions[0]
-            raise first_error from first_error.__cause__
-        finally:
-            # The group refers to the current task, which would close another such cycle.
-            self._group = asyncio.TaskGroup()
+        owner, self._owner = cast(asyncio.Task[Any], self._owner), None
+        if self._task_error:
+            owner.uncancel()
+        else:
+            self._cancel_tasks()
+        is_cancelled = False
+        while self._tasks:
+            self._all_done = owner.get_loop().create_future()
+            try:
+                await self._all_done
+            except asyncio.CancelledError:
+                is_cancelled = True
+        task_error, self._task_error = self._task_error, None
+        is_cancelled |= owner.cancelling() > self._initial_cancel_count
+        # A reference cycle through this frame would keep every cancelled frame, and the weights
+        # in it, until a full collection.
+        del owner
+        if error and not isinstance(error, Exception | asyncio.CancelledError):
+            return
+        if is_cancelled:
+            if isinstance(error, asyncio.CancelledError):
+                return
+            raise asyncio.CancelledError
+        if task_error:
+            raise task_error from task_error.__cause__
 
     def create_task(self, coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
-        task = self._group.create_task(coroutine)
+        """Once the block is ending, the task is cancelled before it starts."""
+        task = asyncio.get_running_loop().create_task(coroutine)
         self._tasks[task] = None
-        task.add_done_callback(self._tasks.pop)
+        task.add_done_callback(self._remove_task)
+        if self._owner is None or self._task_error:
+            task.cancel()
         return task
+
+    def _cancel_tasks(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+
+    def _remove_task(self, task: asyncio.Task[Any]) -> None:
+        del self._tasks[task]
+        if not task.cancelled() and (error := task.exception()) and not self._task_error:
+            self._task_error = error
+            if self._owner:
+                self._cancel_tasks()
+                self._owner.cancel()
+        if not self._tasks and self._all_done and not self._all_done.done():
+            self._all_done.set_result(None)
 
 
 async def run_concurrently(coroutines: Iterable[Coroutine[Any, Any, T]]) -> list[T]:

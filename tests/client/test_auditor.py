@@ -24,6 +24,7 @@ from tests.client.scenarios import (
     AUDITOR_INDEXES,
     ROUND_MS,
     assert_final_lineage,
+    build_decoder_recipe,
     create_cluster,
     start_auditors,
     wait_for_completion,
@@ -234,3 +235,28 @@ def test_audits_of_two_long_steps_cost_no_volunteer_its_deadline(policy_type, ro
     cluster.loop.run(run_scenario())
     assert_final_lineage(cluster, [range(3)] * 6)
     assert cluster.list_events(AuditPassed)
+
+
+@pytest.mark.parametrize("damaged_part", ["link", "weights"])
+def test_audit_of_choice_loads_damaged_inputs_again(damaged_part):
+    cluster = create_cluster(recipe=build_decoder_recipe(), start_host_count=1)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        cluster.start_participant(0)
+        auditor = cluster.start_participant(100, is_host=False, is_auditor=True)
+        await cluster.wait_for_state(lambda state: state.final_round == 3)
+        cache = auditor.resources.weights_cache
+        links, versions = cache._lineage.links, cache._stripes[0].versions
+        assert await auditor.participant.audit_contribution(3, 0)
+        by_round = {version.round_number: version for version in versions}
+        if damaged_part == "link":
+            del versions[by_round[1]], versions[by_round[2]]
+            for number in by_round.keys() - {0, 1, 2}:
+                del versions[by_round[number]]
+            links[by_round[1]] = links[by_round[1]]._replace(stripe_weights=(bytes(32),))
+        else:
+            versions[by_round[2]] = versions[by_round[2]] ^ 1
+        assert await auditor.participant.audit_contribution(3, 0)
+
+    cluster.loop.run(run_scenario())

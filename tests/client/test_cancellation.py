@@ -3,14 +3,16 @@
 import asyncio
 import gc
 import weakref
+from contextlib import suppress
 
 import numpy as np
 import pytest
 
 from roundledger.client.weights_cache import WeightsCache
-from roundledger.concurrency import run_concurrently
+from roundledger.concurrency import TaskScope, run_concurrently
 from roundledger.harness.behaviors import Straggle
 from tests.client.scenarios import ROUND_MS, create_cluster
+from tests.simulation.loop import SimulatedLoop
 
 
 @pytest.fixture(autouse=True)
@@ -64,3 +66,48 @@ def test_a_host_frees_the_weights_of_each_cancelled_slot(monkeypatch):
     monkeypatch.setattr(WeightsCache, "load_assignment", load_and_track)
     cluster = create_cluster(start_host_count=2)
     cluster.loop.run(run_rounds())
+
+
+async def fail_after_iterations(iteration_count):
+    for _ in range(iteration_count):
+        await asyncio.sleep(0)
+    raise LookupError
+
+
+@pytest.mark.parametrize("cancel_iteration", range(12))
+def test_error_of_a_concurrent_task_never_hides_a_cancellation(cancel_iteration):
+    """Otherwise a node that has found a wrong value neither serves nor exits."""
+
+    async def retry_failures():
+        for _ in range(10):
+            with suppress(LookupError):
+                await run_concurrently(map(fail_after_iterations, (2, 3)))
+
+    async def cancel_retries():
+        task = asyncio.create_task(retry_failures())
+        for _ in range(cancel_iteration):
+            await asyncio.sleep(0)
+        task.cancel()
+        await asyncio.wait([task])
+        assert task.cancelled()
+
+    asyncio.run(cancel_retries())
+
+
+def test_failed_scope_cancels_its_tasks_and_leaves_no_cancellation_behind():
+    async def start_task_when_cancelled(scope, late_tasks):
+        try:
+            await asyncio.Event().wait()
+        finally:
+            late_tasks.append(scope.create_task(asyncio.Event().wait()))
+
+    async def run_scope():
+        late_tasks = []
+        with pytest.raises(LookupError):
+            async with TaskScope() as scope:
+                scope.create_task(start_task_when_cancelled(scope, late_tasks))
+                scope.create_task(fail_after_iterations(1))
+                await asyncio.Event().wait()
+        assert late_tasks[0].cancelled() and not asyncio.current_task().cancelling()
+
+    SimulatedLoop().run(run_scope())

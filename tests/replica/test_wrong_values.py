@@ -14,6 +14,7 @@ from roundledger.protocol.errors import CorruptMemoryError, VerificationError
 from roundledger.protocol.evidence import EquivocationProof
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.replica import peer_api
+from roundledger.server.replica.leader.driver import MAX_UNCHECKED_REVEALS
 from roundledger.server.replica.leader.entry_checks import EntryChecker
 from roundledger.server.replica.leader.pending_headers import PendingHeaders
 from roundledger.server.replica.leader.planner import Planner
@@ -239,3 +240,33 @@ async def test_cached_final_round_that_has_changed_is_loaded_again(cluster):
     cached = await cluster.nodes[name].service.dispatch(reads.GET_ROUND, request)
     force_setattr(cached.headers[0].body, "update_digest", bytes(32))
     assert (await cluster.call_node(name, reads.GET_ROUND, request)).headers == expected.headers
+
+
+@pytest.mark.parametrize("wrong_number", [1, 2**30])
+def test_wrong_round_number_replaces_no_stored_round(wrong_number):
+    cluster = ReplicaCluster()
+
+    async def scenario():
+        await cluster.finalize_rounds(1)
+        await cluster.commit_round()
+        name, cluster.expected_errors = cluster.list_follower_names()[0], (CorruptMemoryError,)
+        history, round_ = cluster.nodes[name]._history, cluster.nodes[name].state.rounds[2]
+        expected = await history.load_details(1)
+        commit = replace(round_.commit, round_number=wrong_number)
+        with pytest.raises(CorruptMemoryError, match=f"round_number={wrong_number}"):
+            history.add_round(replace(expected.final_round, commit=commit), Mock())
+        assert await history.load_details(1) == expected
+
+    cluster.run_scenario(scenario)
+
+
+@simulate()
+async def test_leader_with_a_wrong_state_does_not_use_up_the_beacon(cluster):
+    name, cluster.expected_errors = cluster.get_leader_name(), (CorruptMemoryError,)
+    await cluster.wait_for_state_check()
+    commands = cluster.record_commands(cluster.list_follower_names()[0])
+    cluster.nodes[name].state.audits.draws_at_acceptance = True
+    await cluster.upload_headers([cluster.build_header(index) for index in range(2)])
+    await wait_until(lambda: cluster.exit_errors)
+    reveal_count = sum(isinstance(item, entries.RevealBeacon) for item in commands)
+    assert list(cluster.exit_errors) == [name] and reveal_count == MAX_UNCHECKED_REVEALS

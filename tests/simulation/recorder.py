@@ -1,6 +1,8 @@
 """Gives the calls of a seed's clients to the load test's history checker."""
 
+import math
 from contextlib import contextmanager
+from itertools import filterfalse
 from types import SimpleNamespace
 from unittest.mock import patch
 
@@ -13,6 +15,8 @@ from roundledger.harness.decisions import derive_decisions
 from roundledger.harness.loadtest import recording
 from roundledger.harness.loadtest.history import FaultRecord, ParticipantTruth, Summary
 from roundledger.harness.loadtest.scenario import FaultKind
+from roundledger.protocol.api.participation import Duties
+from roundledger.protocol.api.stripes import UPLOAD_STRIPE
 from roundledger.server.replica.leader.clock import MAX_STEP_MS
 from tests.simulation.checkers import ViolationError
 
@@ -38,11 +42,27 @@ class ReferenceClock:
 def check_recorded_calls(simulation):
     """Record the run that the block executes, then raise the history's first violation."""
     calls, create_unrecorded_transport = [], simulation.network.create_transport
+    # By client name and round number: the lowest log index at which the faulty node assigned it.
+    unreliable_assignments = {}
 
     def append_call(call):
         # P8 lets the node with the wrong value answer wrongly. The monitor checks its certificates.
         is_unreliable = call.node_name == simulation.monitor.faulty_name
+        reply = call.decode_reply() if is_unreliable else None
+        if isinstance(reply, Duties) and reply.assignment:
+            key = call.client_name, reply.assignment.round_number
+            unreliable_assignments.setdefault(key, reply.position.log_index)
         calls.append(replace(call, reply=None, error=None) if is_unreliable else call)
+
+    def follows_wrong_assignment(call):
+        """A host cannot know that only the faulty node has opened the round."""
+        if not unreliable_assignments or call.endpoint_name != UPLOAD_STRIPE.name:
+            return False
+        upload = call.decode_request()
+        round_number, log_index = upload.header.body.slot.round_number, upload.min_log_index
+        assigned_index = unreliable_assignments.get((call.client_name, round_number), math.inf)
+        is_open = simulation.monitor.timeline.find_attempt(round_number, log_index)
+        return assigned_index <= log_index and not is_open
 
     call_log = SimpleNamespace(append_call=append_call)
 
@@ -60,7 +80,7 @@ def check_recorded_calls(simulation):
     check_ledger_and_calls(
         _build_summary(simulation),
         derive_decisions(simulation.run, simulation.monitor.log),
-        calls.copy,
+        list(filterfalse(follows_wrong_assignment, calls)).copy,
         simulation.replica_settings.report_timeout_ms,
         log,
     )

@@ -23,7 +23,7 @@ from tests.client.scenarios import build_decoder_recipe
 from tests.simulation.adversaries import PaceDevice
 from tests.simulation.archive import SimulatedArchive
 from tests.simulation.checkers import ViolationError, require_condition
-from tests.simulation.checkers.monitor import Monitor
+from tests.simulation.checkers.monitor import Monitor, is_memory_exhausted
 from tests.simulation.cluster import SimulatedCluster, format_participant_name
 from tests.simulation.configuration import FLEET_LIMITS, REDUCED_LIMITS
 from tests.simulation.loop import SimulatedLoop
@@ -172,7 +172,7 @@ class Simulation(SimulatedCluster):
         is_disk_error = isinstance(_find_first_error(error), StorageError)
         if is_disk_error and name in self.monitor.replies.failing_disk_names:
             self.monitor.counts["exit_on_failing_disk"] += 1
-        elif name == self.monitor.faulty_name:
+        elif name == self.monitor.faulty_name and not is_memory_exhausted(error):
             self.monitor.counts["exit_on_wrong_value"] += 1
         else:
             raise error

@@ -12,7 +12,6 @@ from roundledger.protocol.api import browsing, reads, stripes
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.orders import AmendAuditPolicy, Pardon, Pause, Reinstate, Resume, Revoke
 from roundledger.protocol.replies import InvalidRequestError, RequestError
-from roundledger.training.execution import CorruptInputError
 from roundledger.verify.export import export_run
 from roundledger.verify.replay import replay_export
 from tests.simulation.checkers import ViolationError, require_equal
@@ -207,12 +206,8 @@ async def audit_unassigned(injector):
         injector.record_fault("unassigned_audit", name, slot.round_number, slot.host_index)
 
         async def audit_slot():
-            try:
-                with suppress(RequestError):
-                    await participant.audit_contribution(slot.round_number, slot.host_index)
-            except CorruptInputError:
-                if name != monitor.faulty_name:
-                    raise
+            with suppress(RequestError):
+                await participant.audit_contribution(slot.round_number, slot.host_index)
 
         simulation.processes[name].start(audit_slot())
 

@@ -30,6 +30,7 @@ from roundledger.protocol.audits import (
 )
 from roundledger.protocol.contributions import Header, SignedHeader, hash_header
 from roundledger.protocol.digests import Digest
+from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
@@ -88,6 +89,14 @@ async def _submit_challenge(
     context.emit_event(ChallengeOpened(header))
 
 
+async def _load_and_reexecute(
+    context: ParticipantContext, header: Header, stripe_weights: tuple[Digest, ...]
+) -> Execution | None:
+    inputs = await context.load_inputs(header.slot, stripe_weights)
+    with context.resources.discard_corrupt_inputs():
+        return await reexecute_header(context, header, inputs)
+
+
 async def audit_contribution(
     context: ParticipantContext, round_number: int, host_index: ParticipantIndex
 ) -> bool:
@@ -97,9 +106,11 @@ async def audit_contribution(
     for header in reply.headers:
         if header.body.slot.host_index == host_index:
             stripe_weights = await fetch_base_weights(reader, context.run.manifest, reply)
-            inputs = await context.load_inputs(header.body.slot, stripe_weights)
-            with context.resources.discard_corrupt_inputs():
-                execution = await reexecute_header(context, header.body, inputs)
+            attempt = partial(_load_and_reexecute, context, header.body, stripe_weights)
+            try:
+                execution = await attempt()
+            except VerificationError:
+                execution = await attempt()  # The first attempt discarded the damaged inputs.
             if execution is None:
                 raise ExecutionFailedError("two executions of the slot gave different results")
             if not (is_correct := _matches_header(context, execution, header.body)):

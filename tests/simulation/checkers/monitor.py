@@ -27,6 +27,11 @@ MAX_CLOCK_ERROR_MS = 250
 logger = logging.getLogger(__name__)
 
 
+def is_memory_exhausted(error):
+    """Not even a wrong value excuses this, because other nodes may share the machine."""
+    return bool(ExceptionGroup("", [error]).subgroup(MemoryError))
+
+
 class Monitor:
     def __init__(self, cluster, honest_indexes):
         self._loop = cluster.loop
@@ -210,7 +215,7 @@ class _CheckedService:
             self._check_reply(endpoint, request, sent_error, min_log_index)
             raise
         except Exception as error:
-            if self._node_name != monitor.faulty_name:
+            if self._node_name != monitor.faulty_name or is_memory_exhausted(error):
                 raise
             raise UnavailableError(f"{self._node_name} failed with {error!r}") from error
         if endpoint is REPORT_STRIPES and reply.leader_name == self._node_name:

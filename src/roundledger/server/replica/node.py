@@ -101,7 +101,9 @@ class Replica:
         final_rounds = FinalRounds(run.run_id, self.log, history)
         voided = self.voided_passes = VoidedPasses(applier, history)
         self._liveness = LivenessReporter(cluster)
-        self._leader = Leader(cluster, applier, signatures, settings, beacons, context.node_urls)
+        self._leader = Leader(
+            cluster, applier, checker, signatures, settings, beacons, context.node_urls
+        )
         self._duties = DutyService(cluster, applier, self._liveness, AttachedDeltas(context))
         self._writes = WriteService(run, cluster, applier, signatures, history, final_rounds)
         self._rechecks = RecheckRequester(

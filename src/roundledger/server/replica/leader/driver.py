@@ -21,7 +21,16 @@ from roundledger.protocol.api.reads import NodeHealth
 from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.checksums import verify_checksum
 from roundledger.protocol.encoding import encode
-from roundledger.protocol.entries import ApplyOrder, Command, Enroll, Entry, OpenDispute
+from roundledger.protocol.entries import (
+    ApplyOrder,
+    Command,
+    Enroll,
+    Entry,
+    Finalize,
+    OpenDispute,
+    RevealBeacon,
+    Seal,
+)
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.replica.cluster import BRIEF_WAIT_MS, Cluster
@@ -32,9 +41,13 @@ from roundledger.server.replica.peer_api import PEER_TIMEOUT_MS, LeaderView, Liv
 from roundledger.server.replica.presence import PresenceCollector
 from roundledger.server.replica.settings import ReplicaSettings
 from roundledger.server.replica.state.applier import Applier
+from roundledger.server.replica.state.state_checks import StateChecker
 
 # From this size on, the followers serve the polls and passes of all participants.
 MIN_SHEDDING_HOST_COUNT = 1_000
+# A wrong state can ask for reveals without end, and the ledger applies each one for good. After
+# this many without a seal or finalization, the leader first compares its state with the others'.
+MAX_UNCHECKED_REVEALS = 3
 
 logger = logging.getLogger(__name__)
 
@@ -62,6 +75,7 @@ class Leader:
         self,
         cluster: Cluster,
         applier: Applier,
+        checker: StateChecker,
         signatures: SignatureCache,
         settings: ReplicaSettings,
         beacons: Sequence[BeaconChain],
@@ -70,6 +84,8 @@ class Leader:
         self._cluster = cluster
         self._log = cluster.log
         self._applier = applier
+        self._checker = checker
+        self._unchecked_reveal_count = 0
         self._settings = settings
         self._beacons = beacons
         self.failed_check_count = 0
@@ -223,6 +239,9 @@ class Leader:
         return self._log.propose(payloads, planner.leadership_id)
 
     async def _run_plan(self, planner: Planner) -> None:
+        if self._unchecked_reveal_count >= MAX_UNCHECKED_REVEALS:
+            await self._request_state_check(planner)
+            return
         self._has_input.clear()
         now_ms = get_monotonic_ms()
         if commands := planner.plan_commands(now_ms):
@@ -236,6 +255,15 @@ class Leader:
         timer = asyncio.get_running_loop().call_later(delay_seconds, self._has_input.set)
         await self._has_input.wait()
         timer.cancel()
+
+    async def _request_state_check(self, planner: Planner) -> None:
+        """The checker stops this replica if its state differs."""
+        checker, self._unchecked_reveal_count = self._checker, 0
+        with suppress(UnavailableError):
+            log_index = self._log.propose([b""], planner.leadership_id)
+            await checker.changes.wait_until(
+                lambda: checker.confirmed_index >= log_index, PEER_TIMEOUT_MS
+            )
 
     async def _commit_plan(self, planner: Planner, commands: Sequence[Command]) -> None:
         """Return once `commands` are applied or the term has ended. The planner repeats none."""
@@ -260,6 +288,10 @@ class Leader:
             self._planner = None
             return
         self._planner.observe_entry(outcome)
+        if isinstance(outcome.command, RevealBeacon):
+            self._unchecked_reveal_count += 1
+        elif isinstance(outcome.command, Seal | Finalize):
+            self._unchecked_reveal_count = 0
         self._has_input.set()
         state = self._applier.state
         if proposal := self._proposals_by_index.pop(state.log_index, None):

@@ -13,6 +13,7 @@ from itertools import count, islice, takewhile
 from roundledger.ledger.transition import apply_entry
 from roundledger.protocol.api.reads import RoundSummary
 from roundledger.protocol.encoding import decode
+from roundledger.protocol.errors import CorruptMemoryError
 from roundledger.protocol.history import FinalRound
 from roundledger.protocol.identifiers import (
     RoundNumber,
@@ -61,6 +62,8 @@ class HistoryStore:
         with suppress(MissingFileError):
             context.disk.get_size(INCOMPLETE_MARKER)
             self.uncopied_round_count = checker.confirmed_final_round
+        # Counted apart from the state, so that no wrong round number replaces a stored record.
+        self._last_added_round: int = checker.confirmed_final_round
         self._details = RecordLog(context.disk, DETAILS_DIRECTORY)
         self._totals = RecordLog(context.disk, TOTALS_DIRECTORY)
         # By round number: served from memory until they are durable.
@@ -78,8 +81,8 @@ class HistoryStore:
             tasks.create_task(self._rebuild_lost_rounds())
 
     def add_round(self, final_round: FinalRound, snapshot: Snapshot) -> None:
-        records = derive_records(final_round, snapshot)
-        self._queue_rounds({final_round.commit.round_number: records})
+        self._last_added_round += 1
+        self._derive_round(self._last_added_round, final_round, snapshot)
 
     async def wait_until_saved(self, last_round: int) -> None:
         await self._changes.wait_until(
@@ -122,6 +125,13 @@ class HistoryStore:
         async with self._read_lock:
             record = await asyncio.to_thread(read_record, self._details, round_number)
         return decompress_record(record)
+
+    def _derive_round(self, round_number: int, final_round: FinalRound, snapshot: Snapshot) -> None:
+        if final_round.commit.round_number != round_number:
+            raise CorruptMemoryError(
+                f"final round {round_number} has round_number={final_round.commit.round_number}"
+            )
+        self._queue_rounds({round_number: derive_records(final_round, snapshot)})
 
     def _queue_rounds(self, records_by_round: dict[int, Records]) -> None:
         self._unsaved |= records_by_round
@@ -196,7 +206,7 @@ class HistoryStore:
             while scratch.state.final_round < self._last_lost_round:
                 for encoded_entry in await self._read_log(scratch.state.log_index + 1):
                     if final_round := apply_entry(scratch.state, encoded_entry).final_round:
-                        self.add_round(final_round, scratch)
+                        self._derive_round(scratch.state.final_round, final_round, scratch)
                 await self.wait_until_saved(scratch.state.final_round - MAX_WRITE_BATCH_ROUNDS)
             self._last_lost_round = 0
             self.repair_count += 1
