@@ -224,3 +224,12 @@ def test_party_refuses_positions_beyond_the_trace(question):
     fixture = get_decoder_fixture()
     with pytest.raises(VerificationError):
         fixture.create_party(EXECUTOR, fixture.program).answer_question(question)
+
+
+def test_new_party_signs_no_claim_unless_it_reproduces_its_signed_result():
+    """A responder replaces its party in the middle of a game if it finds damaged inputs."""
+    fixture = get_decoder_fixture()
+    party = fixture.create_party(EXECUTOR, corrupt_operation(fixture.program, 0, 0))
+    party.signed_result = fixture.compute_result(fixture.program)
+    with pytest.raises(party_module.WithdrawalError, match="did not reproduce the result"):
+        party.answer_question(ClaimsQuestion(1, (0,)))

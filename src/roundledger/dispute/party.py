@@ -100,14 +100,11 @@ class Party:
         if self._step_trace is None or self._step_trace.step_index != step_index:
             self._step_trace = None  # Frees its values before the next trace allocates its own.
             trace = StepTrace(self.program, self.slot, self.weights, self.dataset, step_index)
+            execution = yield from self.recompute_slot()
             yield from trace.run_steps()
-            if execution := self._execution:
-                expected = (*execution.step_digests, execution.update_digest)[step_index]
-                if (
-                    trace.compute_state_digest(self.program.count_operations(step_index))
-                    != expected
-                ):
-                    raise WithdrawalError(_describe_variation(f"its state after step {step_index}"))
+            digest = trace.compute_state_digest(self.program.count_operations(step_index))
+            if digest != (*execution.step_digests, execution.update_digest)[step_index]:
+                raise WithdrawalError(_describe_variation(f"its state after step {step_index}"))
             self._step_trace = trace
         return self._step_trace
 
