@@ -34,13 +34,16 @@ class WorkerProcess:
             HASH_SEED_VARIABLE: str(select_hash_seed(worker_index)),
         }
         # In its own session, it does not receive the terminal's Ctrl-C. -P ignores the directory.
-        process = await asyncio.create_subprocess_exec(
-            *(sys.executable, "-P", "-m", worker.__name__),
-            stdin=PIPE,
-            stdout=PIPE,
-            env=environment,
-            start_new_session=True,
-        )
+        try:
+            process = await asyncio.create_subprocess_exec(
+                *(sys.executable, "-P", "-m", worker.__name__),
+                stdin=PIPE,
+                stdout=PIPE,
+                env=environment,
+                start_new_session=True,
+            )
+        except OSError as error:
+            raise ExecutionFailedError(f"cannot start a worker process: {error}") from error
         instance, data = cls(process), encode(setup)
         instance._writer.write(len(data).to_bytes(LENGTH_BYTES) + data)
         return instance

@@ -25,6 +25,9 @@ from roundledger.training.weights import Weights
 
 # The first process starts this late, so that it does not compete with the cluster's own start.
 WARM_UP_DELAY_MS = 10_000
+# A worker that hangs would hold finality. Each expiry doubles the timeout, for a slow machine.
+WORKER_TIMEOUT_ROUNDS = 16
+MIN_WORKER_TIMEOUT_MS = 600_000
 
 
 class Confirmer(Protocol):
@@ -52,6 +55,8 @@ class ProcessConfirmer:
         self._reuses_processes = is_built_in(run.manifest.recipe.program.name)
         self._permits = asyncio.Semaphore(settings.max_reexecutions)
         self._idle_workers: list[WorkerProcess] = []
+        round_ms = run.manifest.policy.round_ms
+        self._timeout_ms = max(MIN_WORKER_TIMEOUT_MS, WORKER_TIMEOUT_ROUNDS * round_ms)
 
     async def run(self) -> None:
         try:
@@ -91,10 +96,17 @@ class ProcessConfirmer:
                 if idle_workers
                 else await WorkerProcess.start(self._setup, worker_index)
             )
+            timeout_ms = self._timeout_ms
             try:
-                digests = await worker.call(task, stripes)
+                async with asyncio.timeout(timeout_ms / 1000):
+                    digests = await worker.call(task, stripes)
                 is_reusable = self._reuses_processes
                 return digests
+            except TimeoutError:
+                self._timeout_ms = max(self._timeout_ms, 2 * timeout_ms)
+                raise ExecutionFailedError(
+                    f"a worker process did not answer within {timeout_ms // 1000} s"
+                ) from None
             finally:
                 if is_reusable:
                     idle_workers.append(worker)
