@@ -1,8 +1,13 @@
 """A leader hands over only to a replica that reaches a majority much sooner."""
 
 import asyncio
+import itertools
+from contextlib import suppress
+from unittest.mock import Mock
 
+from roundledger.server.replica.log import handover
 from tests.consensus.cluster import simulate
+from tests.simulation.loop import SimulatedLoop
 
 
 def delay_messages(cluster, is_distant):
@@ -57,3 +62,16 @@ async def test_leader_resumes_if_its_successor_does_not_take_over(cluster):
         async with asyncio.timeout(1.5):
             await cluster.commit(b"x")
     assert leader.log.is_leader
+
+
+def test_only_replica_looks_for_no_successor_after_a_pause(monkeypatch):
+    monkeypatch.setattr(handover, "get_monotonic_ms", itertools.count(step=1_000).__next__)
+    log = Mock(is_leader=True, term=1)
+
+    async def run_for_a_minute():
+        with suppress(TimeoutError):
+            async with asyncio.timeout(60):
+                await handover.Handover(log, [], Mock(), Mock(), lambda: 0).run()
+
+    SimulatedLoop().run(run_for_a_minute())
+    log.pause_proposals.assert_not_called()

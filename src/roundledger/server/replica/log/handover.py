@@ -53,10 +53,10 @@ class Handover:
         service.bind(endpoints.TAKE_OVER, self._take_over)
 
     async def run(self) -> None:
-        log = self._log
         while True:
             await asyncio.sleep(PROBE_INTERVAL_MS / 1000)
-            await self._watch_term(log.term)
+            if self._peer_names:
+                await self._watch_term(self._log.term)
 
     async def _watch_term(self, term: int) -> None:
         log, start_ms = self._log, get_monotonic_ms()
