@@ -10,7 +10,6 @@ from roundledger.ledger.bases import (
     find_abandoned_base,
     find_first_influenced_round,
     list_retained_commits,
-    list_summed_headers,
 )
 from roundledger.ledger.conditions import find_open_blocker
 from roundledger.ledger.duties import (
@@ -290,7 +289,9 @@ def test_final_round_names_its_abandoned_base_and_that_base_its_updates(script):
     assert [item.round_number for item in state.sealed_rounds] == [2, 3]
     first, second, _ = state.rounds.values()
     assert [find_abandoned_base(state, item) for item in (first, second)] == [None, old_commit]
-    assert [len(list_summed_headers(first, item)) for item in (old_commit, first.commit)] == [3, 2]
+    records = [*first.contributions.values(), *first.struck.values()]
+    seal_indexes = (old_commit.seal_index, first.commit.seal_index)
+    assert [sum(item.fills_slot_at(index) for item in records) for index in seal_indexes] == [3, 2]
 
 
 @pytest.mark.parametrize(

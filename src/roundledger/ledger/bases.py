@@ -6,7 +6,6 @@ recurs. See journal/selective-rederivation.md.
 """
 
 from roundledger.ledger.state import Base, Contribution, LedgerState, Round
-from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.identifiers import (
     RoundNumber,
@@ -56,13 +55,3 @@ def list_retained_commits(state: LedgerState, round_number: RoundNumber) -> list
         if commit.round_number == round_number
         and any(commit.commit_index < index < rollback.log_index for index in base_indexes)
     ]
-
-
-def list_summed_headers(round_: Round, commit: CommittedRound) -> list[SignedHeader]:
-    """Return what the current or a retained `commit` of `round_` summed, by host index."""
-    summed = (
-        contribution.signed_header
-        for contribution in (*round_.contributions.values(), *round_.struck.values())
-        if contribution.fills_slot_at(commit.seal_index)
-    )
-    return sorted(summed, key=lambda header: header.body.slot.host_index)

@@ -40,10 +40,10 @@ class ThinRoundGuard:
         self, round_: Round, time_ms: int, count_live_hosts: Callable[[], int]
     ) -> Blocker | None:
         """Call for an open `round_` in every plan."""
-        state, filled_count = self._state, count_delivered_slots(self._state, round_)
-        parent = round_.base.commit
+        state, parent = self._state, round_.base.commit
         if parent is None or round_.has_roster or time_ms < round_.deadline_ms or state.is_ending:
             return None
+        filled_count = count_delivered_slots(state, round_)
         expected_count = min(parent.contribution_count, len(state.active_hosts))
         live_count = count_live_hosts()
         extension, end_ms = self._extension, time_ms + state.policy.round_ms
