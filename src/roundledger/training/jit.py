@@ -22,8 +22,9 @@ class Kernel(Generic[P, R]):
     Importing Numba costs 0.4 s and 90 MB, which a process that calls no kernel never pays.
     """
 
-    def __init__(self, function: Callable[P, R]) -> None:
+    def __init__(self, function: Callable[P, R], **options: bool) -> None:
         self._function = function
+        self._options = options
 
     @cached_property
     def _dispatcher(self) -> Any:
@@ -34,7 +35,7 @@ class Kernel(Generic[P, R]):
         # Numba notices changes only in the kernel's own file, and names cache files after this.
         self._function.__qualname__ += f"_{self._hash_dependencies()}"
         # The NumPy error model omits zero-divisor checks, which would prevent vectorization.
-        dispatcher = numba.njit(nogil=True, error_model="numpy")(self._function)
+        dispatcher = numba.njit(nogil=True, error_model="numpy", **self._options)(self._function)
         enable_cache(dispatcher)
         return dispatcher
 
@@ -69,6 +70,14 @@ class Kernel(Generic[P, R]):
 def jit(function: Callable[P, R]) -> Kernel[P, R]:
     """Compile `function` lazily. It releases the GIL and does not check array bounds."""
     return Kernel(function)
+
+
+def jit_inline(function: Callable[P, R]) -> Kernel[P, R]:
+    """Like `jit`, for an inner kernel that neither allocates nor returns an array.
+
+    It omits the atomic reference counts of arrays, which take as long as decoding a short record.
+    """
+    return Kernel(function, forceinline=True, _nrt=False)
 
 
 def view_read_only(array: NDArray[Scalar]) -> NDArray[Scalar]:

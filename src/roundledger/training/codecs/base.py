@@ -17,7 +17,7 @@ from roundledger.protocol.digests import create_hasher
 from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.recipe import CHUNK_PARAMETERS
-from roundledger.training.jit import jit, view_read_only
+from roundledger.training.jit import jit, jit_inline, view_read_only
 
 ByteArray = NDArray[np.uint8]
 Int32Array = NDArray[np.int32]
@@ -146,7 +146,7 @@ def compute_isqrt(value: int) -> int:
     return root - (root * root > value)
 
 
-@jit
+@jit_inline
 def read_scale(record: ByteArray) -> int:
     return int(np.int64(record[0]) | np.int64(record[1]) << 8)
 

@@ -28,13 +28,23 @@ from roundledger.training.codecs.base import (
     write_magnitudes,
     write_scale,
 )
-from roundledger.training.jit import jit, view_read_only
+from roundledger.training.jit import jit, jit_inline, view_read_only
 
 # (capacity, low_bits, value_bits, fields_offset). A plain tuple keeps kernel dispatch fast.
 Layout = tuple[int, int, int, int]
+# The indexes of some entries, and their codes or values.
+_Entries = tuple[Int32Array, Int32Array]
 
 _BLOCK_CHUNKS = BLOCK_PARAMETERS // CHUNK_PARAMETERS
 _VALUES_PER_CACHE_LINE = 16
+# Entries are decoded this many at a time, by vector instructions.
+_LANE_COUNT = 8
+# An 8-byte load holds this many bits from any bit offset.
+_WORD_BITS = 57
+# By byte: the number of set bits, and the number of clear bits below each of those.
+_BYTE_BITS = np.arange(256)[:, None] >> np.arange(8) & 1
+_ONE_COUNTS = _BYTE_BITS.sum(axis=1)
+_ZERO_COUNTS = (np.argsort(1 - _BYTE_BITS, kind="stable") - np.arange(8)).astype(np.int32)
 
 
 class TopKCodec(Codec):
@@ -91,13 +101,13 @@ def _get_max_scale(layout: Layout) -> int:
 
 
 @jit
-def _allocate_entries(layout: Layout) -> tuple[Int32Array, Int32Array]:
+def _allocate_entries(layout: Layout) -> _Entries:
     """Return index and code buffers that are large enough for a bitmap with every bit set."""
     _, _, _, fields_offset = layout
     return np.empty(8 * fields_offset, np.int32), np.empty(8 * fields_offset, np.int32)
 
 
-@jit
+@jit_inline
 def write_entries(
     record: ByteArray, indexes: Int32Array, codes: Int32Array, entry_count: int, layout: Layout
 ) -> None:
@@ -116,42 +126,59 @@ def write_entries(
         record[offset] = pending
 
 
-@jit
+@jit_inline
+def _read_word(record: ByteArray, bit_offset: int) -> int:
+    """Return at least `_WORD_BITS` bits from `bit_offset`, with zeros beyond the record."""
+    start, word = np.uint64(bit_offset >> 3), 0
+    if (bit_offset >> 3) + 8 <= len(record):
+        for index in range(8):  # The compiler merges these into one load.
+            word |= int(np.int64(record[start + np.uint64(index)])) << 8 * index
+    else:
+        for index in range(len(record) - (bit_offset >> 3)):
+            word |= int(np.int64(record[start + np.uint64(index)])) << 8 * index
+    return word >> (bit_offset & 7)
+
+
+@jit_inline
 def _read_fields(
     record: ByteArray, indexes: Int32Array, codes: Int32Array, entry_count: int, layout: Layout
-) -> bool:
-    """Append the low bits to `indexes` and fill `codes`. Return whether the padding is zero."""
+) -> None:
+    """Append the low bits to `indexes` and fill `codes`, also for a few entries too many."""
     _, low_bits, value_bits, offset = layout
     field_bits = low_bits + value_bits
-    pending, pending_bits = 0, 0
-    for entry in range(entry_count):
-        while pending_bits < field_bits:
-            pending |= int(np.int64(record[offset])) << pending_bits
-            offset, pending_bits = offset + 1, pending_bits + 8
-        codes[entry] = pending & ((1 << field_bits) - 1)
-        pending, pending_bits = pending >> field_bits, pending_bits - field_bits
-    # This part of the work is a separate loop so that it vectorizes.
-    for entry in range(entry_count):
-        field = codes[entry]
+    entry, fields_per_word = 0, min(_LANE_COUNT, _WORD_BITS // field_bits)
+    while entry < entry_count:
+        word = _read_word(record, 8 * offset + entry * field_bits)
+        # The next word overwrites the lanes beyond `fields_per_word`.
+        for lane in range(_LANE_COUNT):
+            codes[np.uint64(entry + lane)] = word >> (lane * field_bits & 63)
+        entry += fields_per_word
+    for entry in range(-(-entry_count // _LANE_COUNT) * _LANE_COUNT):
+        field = np.int32(codes[entry] & ((1 << field_bits) - 1))
         indexes[entry] = indexes[entry] << low_bits | field & ((1 << low_bits) - 1)
-        magnitude = (field >> (low_bits + 1)) + 1
+        magnitude = np.int32((field >> (low_bits + 1)) + 1)
         codes[entry] = -magnitude if field >> low_bits & 1 else magnitude
-    for padding_offset in range(offset, len(record)):
-        pending |= int(np.int64(record[padding_offset]))
-    return pending == 0
 
 
-@jit
+@jit_inline
+def _has_zero_padding(record: ByteArray, entry_count: int, layout: Layout) -> bool:
+    _, low_bits, value_bits, offset = layout
+    padding, start = 0, 8 * offset + entry_count * (low_bits + value_bits)
+    for bit_offset in range(start, 8 * len(record), _WORD_BITS):
+        padding |= _read_word(record, bit_offset)
+    return padding == 0
+
+
+@jit_inline
 def _read_bitmap(record: ByteArray, indexes: Int32Array, layout: Layout) -> int:
     """Write the high bits of each index. Return the entry count, which may exceed the capacity."""
     _, _, _, fields_offset = layout
     entry_count = 0
     for byte_index in range(fields_offset - SCALE_BYTES):
-        byte = int(np.int64(record[SCALE_BYTES + byte_index]))
-        # Half of the bits are set, so an unconditional store is cheaper than a branch.
-        for bit in range(8):
-            indexes[np.uint64(entry_count)] = 8 * byte_index + bit - entry_count
-            entry_count += byte >> bit & 1
+        byte, zero_count = record[SCALE_BYTES + byte_index], 8 * byte_index - entry_count
+        for lane in range(_LANE_COUNT):
+            indexes[np.uint64(entry_count + lane)] = zero_count + _ZERO_COUNTS[byte, lane]
+        entry_count += _ONE_COUNTS[byte]
     return entry_count
 
 
@@ -238,16 +265,23 @@ def _generate_chunks(
 def _find_defect(
     records: ByteArray, parameter_count: int, squared_cap: int, layout: Layout
 ) -> tuple[int, int]:
+    return _check_records(records, parameter_count, squared_cap, layout, _allocate_entries(layout))
+
+
+@jit_inline
+def _check_records(
+    records: ByteArray, parameter_count: int, squared_cap: int, layout: Layout, entries: _Entries
+) -> tuple[int, int]:
     capacity, _, _, _ = layout
-    max_scale = _get_max_scale(layout)
-    indexes, codes = _allocate_entries(layout)
+    max_scale, (indexes, codes) = _get_max_scale(layout), entries
     for chunk_index, start in enumerate(range(0, parameter_count, CHUNK_PARAMETERS)):
         value_count = min(CHUNK_PARAMETERS, parameter_count - start)
         record = records[chunk_index]
         entry_count = _read_bitmap(record, indexes, layout)
         if entry_count > capacity:
             return Defect.RANGE.value, chunk_index
-        is_canonical = _read_fields(record, indexes, codes, entry_count, layout)
+        _read_fields(record, indexes, codes, entry_count, layout)
+        is_canonical = _has_zero_padding(record, entry_count, layout)
         for entry in range(entry_count - 1):
             is_canonical &= indexes[entry] < indexes[entry + 1]
         if not is_canonical:
@@ -270,9 +304,21 @@ def decode_block(
     """Return the indexes, from `first_parameter`, and the values of one block's entries."""
     records = payload_records[first_parameter // CHUNK_PARAMETERS :][:_BLOCK_CHUNKS]
     capacity, _, _, _ = layout
-    chunk_indexes, codes = _allocate_entries(layout)
     indexes = np.empty(len(records) * capacity, np.int32)
     values = np.empty_like(indexes)
+    count = _decode_records(
+        records, parameter_count, layout, _allocate_entries(layout), (indexes, values)
+    )
+    return indexes[:count], values[:count]
+
+
+@jit_inline
+def _decode_records(
+    records: ByteArray, parameter_count: int, layout: Layout, entries: _Entries, output: _Entries
+) -> int:
+    """Fill `output`, and return the entry count. `entries` is scratch space for one record."""
+    capacity, _, _, _ = layout
+    (chunk_indexes, codes), (indexes, values) = entries, output
     total_count = 0
     for chunk_index, start in enumerate(range(0, parameter_count, CHUNK_PARAMETERS)):
         record = records[chunk_index]
@@ -285,7 +331,7 @@ def decode_block(
             indexes[output_index] = min(start + chunk_indexes[entry], parameter_count - 1)
             values[output_index] = scale * codes[entry]
         total_count += entry_count
-    return indexes[:total_count], values[:total_count]
+    return total_count
 
 
 @jit
