@@ -156,6 +156,8 @@ class Director:
             await self._timeline.wait_for_event(LedgerEvent.COMMIT, fault.until_round)
             self._active_fault_count += 1
         await asyncio.sleep(fault.duration_seconds)
+        if node_faults and fault.kind in (FaultKind.SLOW_CPU, FaultKind.SLOW_NETWORK):
+            record = structs.replace(record, slow_node_names=await node_faults.list_slow_nodes())
         if undo:
             undo()
         if fault.kind in ORDER_KINDS:

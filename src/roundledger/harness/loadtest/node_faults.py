@@ -14,12 +14,14 @@ from pathlib import Path
 from random import Random
 from typing import Any
 
+from roundledger.concurrency import run_concurrently
 from roundledger.harness.cluster import NODE_MODULE, LocalCluster
 from roundledger.harness.links import CLIENTS
 from roundledger.harness.loadtest import faulty_machine, paced_referee
 from roundledger.harness.loadtest.faulty_machine import MachineConditions, write_conditions
 from roundledger.harness.loadtest.scenario import Fault, FaultKind, Scenario
 from roundledger.protocol.manifest import compute_majority
+from roundledger.protocol.replies import RequestError
 from roundledger.protocol.rpc import NodeRole
 
 LINK_KINDS = {
@@ -90,6 +92,20 @@ class NodeFaults:
             leader_index = _parse_node_index(await self.cluster.find_leader())
         table = build_target_table(list(self.cluster.nodes), leader_index)
         return list(dict.fromkeys(name for target in targets for name in table[target]))
+
+    async def list_slow_nodes(self) -> tuple[str, ...]:
+        """Return the nodes that the status of a majority of the replicas calls slow."""
+        replica_names = NodeRole.REPLICA.select_names(self.cluster.nodes)
+        counts: Counter[str] = Counter()
+
+        async def count_slow_nodes(replica_name: str) -> None:
+            with suppress(RequestError):
+                for node in (await self.cluster.fetch_status(replica_name)).nodes:
+                    counts[node.node_name] += any(item.code == "slow" for item in node.problems)
+
+        await run_concurrently(map(count_slow_nodes, replica_names))
+        majority = compute_majority(len(replica_names))
+        return tuple(sorted(name for name, count in counts.items() if count >= majority))
 
     async def copy_disks(self, names: Sequence[str], copy_directory: Path) -> None:
         for name in names:
