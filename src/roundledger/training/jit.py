@@ -22,7 +22,7 @@ class Kernel(Generic[P, R]):
     Importing Numba costs 0.4 s and 90 MB, which a process that calls no kernel never pays.
     """
 
-    def __init__(self, function: Callable[P, R], **options: bool) -> None:
+    def __init__(self, function: Callable[P, R], **options: Any) -> None:
         self._function = function
         self._options = options
 
