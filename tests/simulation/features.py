@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from tests.simulation.archive import SYNC_DELAY_MS, cut_archive_power, stop_archive
 from tests.simulation.corruption import corrupt_cached_value, corrupt_command, corrupt_message
+from tests.simulation.fleet import add_paced_fleet
 from tests.simulation.progress import add_unresponsive_keys, check_bounded_progress
 
 
@@ -40,8 +41,13 @@ def _add_archive(configuration, random):
     )
 
 
+def _add_paced_fleet_and_archive(configuration, random):
+    return _add_archive(add_paced_fleet(configuration, random), random)
+
+
 FEATURES = {
-    "none": Feature(5),
+    "none": Feature(4),
+    "paced_fleet": Feature(1, (stop_archive, cut_archive_power), _add_paced_fleet_and_archive),
     "wrong_message": Feature(1, (corrupt_message,), _prepare_corruption),
     "wrong_cache": Feature(1, (corrupt_cached_value,), _prepare_corruption),
     "wrong_command": Feature(1, (corrupt_command,), _prepare_corruption),
