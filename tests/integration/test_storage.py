@@ -21,6 +21,7 @@ from roundledger.client.compute import ComputeEngine
 from roundledger.client.context import RunResources
 from roundledger.client.reader import Reader
 from roundledger.client.session import Session
+from roundledger.client.shard_mirror import ShardMirror
 from roundledger.harness.cluster import LocalCluster, reserve_port
 from roundledger.harness.loadtest.node_faults import NodeFaults
 from roundledger.harness.loadtest.runner import run_scenario
@@ -29,13 +30,17 @@ from roundledger.network.http_transport import HttpTransport
 from roundledger.owner.creation import create_run
 from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
 from roundledger.protocol.api.stripes import GET_UPDATES, UpdatesRead
+from roundledger.protocol.recipe import ShardSpec
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.aggregator.settings import AggregatorSettings, ArchiveSettings
 from roundledger.server.aggregator.store.archive import summarize_object
 from roundledger.server.aggregator.store.archived_rounds import INDEX_OBJECT_NAME
 from roundledger.server.aggregator.store.s3_archive import S3Archive
 from roundledger.server.config import NodeSettings
+from roundledger.storage.dataset_shards import write_shards
 from roundledger.storage.local_files import write_file
+from roundledger.training.dataset import PartialDataset
+from roundledger.training.shards import SHARD_CHUNK_BYTES, ShardLayout
 from roundledger.verify.export import export_run
 from roundledger.verify.replay import replay_export
 from tests.loadtest.support import read_small_scenario
@@ -45,6 +50,9 @@ from tests.support.documentation import ROOT
 HOST_COUNT = 8
 ROUND_COUNT = 3
 BUCKET, ACCESS_KEY, SECRET_KEY = "updates", "test-access-key", "test-secret-key"
+PUBLIC_BUCKET = "dataset"
+# The last shard has one record, so its range is the whole file.
+SHARD_DATA = Random(0).randbytes(32 * SHARD_CHUNK_BYTES + 100)
 
 NGINX_CONFIG = """
 daemon off;
@@ -87,12 +95,35 @@ def retry_until_success(action, process, error_types):
     return action()
 
 
+def create_s3_client(settings):
+    return boto3.client(
+        "s3",
+        endpoint_url=settings.endpoint_url,
+        region_name=settings.region,
+        aws_access_key_id=ACCESS_KEY,
+        aws_secret_access_key=SECRET_KEY,
+        config=Config(defaults_mode="standard", retries={"total_max_attempts": 1}),
+    )
+
+
+def run_nginx(directory, site):
+    modules = ("client_body", "proxy", "fastcgi", "scgi", "uwsgi")
+    config = NGINX_CONFIG.format(
+        user=f"{directory.owner()} {directory.group()}",
+        temporary_paths="".join(f"{module}_temp_path {module};" for module in modules),
+        site=site,
+    )
+    write_file(directory / "nginx.conf", config.encode())
+    return run_program(["nginx", "-p", ".", "-c", "nginx.conf", "-e", "stderr"], directory)
+
+
 @pytest.fixture(scope="module")
 def archive_settings(tmp_path_factory, reserve_ports):
     directory = tmp_path_factory.mktemp("seaweedfs")
     credentials = [{"accessKey": ACCESS_KEY, "secretKey": SECRET_KEY}]
     identity = {"name": "test", "credentials": credentials, "actions": ["Admin", "Read", "Write"]}
-    (directory / "s3.json").write_text(json.dumps({"identities": [identity]}))
+    anonymous = {"name": "anonymous", "actions": [f"Read:{PUBLIC_BUCKET}"]}
+    (directory / "s3.json").write_text(json.dumps({"identities": [identity, anonymous]}))
     write_file(directory / "secret", f"{SECRET_KEY}\r\n".encode("utf-8-sig"), is_secret=True)
     services = ("s3", "master", "volume", "filer")
     options = [f"-{service}.{option}" for service in services for option in ("port", "port.grpc")]
@@ -105,14 +136,7 @@ def archive_settings(tmp_path_factory, reserve_ports):
     ]
     url = f"http://127.0.0.1:{ports[0]}"
     settings = ArchiveSettings(url, BUCKET, ACCESS_KEY, str(directory / "secret"))
-    client = boto3.client(
-        "s3",
-        endpoint_url=url,
-        region_name=settings.region,
-        aws_access_key_id=ACCESS_KEY,
-        aws_secret_access_key=SECRET_KEY,
-        config=Config(defaults_mode="standard", retries={"total_max_attempts": 1}),
-    )
+    client = create_s3_client(settings)
     with run_program(arguments, directory) as process:
         errors = BotoCoreError, ClientError
         retry_until_success(lambda: client.create_bucket(Bucket=BUCKET), process, errors)
@@ -289,15 +313,8 @@ def test_the_documented_nginx_cache_absorbs_the_downloads(tmp_path, reserve_port
 
     async def run_behind_cache():
         async with LocalCluster(tmp_path / "run", ephemeral_ports=False) as cluster:
-            modules = ("client_body", "proxy", "fastcgi", "scgi", "uwsgi")
-            config = NGINX_CONFIG.format(
-                user=f"{tmp_path.owner()} {tmp_path.group()}",
-                temporary_paths="".join(f"{module}_temp_path {module};" for module in modules),
-                site=adapt_documented_site(tmp_path, cluster.node_urls, ports),
-            )
-            write_file(tmp_path / "nginx.conf", config.encode())
             urls = {name: f"https://localhost:{port}" for name, port in ports.items()}
-            with run_program(["nginx", "-p", ".", "-c", "nginx.conf", "-e", "stderr"], tmp_path):
+            with run_nginx(tmp_path, adapt_documented_site(tmp_path, cluster.node_urls, ports)):
                 async with HttpTransport(cluster.node_urls | urls, cluster.trust) as transport:
                     await asyncio.wait_for(run_volunteers(owner, transport), timeout=120)
 
@@ -312,3 +329,31 @@ def test_the_documented_nginx_cache_absorbs_the_downloads(tmp_path, reserve_port
     assert forwarded_counts == dict.fromkeys(request_counts, 1)
     for kind in "/weights/", "/delta/":
         assert max(count for path, count in request_counts.items() if kind in path) >= HOST_COUNT
+
+
+@pytest.fixture
+def shard_layout(tmp_path):
+    shards = ShardSpec(chunks_per_shard=16)
+    return ShardLayout(write_shards(tmp_path / "shards", [SHARD_DATA], shards), shards)
+
+
+def check_shard_mirror(url, layout):
+    dataset, indexes = PartialDataset(layout.spec), list(range(layout.chunk_count))
+    assert asyncio.run(ShardMirror(url, layout).add_chunks(dataset, indexes)) == []
+    assert dataset.read_range(range(len(SHARD_DATA))) == SHARD_DATA
+
+
+def test_a_public_bucket_serves_the_shards(tmp_path, archive_settings, shard_layout):
+    client = create_s3_client(archive_settings)
+    client.create_bucket(Bucket=PUBLIC_BUCKET)
+    for path in (tmp_path / "shards").iterdir():
+        client.upload_file(path, PUBLIC_BUCKET, f"shards/{path.name}")
+    check_shard_mirror(f"{archive_settings.endpoint_url}/{PUBLIC_BUCKET}/shards", shard_layout)
+
+
+def test_a_compressing_nginx_serves_the_shards(tmp_path, reserve_ports, shard_layout):
+    address = "127.0.0.1", *reserve_ports(1)
+    site = f"server {{ listen {address[0]}:{address[1]}; root .; gzip on; gzip_types *; }}"
+    with run_nginx(tmp_path, site) as process:
+        retry_until_success(lambda: socket.create_connection(address).close(), process, [OSError])
+        check_shard_mirror(f"http://{address[0]}:{address[1]}/shards/", shard_layout)

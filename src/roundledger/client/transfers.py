@@ -151,12 +151,7 @@ class Downloader:
 
         async def fetch_chunks() -> None:
             for chunk_index in chunk_indexes:
-                await self.session.call(
-                    names,
-                    stripes.GET_DATASET_CHUNK,
-                    stripes.DatasetRead(dataset.spec.root, chunk_index),
-                    verify_reply=partial(_add_chunk, dataset, chunk_index),
-                )
+                await fetch_chunk(self.session, names, dataset, chunk_index)
 
         worker_count = min(MAX_PARALLEL_RANGES_PER_OBJECT, len(missing_indexes))
         try:
@@ -260,6 +255,18 @@ class Downloader:
 def _verify_length(expected_bytes: int, reply: ByteRange) -> None:
     if len(reply.data) != expected_bytes:
         raise VerificationError(f"range has {len(reply.data)} bytes, expected {expected_bytes}")
+
+
+async def fetch_chunk(
+    session: Session, node_names: list[str], dataset: PartialDataset, chunk_index: int
+) -> None:
+    """Add one chunk to `dataset`, from any of the aggregators `node_names`."""
+    await session.call(
+        node_names,
+        stripes.GET_DATASET_CHUNK,
+        stripes.DatasetRead(dataset.spec.root, chunk_index),
+        verify_reply=partial(_add_chunk, dataset, chunk_index),
+    )
 
 
 def _add_chunk(dataset: PartialDataset, chunk_index: int, reply: ByteRange) -> None:

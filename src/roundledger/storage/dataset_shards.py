@@ -4,8 +4,7 @@ import os
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from functools import partial
-from itertools import chain, groupby, islice
-from operator import itemgetter
+from itertools import chain, groupby, islice, repeat
 from pathlib import Path
 
 from roundledger.protocol.errors import ConfigurationError, VerificationError
@@ -33,6 +32,9 @@ class ShardedDataset(Dataset):
         self.layout = ShardLayout(spec, shards)
         self.directory = directory
 
+    def get_path(self, shard_index: int) -> Path:
+        return self.directory / self.layout.get_file_name(shard_index)
+
     def get_chunk(self, chunk_index: int) -> DatasetChunk:
         self._check_not_removed(chunk_index)
         name, byte_range = self.layout.locate_record(chunk_index)
@@ -52,16 +54,40 @@ class ShardedDataset(Dataset):
             if not contains_chunk(self.removed.ranges, chunk_index):
                 self.get_chunk(chunk_index)
 
-    def erase_removed_chunks(self) -> None:
-        """Write in place, which also erases hard links. A run with a mirror may have no files."""
-        indexes = chain.from_iterable(range(item.start, item.stop) for item in self.removed.ranges)
-        for name, records in groupby(map(self.layout.locate_record, indexes), itemgetter(0)):
-            path = self.directory / name
+    def list_damaged_chunks(self, chunk_indexes: Iterable[int]) -> list[int]:
+        damaged_indexes = []
+        for chunk_index in chunk_indexes:
             try:
+                self.get_chunk(chunk_index)
+            except VerificationError:
+                damaged_indexes.append(chunk_index)
+        return damaged_indexes
+
+    def write_chunks(self, chunks: Iterable[DatasetChunk]) -> None:
+        """Replace the records of verified `chunks`, and create any file that is absent."""
+        records = ((chunk.proof.leaf_index, self.layout.encode_record(chunk)) for chunk in chunks)
+        self._write_records(records, creates_files=True)
+
+    def erase_removed_chunks(self) -> None:
+        """A run with a mirror may have no files."""
+        indexes = chain.from_iterable(range(item.start, item.stop) for item in self.removed.ranges)
+        self._write_records(zip(indexes, repeat(bytes(self.layout.record_bytes))))
+
+    def _write_records(
+        self, records: Iterable[tuple[int, bytes]], *, creates_files: bool = False
+    ) -> None:
+        """Write each record at its chunk index, in place, which also changes hard links."""
+        layout = self.layout
+        for shard_index, items in groupby(records, lambda item: layout.get_shard_index(item[0])):
+            path = self.get_path(shard_index)
+            try:
+                if creates_files:
+                    self.directory.mkdir(exist_ok=True)
+                    path.touch()
                 with suppress(FileNotFoundError), path.open("r+b") as file:
-                    for _, byte_range in records:
-                        file.seek(byte_range.start)
-                        file.write(bytes(len(byte_range)))
+                    for chunk_index, record in items:
+                        file.seek(layout.locate_record(chunk_index)[1].start)
+                        file.write(record)
                     file.flush()
                     sync_file(file.fileno())
             except OSError as error:

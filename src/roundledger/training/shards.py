@@ -25,10 +25,12 @@ class ShardLayout:
     def get_file_name(self, shard_index: int) -> str:
         return f"shard-v1-{shard_index:06}.bin"
 
+    def get_shard_index(self, chunk_index: int) -> int:
+        return chunk_index // self._chunks_per_shard
+
     def get_chunk_indexes(self, shard_index: int) -> range:
-        return range(self.chunk_count)[shard_index * self._chunks_per_shard :][
-            : self._chunks_per_shard
-        ]
+        start = shard_index * self._chunks_per_shard
+        return range(start, min(start + self._chunks_per_shard, self.chunk_count))
 
     def locate_record(self, chunk_index: int) -> tuple[str, range]:
         """Return the name of a chunk's file, and the byte range of its record."""

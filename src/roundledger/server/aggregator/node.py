@@ -59,7 +59,7 @@ class Aggregator:
         self._settings = settings
         self._is_started = False
         self.ledger = ledger = LedgerView(context)
-        self._dataset = DatasetService(context, ledger, dataset)
+        self._dataset = DatasetService(context, settings, ledger, dataset)
         stripe_indexes = [
             index
             for index, group in enumerate(manifest.stripe_groups)
