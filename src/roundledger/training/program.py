@@ -51,6 +51,8 @@ class Setting:
     description: str
     # `init` takes it from the model or the data, so the run file does not list it.
     is_derived: bool = False
+    # A recipe omits it at its default, so it can be added to a released version of a program.
+    is_optional: bool = False
 
 
 class Program(ABC):

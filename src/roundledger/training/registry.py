@@ -92,6 +92,9 @@ def build_recipe(
     defaults = {name: setting.default for name, setting in program_class.SETTINGS.items()}
     spec = ProgramSpec(program_name, program_class.VERSION, {**defaults, **(settings or {})})
     _validate_settings(program_class, spec)
+    for name, setting in program_class.SETTINGS.items():
+        if setting.is_optional and spec.settings[name] == setting.default:
+            del spec.settings[name]
     if norm_cap is None:
         norm_cap = program_class.get_default_norm_cap(spec.settings)
     _validate_integer("seed", seed, 0, MAX_INTEGER)
@@ -163,7 +166,8 @@ def _validate_settings(program_class: type[Program], spec: ProgramSpec) -> None:
                 f"its settings are: {', '.join(program_class.SETTINGS)}"
             )
     for name, setting in program_class.SETTINGS.items():
-        _validate_integer(name, spec.settings.get(name), setting.minimum, setting.maximum)
+        value = spec.settings.get(name, setting.default if setting.is_optional else None)
+        _validate_integer(name, value, setting.minimum, setting.maximum)
 
 
 def _validate_integer(name: str, value: object, minimum: int, maximum: int) -> None:

@@ -33,9 +33,10 @@ def patch_interpreter():
     interpreter._convert_float, interpreter._patch_lang_tensor = convert_float, patch_index
 
 
-def main(capability, weights_kind=None):
+def main(capability, head_width, weights_kind=None):
+    heads = {"head_width": int(head_width), "head_count": 0 if head_width == "64" else 2}
     program = create_program(
-        {"width": 192, "mlp_width": 64, "vocabulary_size": 192, "local_steps": 1}
+        {"width": 192, "mlp_width": 64, "vocabulary_size": 192, "local_steps": 1, **heads}
     )
     weights = build_initial_weights(program)
     weights = create_extreme_weights(program, weights_kind) if weights_kind else weights

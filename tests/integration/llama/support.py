@@ -22,6 +22,8 @@ IRREGULAR_SETTINGS = {
     "rope_factor": 32,
     "rope_original_length": 128,
 }
+WIDE_HEAD_SETTINGS = {**IRREGULAR_SETTINGS, "head_width": 128, "head_count": 4}
+NARROW_HEAD_SETTINGS = {**IRREGULAR_SETTINGS, "head_width": 32, "kv_head_count": 3}
 
 
 def create_program(settings=None):

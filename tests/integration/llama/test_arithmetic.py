@@ -20,14 +20,17 @@ from roundledger.training.registry import build_initial_weights, load_program
 from roundledger.training.values import ValueType
 from tests.integration.llama.support import (
     IRREGULAR_SETTINGS,
+    NARROW_HEAD_SETTINGS,
+    WIDE_HEAD_SETTINGS,
     create_extreme_weights,
     create_program,
     execute_slot,
 )
 
 
-def test_gradients_match_autograd():
-    program, backend = create_program({**IRREGULAR_SETTINGS, "layer_count": 2}), load_backend("cpu")
+@pytest.mark.parametrize("settings", [IRREGULAR_SETTINGS, WIDE_HEAD_SETTINGS, NARROW_HEAD_SETTINGS])
+def test_gradients_match_autograd(settings):
+    program, backend = create_program({**settings, "layer_count": 2}), load_backend("cpu")
     dimensions = program.dimensions
     vector = load_weights(backend, build_initial_weights(program).get_stripes())
     windows = torch.randint(320, (2, 193), generator=torch.Generator().manual_seed(0))
@@ -42,7 +45,7 @@ def test_gradients_match_autograd():
         assert (gradient - weight.grad).norm() < 0.05 * weight.grad.norm(), name
 
 
-@pytest.mark.parametrize("settings", [{}, IRREGULAR_SETTINGS])
+@pytest.mark.parametrize("settings", [{}, IRREGULAR_SETTINGS, WIDE_HEAD_SETTINGS])
 def test_fused_steps_equal_their_operations(settings):
     program = create_program(settings)
     assert execute_slot(program) == execute_slot(program.remove_fused_paths())
@@ -54,6 +57,18 @@ def test_tiles_equal_the_backend_for_any_base_weights(kind):
     program = create_program({**IRREGULAR_SETTINGS, "layer_count": 2})
     weights = create_extreme_weights(program, kind) if kind else build_initial_weights(program)
     compare_backend(program, weights.get_stripes(), leaf_count=11)
+
+
+@pytest.mark.parametrize("settings", [WIDE_HEAD_SETTINGS, NARROW_HEAD_SETTINGS])
+def test_other_head_widths_pass_the_self_tests(settings):
+    program = create_program(settings)
+    compare_backend(program, create_extreme_weights(program, "all magnitudes").get_stripes(), 11)
+    load_program(program.get_probe_recipe()).run_self_test()
+
+
+def test_a_recipe_omits_the_head_settings_that_earlier_releases_imply():
+    settings = create_program({"head_width": 64, "head_count": 0}).recipe.program.settings
+    assert not {"head_width", "head_count"} & settings.keys()
 
 
 @pytest.mark.parametrize(

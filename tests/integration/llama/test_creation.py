@@ -8,12 +8,17 @@ import numpy as np
 import pyarrow
 import pyarrow.parquet
 import pytest
+import torch
 from tokenizers import Tokenizer
+from transformers import LlamaConfig, LlamaForCausalLM
 
 from roundledger.owner.directory import RunDirectory
 from roundledger.owner.models.preparation import ModelPreparation
 from roundledger.owner.settings import ModelSettings, TrainingSettings
 from roundledger.storage.dataset_shards import ShardedDataset
+from roundledger.training.llama.windows import parse_windows
+from roundledger.training.registry import load_program
+from roundledger.training.weights import Weights
 from tests.support.commands import run_failing, run_json
 
 DOCUMENTS = [f"Document {index} says: héllo </s>\nand ends.\n" * 3 for index in range(30)]
@@ -105,7 +110,7 @@ def test_bad_data_is_refused(tmp_path, model_path, name, content, message):
     ("changes", "message"),
     [
         ({"model_type": "gpt2"}, "model_type"),
-        ({"num_attention_heads": 1, "head_dim": 128}, "heads have width 128"),
+        ({"head_dim": 96}, "head_width=96 must be one of"),
         ({"attention_bias": True}, "attention_bias"),
         ({"rope_scaling": {"type": "yarn"}}, "yarn"),
         ({"vocab_size": 256}, "tokenizer has token 319"),
@@ -118,3 +123,23 @@ def test_an_unsupported_model_is_refused(tmp_path, model_path, changes, message)
     path.write_text(json.dumps(json.loads(path.read_text()) | changes))
     assert message in run_failing("init", tmp_path / "run", "--model", path.parent, "--data", path)
     assert not (tmp_path / "run").exists()
+
+
+@pytest.mark.parametrize(("head_count", "head_width"), [(1, 128), (4, 128), (4, 32)])
+def test_other_head_widths_give_the_loss_of_transformers(
+    tmp_path, model_path, head_count, head_width
+):
+    changes = {"num_attention_heads": head_count, "head_dim": head_width}
+    torch.manual_seed(0)
+    model = LlamaForCausalLM(LlamaConfig.from_pretrained(model_path, **changes))
+    model.save_pretrained(tmp_path)
+    (tmp_path / "a.jsonl").write_bytes(JSON_LINES)
+    settings = ModelSettings(str(tmp_path), ("a.jsonl",), tokenizer=str(model_path))
+    preparation = ModelPreparation(tmp_path, settings, TrainingSettings("llama"))
+    recipe = preparation.write_dataset(tmp_path)
+    program, dataset = load_program(recipe), ShardedDataset(tmp_path, recipe.dataset, recipe.shards)
+    stripes = map(preparation.select_weights(recipe), range(recipe.stripe_count))
+    windows = parse_windows(program.dimensions, dataset.read_ranges(program.get_held_out_ranges()))
+    tokens = torch.from_numpy(windows).long()
+    loss = program.compute_loss(Weights.from_stripes(stripes), dataset)
+    assert loss == pytest.approx(model(tokens, labels=tokens).loss.item(), abs=1e-3)

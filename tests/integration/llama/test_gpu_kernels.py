@@ -15,7 +15,7 @@ from triton.backends.compiler import GPUTarget
 from roundledger.training.llama import gpu, reference
 from roundledger.training.llama.gpu import primitives
 from roundledger.training.llama.model import create_state, run_step
-from tests.integration.llama.support import IRREGULAR_SETTINGS, create_program
+from tests.integration.llama.support import IRREGULAR_SETTINGS, WIDE_HEAD_SETTINGS, create_program
 
 SHARED_MEMORY_KIB = {86: 99, 90: 227, 120: 99}
 FLOAT_OPCODE = re.compile(r"\.(b?f16|t?f32|f64|e\dm\d)")
@@ -26,7 +26,10 @@ EXACT_OPCODE = re.compile(
 )
 
 
-@pytest.mark.parametrize("arguments", [["86"], ["90"], ["86", "all magnitudes"]])
+@pytest.mark.parametrize(
+    "arguments",
+    [["86", "64"], ["90", "64"], ["86", "64", "all magnitudes"], ["86", "32"], ["90", "128"]],
+)
 def test_interpreted_kernels_give_the_digests_of_the_cpu(arguments):
     command = [sys.executable, "-m", "tests.integration.llama.interpreted_gpu", *arguments]
     subprocess.run(command, env=os.environ | {"TRITON_INTERPRET": "1"}, check=True)
@@ -61,11 +64,12 @@ def list_inexact_opcodes(kernel):
     return inexact + re.findall(r"arith\.(?:add|mul)f", "".join(reductions))
 
 
+@pytest.mark.parametrize("settings", [IRREGULAR_SETTINGS, WIDE_HEAD_SETTINGS], ids=["64", "128"])
 @pytest.mark.parametrize("capability", SHARED_MEMORY_KIB)
-def test_compiled_kernels_have_only_exact_opcodes(monkeypatch, capability):
+def test_compiled_kernels_have_only_exact_opcodes(monkeypatch, capability, settings):
     kernels = intercept_launches(monkeypatch, capability)
     backend = SimpleNamespace(**reference.FUNCTIONS | gpu.create_functions("meta", capability))
-    dimensions = create_program(IRREGULAR_SETTINGS).dimensions
+    dimensions = create_program(settings).dimensions
     weights = torch.empty(dimensions.parameter_count, device="meta")
     tokens = torch.empty((dimensions.token_count, 1), dtype=torch.int32, device="meta")
     run_step(backend, dimensions, 0, create_state(backend, dimensions, weights), tokens, tokens)

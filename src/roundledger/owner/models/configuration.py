@@ -6,7 +6,7 @@ import msgspec
 
 from roundledger.protocol.encoding import Positive, Unsigned
 from roundledger.protocol.errors import ConfigurationError
-from roundledger.training.llama.dimensions import BILLION, HEAD_WIDTH
+from roundledger.training.llama.dimensions import BILLION
 
 CONFIGURATION_NAME = "config.json"
 
@@ -49,17 +49,18 @@ class LlamaConfiguration(msgspec.Struct):
         for name in ("attention_bias", "mlp_bias", "quantization_config"):
             if getattr(self, name):
                 raise ValueError(f"{name} is not supported")
-        for width in (self.hidden_size / self.num_attention_heads, self.head_dim or HEAD_WIDTH):
-            if width != HEAD_WIDTH:
-                raise ValueError(f"attention heads have width {width:g}, not {HEAD_WIDTH}")
         self.build_settings()
 
     def build_settings(self) -> dict[str, int]:
         rope = self.rope_scaling or self.rope_parameters or _Rope()
+        head_count = self.num_attention_heads
+        head_width = self.head_dim or self.hidden_size / head_count
         values = {
             "width": self.hidden_size,
+            "head_width": head_width,
+            "head_count": 0 if head_count * head_width == self.hidden_size else head_count,
             "layer_count": self.num_hidden_layers,
-            "kv_head_count": self.num_key_value_heads or self.num_attention_heads,
+            "kv_head_count": self.num_key_value_heads or head_count,
             "mlp_width": self.intermediate_size,
             "vocabulary_size": self.vocab_size,
             "is_head_tied": self.tie_word_embeddings,

@@ -12,7 +12,7 @@ from roundledger.training.values import Shape
 
 # Rotations and attention work on blocks of this size, so it divides every dimension.
 BLOCK_SIZE = 64
-HEAD_WIDTH = 64
+HEAD_WIDTHS = (32, 64, 128)
 # A sum of this many products of int8 values cannot overflow int32.
 MAX_INNER_SIZE = 2**17 - BLOCK_SIZE
 MAX_STEP_TOKENS = 16384
@@ -27,7 +27,9 @@ _TRAINING_SETTINGS = {
     "held_out_windows": Setting(32, 1, 4096, "The most windows on which the loss is evaluated"),
 }
 _DERIVED_SETTINGS = {
-    "width": Setting(128, 64, 8192, "hidden_size; each attention head has 64 of it"),
+    "width": Setting(128, 64, 8192, "hidden_size"),
+    "head_width": Setting(64, 32, 128, "head_dim", is_optional=True),
+    "head_count": Setting(0, 0, 256, "num_attention_heads, or 0 to fill width", is_optional=True),
     "layer_count": Setting(1, 1, 128, "num_hidden_layers"),
     "kv_head_count": Setting(1, 1, 128, "num_key_value_heads"),
     "mlp_width": Setting(192, 64, 32768, "intermediate_size"),
@@ -53,6 +55,7 @@ class Rope(NamedTuple):
     low_factor: int
     high_factor: int
     original_length: int
+    head_width: int
 
 
 class Matrix(NamedTuple):
@@ -84,15 +87,19 @@ class Dimensions:
     rope_original_length: int
     training_tokens: int
     validation_tokens: int
+    head_width: int = SETTINGS["head_width"].default
+    head_count: int = SETTINGS["head_count"].default
 
     def __post_init__(self) -> None:
-        for name in ("context_length", "width", "mlp_width", "vocabulary_size"):
+        if self.head_width not in HEAD_WIDTHS:
+            raise ConfigurationError(f"head_width={self.head_width} must be one of {HEAD_WIDTHS}")
+        for name in ("context_length", "width", "query_width", "mlp_width", "vocabulary_size"):
             if (value := getattr(self, name)) % BLOCK_SIZE:
                 raise ConfigurationError(f"{name}={value} must be a multiple of {BLOCK_SIZE}")
-        if self.width % self.kv_width:
+        if self.query_width % self.kv_width:
             raise ConfigurationError(
                 f"kv_head_count={self.kv_head_count} does not divide the "
-                f"{self.width // HEAD_WIDTH} heads of width={self.width}"
+                f"{self.query_width / self.head_width:g} heads of query_width={self.query_width}"
             )
         if self.token_count > MAX_STEP_TOKENS:
             raise ConfigurationError(
@@ -110,8 +117,12 @@ class Dimensions:
         return 2 if self.vocabulary_size <= 2**16 else 4
 
     @property
+    def query_width(self) -> int:
+        return self.head_count * self.head_width or self.width
+
+    @property
     def kv_width(self) -> int:
-        return self.kv_head_count * HEAD_WIDTH
+        return self.kv_head_count * self.head_width
 
     @property
     def norm_epsilon(self) -> float:
@@ -124,7 +135,7 @@ class Dimensions:
     @property
     def rope(self) -> Rope:
         factors = self.rope_factor, self.rope_low_factor, self.rope_high_factor
-        return Rope(self.rope_base, *factors, self.rope_original_length)
+        return Rope(self.rope_base, *factors, self.rope_original_length, self.head_width)
 
     @property
     def head_name(self) -> str:
@@ -153,7 +164,7 @@ class Dimensions:
         return {f"{name}.weight": shape for group in groups for name, shape in group.items()}
 
     def _group_tensors(self) -> dict[str, dict[str, Shape]]:
-        width, mlp_width = self.width, self.mlp_width
+        width, query_width, mlp_width = self.width, self.query_width, self.mlp_width
         groups: dict[str, dict[str, Shape]] = {
             "embedding": {"model.embed_tokens": (self.vocabulary_size, width)}
         }
@@ -162,11 +173,11 @@ class Dimensions:
             groups |= {
                 f"layer{index}.attention_norm": {f"{layer}.input_layernorm": (width,)},
                 f"layer{index}.qkv": {
-                    f"{layer}.self_attn.q_proj": (width, width),
+                    f"{layer}.self_attn.q_proj": (query_width, width),
                     f"{layer}.self_attn.k_proj": (self.kv_width, width),
                     f"{layer}.self_attn.v_proj": (self.kv_width, width),
                 },
-                f"layer{index}.output": {f"{layer}.self_attn.o_proj": (width, width)},
+                f"layer{index}.output": {f"{layer}.self_attn.o_proj": (width, query_width)},
                 f"layer{index}.mlp_norm": {f"{layer}.post_attention_layernorm": (width,)},
                 f"layer{index}.gate_up": {
                     f"{layer}.mlp.gate_proj": (mlp_width, width),

@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from torch import Tensor
 from torch.nn import functional
 
-from roundledger.training.llama.dimensions import HEAD_WIDTH, Dimensions
+from roundledger.training.llama.dimensions import Dimensions
 from roundledger.training.llama.fused import load_weights
 from roundledger.training.llama.reference.heads import apply_rope, build_rope_tables
 from roundledger.training.llama.runtime import convert_to_tensor, load_backend
@@ -19,7 +19,7 @@ def compute_mean_loss(
     """Return the cross-entropy in nats per token. `weights` has each of `dimensions.matrices`."""
     tables = build_rope_tables(dimensions.rope, range(dimensions.context_length))
     cosine, sine = (table.to(windows.device) for table in tables)
-    widths = (dimensions.width, dimensions.kv_width, dimensions.kv_width)
+    widths = (dimensions.query_width, dimensions.kv_width, dimensions.kv_width)
 
     def project_norm(residual: Tensor, norm_name: str, name: str) -> Tensor:
         gain = weights[norm_name].flatten()
@@ -30,7 +30,8 @@ def compute_mean_loss(
     for layer in (f"layer{index}" for index in range(dimensions.layer_count)):
         qkv = project_norm(residual, f"{layer}.attention_norm", f"{layer}.qkv")
         query, key, value = (
-            part.unflatten(-1, (-1, HEAD_WIDTH)).transpose(1, 2) for part in qkv.split(widths, -1)
+            part.unflatten(-1, (-1, dimensions.head_width)).transpose(1, 2)
+            for part in qkv.split(widths, -1)
         )
         query, key = (apply_rope(part, cosine.to(qkv), sine.to(qkv)) for part in (query, key))
         heads = functional.scaled_dot_product_attention(

@@ -12,14 +12,15 @@ from roundledger.training.llama.builder import (
     build_matrix_type,
     list_symbols,
 )
-from roundledger.training.llama.dimensions import HEAD_WIDTH, Rope
+from roundledger.training.llama.dimensions import Rope
 from roundledger.training.llama.model import BFLOAT16, Quantized
 from roundledger.training.values import Region, Shape, ValueType
 
 TILE_POSITIONS = 16
 
 
-def _build_head_type(shape: Shape, dtype: type, channel_count: int = HEAD_WIDTH) -> ValueType:
+def _build_head_type(shape: Shape, dtype: type, channel_count: int | None = None) -> ValueType:
+    channel_count = channel_count or shape[3]
     tile_shape = (1, 1, TILE_POSITIONS, channel_count)
     return ValueType((*shape[:3], channel_count), dtype, tile_shape=tile_shape)
 
@@ -41,7 +42,7 @@ class HeadTracer(OperationBuilder):
             return Slab([], region, Call("build_rope_tables", (rope, region[0])))
 
         call = Call("build_rope_tables", (rope, positions))
-        table_type = ValueType((len(positions), HEAD_WIDTH), np.float32)
+        table_type = ValueType((len(positions), rope.head_width), np.float32)
         self._rope_tables = [self.add_call(call, table_type, select_slab, item) for item in (0, 1)]
         return self._rope_tables
 
@@ -49,11 +50,11 @@ class HeadTracer(OperationBuilder):
         self, qkv: Symbol, cosine: Symbol, signed_sine: Symbol, kv_head_count: int
     ) -> list[Quantized]:
         call = Call("quantize_attention_inputs", (qkv, cosine, signed_sine, kv_head_count))
-        context_length = cosine.shape[0]
+        context_length, head_width = cosine.shape
         group_count = qkv.shape[0] // context_length * kv_head_count
-        group_sizes = (qkv.shape[1] // (kv_head_count * HEAD_WIDTH) - 2, 1, 1)
+        group_sizes = (qkv.shape[1] // (kv_head_count * head_width) - 2, 1, 1)
         return [
-            self._add_quantized_heads(call, (group_count, size, context_length), 2 * index)
+            self._add_quantized_heads(call, (group_count, size, *cosine.shape), 2 * index)
             for index, size in enumerate(group_sizes)
         ]
 
@@ -66,10 +67,11 @@ class HeadTracer(OperationBuilder):
         return quantized, self._add_token_call(call, correction_type, 2)
 
     def compute_attention(self, *qkv: Quantized) -> list[Symbol]:
-        return self._add_head_call(Call("compute_attention", qkv), (HEAD_WIDTH, 1, 1))
+        return self._add_head_call(Call("compute_attention", qkv), (qkv[0].high.shape[3], 1, 1))
 
     def compute_attention_gradients(self, *inputs: Quantized | Symbol) -> list[Symbol]:
-        return self._add_head_call(Call("compute_attention_gradients", inputs), (HEAD_WIDTH,) * 3)
+        call = Call("compute_attention_gradients", inputs)
+        return self._add_head_call(call, list_symbols(call)[0].shape[3:] * 3)
 
     def merge_heads(self, heads: Symbol, kv_head_count: int) -> Symbol:
         return self._add_merge(Call("merge_heads", (heads, kv_head_count)), 0)
@@ -92,9 +94,9 @@ class HeadTracer(OperationBuilder):
         )
 
     def _add_merge(self, call: Call, extra_member_count: int) -> Symbol:
-        group_count, group_size, context_length, _ = list_symbols(call)[0].shape
+        group_count, group_size, context_length, head_width = list_symbols(call)[0].shape
         kv_head_count = call.arguments[-1]
-        width = kv_head_count * (group_size + extra_member_count) * HEAD_WIDTH
+        width = kv_head_count * (group_size + extra_member_count) * head_width
         shape = (group_count // kv_head_count * context_length, width)
         output_type = build_matrix_type(shape, BFLOAT16, (TILE_POSITIONS, width))
         return self.restore_tiles(self._add_token_call(call, output_type, 0))
@@ -119,7 +121,7 @@ class HeadTracer(OperationBuilder):
                 return groups, range(shape[1]), positions, range(shape[3])
 
             regions = [
-                (positions, range(HEAD_WIDTH)) if symbol in tables else select_region(symbol.shape)
+                (positions, symbol.region[1]) if symbol in tables else select_region(symbol.shape)
                 for symbol in list_symbols(call)
             ]
             return Slab(regions, select_region(output_type.shape))

@@ -84,7 +84,7 @@ class LlamaProgram(Program):
     def get_probe_recipe(self) -> Recipe:
         names = ("local_steps", "batch_size", "width", "layer_count", "kv_head_count", "mlp_width")
         data_names = ("vocabulary_size", "training_tokens", "validation_tokens")
-        settings = {name: SETTINGS[name].default for name in names + data_names}
+        settings = {name: SETTINGS[name].default for name in (*names, *data_names, "head_count")}
         context_length = min(self.dimensions.context_length, SETTINGS["context_length"].default)
         return self._replace_settings({**settings, "context_length": context_length})
 

@@ -47,8 +47,8 @@ def get_row_offsets(tile_index):
 
 
 @triton.jit
-def get_tile_offsets(tile_index):
-    return get_row_offsets(tile_index)[:, None] * TILE + tl.arange(0, TILE)[None, :]
+def get_tile_offsets(tile_index, WIDTH: tl.constexpr):
+    return get_row_offsets(tile_index)[:, None] * WIDTH + tl.arange(0, WIDTH)[None, :]
 
 
 @triton.jit

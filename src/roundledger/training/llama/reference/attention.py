@@ -1,8 +1,9 @@
 """Causal grouped-query attention on 64 x 64 blocks.
 
 Sums inside a block are integer sums. Blocks accumulate in float32 in ascending order.
-Queries have the shape (batch_size * kv_head_count, group_size, context_length, 64); keys and
-values have a group size of 1. Query scales include log2(e) / 8, so scores are base-2 exponents.
+Queries have the shape (batch_size * kv_head_count, group_size, context_length, head_width); keys
+and values have a group size of 1. Query scales include log2(e) / sqrt(head_width), so scores are
+base-2 exponents.
 """
 
 import torch
