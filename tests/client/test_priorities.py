@@ -2,11 +2,12 @@
 
 import asyncio
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
 from roundledger.client.auditor import Auditor
-from roundledger.client.compute import ComputeEngine, ComputeJob, Purpose
+from roundledger.client.compute import ComputeEngine, ComputeJob, Purpose, Speed
 from roundledger.client.context import ParticipantSettings
 from roundledger.client.priorities import DevicePriorities, LoadPriorities
 from roundledger.concurrency import TaskScope
@@ -86,3 +87,74 @@ def test_urgent_audit_starts_however_many_are_suspended():
 
     assert SimulatedLoop().run(assign_ever_more_urgent_audits()) == {1, 2, 3, 4}
     assert started_rounds == [6, 5, 4, 3, 2, 1]
+
+
+def create_priorities(compute_seconds=2):
+    engine = Mock(estimate_speed=lambda: Speed(compute_seconds, compute_seconds / 5))
+    return DevicePriorities(engine, 0, round_ms=10_000), engine
+
+
+def list_ranks(engine, tasks):
+    """Return the ranks of the own slot, a dispute and the audits of `tasks`."""
+    slot = Slot(9, bytes(32), 0)
+    jobs = [ComputeJob(Purpose.SLOT, slot), ComputeJob(Purpose.DISPUTE, slot)]
+    jobs += [ComputeJob(Purpose.AUDIT, task.header.body.slot) for task in tasks]
+    return [engine.rank_job(job)[0] for job in jobs]
+
+
+def test_ranks_change_as_the_slots_deadline_approaches():
+    loop, (priorities, engine) = SimulatedLoop(), create_priorities()
+    reasons = (AuditReason.SAMPLE, AuditReason.REPEAT, AuditReason.BEST_EFFORT)
+    tasks = [build_task(number, reason) for number, reason in enumerate(reasons, 1)]
+
+    async def run_rounds():
+        priorities.order_audits(tasks)
+        priorities.plan_slot(8, loop.time() + 5)
+        # Without a deadline, and the timer of the previous slot no longer applies.
+        priorities.plan_slot(9, None)
+        await asyncio.sleep(5)
+        assert list_ranks(engine, tasks) == [2, 1, 1, 1, 3]
+        priorities.plan_slot(9, loop.time() + 10)
+        assert list_ranks(engine, tasks) == [2, 1, 1, 3, 3]
+        await asyncio.sleep(3)  # Longer than one execution.
+        assert list_ranks(engine, tasks) == [2, 1, 3, 3, 3]
+        await asyncio.sleep(3)
+        assert list_ranks(engine, tasks) == [0, 1, 3, 3, 3]
+
+    loop.run(run_rounds())
+
+
+@pytest.mark.parametrize(
+    ("compute_seconds", "upload_seconds", "expected_start"),
+    [(2, 0, 106.2), (2, 2, 104.7), (9, 0, 100), (0, 0, 100)],
+)
+def test_device_is_reserved_in_time_for_the_next_slot_and_its_upload(
+    compute_seconds, upload_seconds, expected_start
+):
+    priorities, engine = create_priorities(compute_seconds)
+    priorities.upload_seconds = upload_seconds
+    priorities.expect_slot(opening_time=100)
+    assert engine.reserve_device.call_args.args == pytest.approx((expected_start, 101))
+
+
+def test_background_load_restarts_once_every_foreground_load_has_ended():
+    loop, loads, start_times = SimulatedLoop(), LoadPriorities(), []
+
+    async def load_slowly():
+        start_times.append(loop.time())
+        await asyncio.sleep(10)
+
+    async def load_in_foreground(delay_seconds, duration_seconds):
+        await asyncio.sleep(delay_seconds)
+        with loads.load_in_foreground():
+            await asyncio.sleep(0)
+            # The background load is being interrupted by now.
+            with loads.load_in_foreground():
+                await asyncio.sleep(duration_seconds)
+
+    async def run_loads():
+        foreground_loads = load_in_foreground(1, 1), load_in_foreground(1, 3)
+        await asyncio.gather(loads.load_in_background(load_slowly), *foreground_loads)
+
+    loop.run(run_loads())
+    assert [time - start_times[0] for time in start_times] == pytest.approx([0, 4], abs=0.05)

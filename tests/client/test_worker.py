@@ -68,6 +68,14 @@ def test_worker_executes_a_slot_only_on_its_base(run_worker):
     assert (reply.digests, bool(reply.error), reply.is_program_defect) == ((), True, False)
 
 
+def test_worker_awaits_no_stripes_for_a_program_that_reads_no_weights(run_worker):
+    fixture = GameFixture("synthetic", {})
+    assert not fixture.program.reads_weights
+    task = ExecuteSlot(fixture.run.run_id, fixture.slot, fixture.weights.stripe_digests, ())
+    reply = run_worker(task, manifest=fixture.run.manifest)
+    assert reply.digests[0] == fixture.compute_result(fixture.program).update_digest
+
+
 def test_worker_verifies_a_fraud_proof(run_worker):
     fixture = get_fixture()
     faulty_program = corrupt_operation(fixture.program, 0, 0)
