@@ -70,6 +70,8 @@ def test_exclusions_are_confirmed_once_and_despite_a_silent_replica(lists):
         assert session.transport.call.call_count == 0
         known.observe_ledger(EXCLUSIONS, opened_round=5)
         for _ in range(2):
+            # A poll repeats no exclusions, and may name only an earlier round.
+            known.observe_ledger((), opened_round=3)
             assert (await known.fetch_chunk_map(session, 5)).exclusions == EXCLUSIONS
             assert session.transport.call.call_count == len(lists)
 
@@ -82,3 +84,12 @@ def test_a_reply_that_does_not_cover_the_round_or_the_held_list_is_not_used(held
     known.observe_ledger(held, opened_round=4)
     with pytest.raises(UnavailableError, match="not known yet"):
         SimulatedLoop().run(known.fetch_chunk_map(session, round_number))
+
+
+@pytest.mark.parametrize(("manifest_version", "assignment"), [(1, None), (2, Mock(round_number=5))])
+def test_run_without_exclusions_needs_no_request(manifest_version, assignment):
+    session, known = create_session({"replica-0": ()}), KnownExclusions(manifest_version)
+    fields = {"final_round": 0, "audits": (), "disputes": (), "exclusions": ()}
+    known.observe_duties(Mock(assignment=assignment, **fields))
+    assert SimulatedLoop().run(known.fetch_chunk_map(session, 5)).exclusions == ()
+    session.transport.call.assert_not_called()

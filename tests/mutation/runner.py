@@ -18,9 +18,11 @@ import pytest
 
 from tests.mutation.mutants import apply_mutant
 
-# A mutant may loop forever. A test that takes this much longer than its traced run has killed it.
+# A mutant may loop forever. A test whose CPU time exceeds its traced run this much has killed it.
 TIMEOUT_FACTOR = 4
 TIMEOUT_MARGIN_SECONDS = 8
+# A mutant may also block. This limit of wall time is longer, so that a busy machine kills none.
+WALL_TIMEOUT_FACTOR = 6
 MAX_BASELINE_SECONDS = 40
 NEARBY_LINE_COUNT = 20
 MAX_DATA_BYTES = 6 * 1024**3
@@ -140,7 +142,9 @@ class MutationPlugin:
         for test_count, baseline in enumerate(covering):
             if time.monotonic() > end_seconds:
                 return f"survived {test_count} of {len(covering)} tests"
-            signal.alarm(round(TIMEOUT_FACTOR * baseline.duration_seconds + TIMEOUT_MARGIN_SECONDS))
+            timeout_seconds = TIMEOUT_FACTOR * baseline.duration_seconds + TIMEOUT_MARGIN_SECONDS
+            signal.setitimer(signal.ITIMER_PROF, timeout_seconds)
+            signal.alarm(round(WALL_TIMEOUT_FACTOR * timeout_seconds))
             self._run_item(baseline.item_index)
             if self._has_failed:
                 return f"killed by {self._items[baseline.item_index].nodeid}"

@@ -27,8 +27,8 @@ DELTAS = (b"delta",)
 class DutyReplica(ScriptedReplica):
     def __init__(self, **options):
         super().__init__(**options)
-        deltas = Mock(is_enabled=False, get_deltas=Mock(return_value=DELTAS))
-        self.service = DutyService(Mock(), self, self.liveness, deltas)
+        self.deltas = Mock(is_enabled=False, get_deltas=Mock(return_value=DELTAS))
+        self.service = DutyService(Mock(), self, self.liveness, self.deltas)
 
     async def poll_duties(self, index=0, **fields):
         presence = self.keyed_run.sign_as(index, Presence(index, 0, False))
@@ -95,6 +95,23 @@ async def test_duties_have_deltas_only_for_a_slot_and_a_delay_only_without_a_rou
     replica.accept_hosts([1])
     duties = [await replica.poll_duties(index) for index in (0, 1)]
     assert [(item.deltas, item.waiting_for) for item in duties] == [(DELTAS, None), ((), None)]
+
+
+@run_simulated
+async def test_round_is_announced_once_its_deltas_can_be_attached():
+    replica = DutyReplica()
+    replica.run_rounds()
+    replica.deltas.is_enabled, has_deltas = True, asyncio.Event()
+    replica.deltas.fetch_deltas = lambda commit: has_deltas.wait()
+    announcer = asyncio.create_task(replica.service._announce_rounds())
+    poll = await replica.park_poll()
+    replica.open_round()
+    await asyncio.sleep(0.1)
+    assert not poll.done()
+    has_deltas.set()
+    await asyncio.sleep(0.1)
+    assert poll.result().assignment.round_number == 2
+    announcer.cancel()
 
 
 @run_simulated

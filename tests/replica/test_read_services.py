@@ -121,6 +121,8 @@ async def test_pages_of_a_participants_work():
         numbers = [item.round_number for item in reply.slots]
         return (reply.first_round, reply.last_round), numbers, list(reply.audits)
 
+    await list_page(0, last_round=2)
+    assert replica.loaded_rounds == [2, 1]
     assert await list_page(0) == ((4, 15), list(range(4, 16)), [])
     assert await list_page(0, last_round=99) == await list_page(0)
     assert await list_page(0, last_round=2, skips_idle_rounds=True) == ((1, 2), [1, 2], [])

@@ -120,6 +120,7 @@ def test_causes_name_the_hosts_and_nodes_of_their_wait():
         "offline hosts: 0, 1, 2, 3, 4, 5, 6, 7, 8, 9",
         "awaited hosts: 10",
     ]
+    assert replica.list_causes("deadline") == []
     replica.seal_round()
     assert replica.list_causes("recomputation") == []
     assert replica.list_causes("aggregation") == ["aggregator-1 is not_ready"]
