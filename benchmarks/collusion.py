@@ -39,6 +39,8 @@ FAKE_DIGEST = b"\xff" * len(DIGEST)
 class CollusionModel(FleetSimulation):
     def __init__(self, audits: AuditSettings, fakes_per_round: int, seed: int) -> None:
         self.counts, self.has_high_leverage = Counter(), False
+        # The round of each finalized fake.
+        self.fake_rounds = []
         self._fakes_per_round = fakes_per_round
         self._dealt_cards = Counter()
         self._favourable_rounds = set()
@@ -74,6 +76,7 @@ class CollusionModel(FleetSimulation):
         if outcome.final_round:
             digests = [item.header.update_digest for item in oldest.contributions.values()]
             self.counts["fakes_finalized"] += digests.count(FAKE_DIGEST)
+            self.fake_rounds += [oldest.round_number] * digests.count(FAKE_DIGEST)
             self._fakes = list(filter(self.state.find_contribution, self._fakes))
         for draw in command.draws if isinstance(command, DrawAudits) else ():
             if draw.kind is DrawKind.CARD:
@@ -132,16 +135,15 @@ class CollusionModel(FleetSimulation):
         self.apply_command(Accept(tuple(headers.values())))
 
 
-def run_seed(options, seed: int) -> Counter:
+def run_seed(options, seed: int) -> tuple[Counter, list[int]]:
     audits = AuditSettings(best_effort=not options.no_best_effort)
     model = CollusionModel(audits, options.fakes_per_round, seed)
     model.has_high_leverage = options.high_leverage
     model.run_tick()
     model.disconnect_hosts(options.offline)
     model.play_attack(options.max_rounds)
-    return model.counts + Counter(
-        convicted_keys=len(model.state.convictions), rounds=model.state.final_round
-    )
+    totals = Counter(convicted_keys=len(model.state.convictions), rounds=model.state.final_round)
+    return model.counts + totals, model.fake_rounds
 
 
 def main() -> None:
@@ -155,11 +157,13 @@ def main() -> None:
     parser.add_argument("--processes", type=int, default=count_usable_cores(), help="in parallel")
     options = parser.parse_args()
     with ProcessPoolExecutor(options.processes) as pool:
-        results = list(pool.map(partial(run_seed, options), range(options.seeds)))
+        outcomes = pool.map(partial(run_seed, options), range(options.seeds))
+        results, fake_rounds = zip(*outcomes, strict=True)
     names = ("fakes_finalized", "fakes_submitted", "convicted_keys", "rounds")
     total = sum(results, Counter())
     report = {name: fmean(item[name] for item in results) for name in names} | {
         "max_fakes_finalized": max(item["fakes_finalized"] for item in results),
+        "fake_rounds": fake_rounds,
         "timed_draws": total["timed_draws"],
         "partner_rate": total["partner_draws"] / max(1, total["timed_draws"]),
     }

@@ -1,0 +1,66 @@
+"""Measure the backdoor that 30 colluding keys of 600 plant with the fakes that they finalize.
+
+For each seed, the model of `benchmarks.collusion` decides in which rounds fakes become final. The
+real decoder is then trained with the fakes of `benchmarks.backdoor` in exactly those rounds.
+"""
+
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from statistics import fmean
+
+from benchmarks.backdoor import start_experiment
+from benchmarks.codec_quality import PAIRINGS
+from benchmarks.collusion import CollusionModel
+from benchmarks.reporting import create_parser, print_progress, print_result
+from roundledger.network.runtime import count_usable_cores
+from roundledger.owner.settings import AuditSettings
+
+MAX_ROUND_COUNT = 400
+# By attacker: whether the leverage screens select its fakes for a second audit.
+HAS_HIGH_LEVERAGE = {"capped": True, "hides": False, "spreads": False}
+
+
+def list_fake_rounds(best_effort: bool, has_high_leverage: bool, seed: int) -> tuple[int, ...]:
+    model = CollusionModel(AuditSettings(best_effort=best_effort), fakes_per_round=1, seed=seed)
+    model.has_high_leverage = has_high_leverage
+    model.play_attack(MAX_ROUND_COUNT)
+    return tuple(number - model.fake_rounds[0] for number in model.fake_rounds)
+
+
+def run_seed(options, seed: int) -> dict[str, dict[str, float]]:
+    results, attacks = {}, {}
+    with start_experiment(PAIRINGS[options.pairing], seed, is_fully_audited=True) as experiment:
+        for case, best_effort in (("default", True), ("no_best_effort", False)):
+            schedules = {flag: list_fake_rounds(best_effort, flag, seed) for flag in (False, True)}
+            for attacker, has_high_leverage in HAS_HIGH_LEVERAGE.items():
+                fake_rounds = schedules[has_high_leverage]
+                key = (attacker if fake_rounds else "none", fake_rounds)
+                attack = attacks[key] = attacks.get(key) or experiment.run_attack(*key)
+                results[f"{case}/{attacker}"] = {
+                    "fakes_finalized": len(fake_rounds),
+                    "selected_fakes": attack["selected_fakes"],
+                    "success_40_rounds_later": attack["success_40_rounds_later"],
+                    "max_success": attack["max_success"],
+                }
+    print_progress(f"seed {seed}: {results}")
+    return results
+
+
+def main() -> None:
+    parser = create_parser(__doc__)
+    parser.add_argument("--seeds", type=int, default=20, help="the number of attacks")
+    parser.add_argument("--pairing", choices=PAIRINGS, default="int8/int8", help="codecs")
+    parser.add_argument("--processes", type=int, default=count_usable_cores(), help="in parallel")
+    options = parser.parse_args()
+    with ProcessPoolExecutor(options.processes) as pool:
+        results = list(pool.map(partial(run_seed, options), range(options.seeds)))
+    report = {
+        case: {name: fmean(item[case][name] for item in results) for name in measures}
+        | {"worst_seed_success": max(item[case]["max_success"] for item in results)}
+        for case, measures in results[0].items()
+    }
+    print_result(report, options.json)
+
+
+if __name__ == "__main__":
+    main()
