@@ -28,6 +28,7 @@ from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.participation import ENROLL, EnrollRequest
 from roundledger.protocol.api.reads import GET_STATUS
 from roundledger.protocol.replies import UnavailableError
+from roundledger.server.config import NodeSettings
 from tests.client.scenarios import SMALL_DECODER
 from tests.support import commands
 from tests.support.manual_host import ManualHost
@@ -134,6 +135,7 @@ async def start_test_run(
     training=SYNTHETIC_TRAINING,
     text=TEST_TEXT,
     audits=None,
+    nodes=None,
     replica_count=3,
     use_proxies=False,
     **round_settings,
@@ -153,6 +155,7 @@ async def start_test_run(
         rounds=RoundSettings(**(defaults | round_settings)),
         audits=audits or AuditSettings(),
         cluster=ClusterSettings(replica_count=replica_count, beacon_length=4096),
+        nodes=nodes or NodeSettings(),
     )
     owner = create_run(path, settings, text=text)
     events, process_count = [], min(8, choose_process_count(host_count))

@@ -3,10 +3,12 @@ from types import SimpleNamespace
 import pytest
 
 from roundledger.ledger.disputes import check_challenge
+from roundledger.ledger.order_effects import needs_entry
 from roundledger.ledger.participants import apply_order
 from roundledger.ledger.state import RejectedCommandError
 from roundledger.ledger.takedowns import awaits_removal, check_removal
 from roundledger.protocol.audits import Challenge, SlotResult
+from roundledger.protocol.draws import Recheck
 from roundledger.protocol.entries import FinalSlot, OpenDispute
 from roundledger.protocol.manifest import PolicyV2
 from roundledger.protocol.orders import ExcludeData, Order, RemoveData
@@ -17,6 +19,7 @@ from roundledger.protocol.takedowns import (
     RemovedChunks,
     RoundReaders,
 )
+from roundledger.server.referee.cases import list_cases
 from tests.ledger.script import SIGNATURE, LedgerScript
 from tests.support.runs import build_test_run
 
@@ -91,6 +94,23 @@ def test_only_a_dispute_about_a_reader_delays_a_removal():
     script.reexecute_header(headers[0])
     apply_action(script.state, REMOVAL)
     script.apply(challenges[2])
+
+
+def test_a_recheck_of_a_reader_delays_a_removal_and_is_no_case_after_one():
+    script = LedgerScript()
+    script.run_rounds()
+    reader, other = (Recheck(script.get_header(1, host_index), ()) for host_index in range(2))
+    script.settle_rounds()
+    state, order = script.state, Signed(Order(2, REMOVAL), SIGNATURE)
+    apply_action(state, ExcludeData(RANGES, 2))
+    state.audits.rechecks = [other]
+    assert needs_entry(state, order)
+    state.audits.rechecks = [reader, other]
+    with pytest.raises(RejectedCommandError, match="the referee needs the data"):
+        needs_entry(state, order)
+    apply_action(state, REMOVAL)
+    state.audits.draws_at_acceptance = True
+    assert [case.header for case in list_cases(state)] == [other.header]
 
 
 def test_a_removal_has_one_digest_per_chunk_of_a_text_and_none_for_shards():

@@ -121,6 +121,7 @@ def withdraw_rounds(
     recommend_round: Annotated[int | None, typer.Option(help="A round to use instead.")] = None,
     successor: Annotated[str | None, typer.Option(help="The id of a run to use instead.")] = None,
     output: OutputOption = None,
+    is_confirmed: YesOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """Tell users, in the certificates, not to use the checkpoints of some rounds."""
@@ -143,6 +144,7 @@ def withdraw_rounds(
         raise ConfigurationError(f"the range {rounds!r} is empty")
     if recommend_round is not None and action.includes_round(RoundNumber(recommend_round)):
         raise ConfigurationError(f"--recommend-round {recommend_round} is itself withdrawn")
+    confirm_action(f"Withdraw the rounds {match[0]}", is_confirmed)
     issue_order(directory, action, output, as_json)
 
 

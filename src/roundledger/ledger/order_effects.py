@@ -2,6 +2,7 @@
 
 from roundledger.ledger.participants import check_order
 from roundledger.ledger.state import LedgerState, RejectedCommandError
+from roundledger.ledger.takedowns import check_pending_rechecks
 from roundledger.protocol import orders
 from roundledger.protocol.signatures import Signed
 
@@ -45,6 +46,8 @@ def needs_entry(state: LedgerState, signed_order: Signed[orders.Order]) -> bool:
                 )
     if order not in applied:
         check_order(state, signed_order)
+        if isinstance(order.action, orders.RemoveData):
+            check_pending_rechecks(state, order.action)
         return True
     later_orders = applied[applied.index(order) + 1 :]
     is_convicted_again = isinstance(order.action, orders.Pardon) and any(

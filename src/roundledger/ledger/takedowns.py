@@ -1,6 +1,7 @@
 """The rules for excluding chunks of the dataset, and for removing their bytes."""
 
 from roundledger.ledger.state import LedgerState, RejectedCommandError
+from roundledger.protocol.contributions import Slot
 from roundledger.protocol.orders import ExcludeData, RemoveData
 from roundledger.protocol.takedowns import (
     MAX_EXCLUDED_RANGES,
@@ -49,6 +50,21 @@ def check_removal(state: LedgerState, action: RemoveData) -> None:
             raise RejectedCommandError(
                 f"an open dispute about round {slot.round_number} needs the data"
             )
+
+
+def check_pending_rechecks(state: LedgerState, action: RemoveData) -> None:
+    """Replicas check this before they log a removal. It is no rule of the transition."""
+    for slot in (item.header.body.slot for item in state.audits.rechecks):
+        if action.includes_slot(slot):
+            raise RejectedCommandError(
+                f"the referee needs the data to re-execute a contribution to round "
+                f"{slot.round_number}; try again later"
+            )
+
+
+def has_removed_data(state: LedgerState, slot: Slot) -> bool:
+    """Return whether `slot` read removed chunks, so that nobody can execute it any more."""
+    return state.removal is not None and state.removal.includes_slot(slot)
 
 
 def awaits_removal(state: LedgerState, round_number: int) -> bool:

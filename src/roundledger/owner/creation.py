@@ -132,7 +132,7 @@ def create_run(
     beacon = build_beacon_chain(generate_seed(), segment_count)
     program_digest = compute_program_digest(load_program(recipe))
     if predecessor:
-        parent = predecessor.end_run(placement, settings.cluster.own_certificates)
+        parent = predecessor.end_run(placement, settings.cluster.own_certificates, recipe.dataset)
     pretrained = model.select_weights(recipe) if model and not parent else None
     get_stripe = pretrained or _select_initial_weights(recipe, parent)
     manifest = ManifestV2(

@@ -19,7 +19,9 @@ from roundledger.owner.signing import Owner
 from roundledger.protocol.api.browsing import LIST_PARTICIPANTS, PageRead
 from roundledger.protocol.enrollment import Enrollment, verify_enrollment
 from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.manifest import Run
 from roundledger.protocol.orders import HandOver
+from roundledger.protocol.recipe import DatasetSpec
 from roundledger.protocol.rpc import NodeRole
 from roundledger.storage.settings_files import read_settings
 from roundledger.training.aggregation import StripeState
@@ -74,17 +76,24 @@ class Predecessor:
     owner: Owner
     report_progress: Callable[[str], None] = lambda message: None
 
-    def end_run(self, placement: Placement, system_roots: bool) -> ParentCheckpoint:
-        """Return once its last round is final. The call can be repeated."""
+    def end_run(
+        self, placement: Placement, system_roots: bool, dataset: DatasetSpec
+    ) -> ParentCheckpoint:
+        """Return once its last round is final. The call can be repeated.
+
+        The arguments describe the successor.
+        """
         urls, old_urls = placement.build_urls(), self.owner.directory.read_urls().urls
         if shared_urls := set(urls.values()) & set(old_urls.values()):
             raise ConfigurationError(
                 f"the old run still serves {min(shared_urls)}; choose another cluster.first_port"
             )
         handover = HandOver(_select_replica_urls(urls), system_roots)
-        return asyncio.run(self._hand_over(handover, _select_replica_urls(old_urls)))
+        return asyncio.run(self._hand_over(handover, _select_replica_urls(old_urls), dataset))
 
-    async def _hand_over(self, handover: HandOver, urls: tuple[str, ...]) -> ParentCheckpoint:
+    async def _hand_over(
+        self, handover: HandOver, urls: tuple[str, ...], dataset: DatasetSpec
+    ) -> ParentCheckpoint:
         run = self.owner.run
         ancestry = await fetch_ancestry(run.manifest, AncestorSources())
         async with open_session(self.owner.directory) as session:
@@ -96,6 +105,11 @@ class Predecessor:
                 )
             else:
                 raise ConfigurationError("the run has no final round to continue from")
+            if dataset == run.manifest.recipe.dataset and await _has_exclusions(reader, run):
+                raise ConfigurationError(
+                    "the old run has excluded data that the successor would publish and train on "
+                    "again; delete those documents from the files that the new run.toml names"
+                )
             await issue_orders(self.owner, [handover])
             self.report_progress("The old run is ending. Waiting until its last round is final.")
             while not (status := await reader.fetch_status()).is_run_complete:  # noqa: ASYNC110
@@ -141,6 +155,10 @@ class Predecessor:
         for enrollment in enrollments:
             verify_enrollment(self.owner.run, enrollment)
         return enrollments
+
+
+async def _has_exclusions(reader: Reader, run: Run) -> bool:
+    return run.manifest.format_version > 1 and bool((await reader.fetch_takedowns()).exclusions)
 
 
 def _select_replica_urls(urls: dict[str, str]) -> tuple[str, ...]:

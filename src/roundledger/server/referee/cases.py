@@ -7,6 +7,7 @@ from typing import NamedTuple
 from roundledger.ledger.audits.duties import list_referee_audits
 from roundledger.ledger.duties import list_struck_checks
 from roundledger.ledger.state import LedgerState
+from roundledger.ledger.takedowns import has_removed_data
 from roundledger.protocol.contributions import SignedHeader, Slot
 from roundledger.protocol.digests import Digest
 
@@ -44,12 +45,16 @@ def list_cases(state: LedgerState) -> list[Case]:
         )
         for dispute in state.disputes
     ]
-    audits = list_referee_audits(state)[:MAX_AUDIT_CASES]
+    audits = (
+        item
+        for item in list_referee_audits(state)
+        if not has_removed_data(state, item.header.body.slot)
+    )
     cases = chain(
         (case for has_pass, case in struck if not has_pass),
         (case for is_discredited, case in disputed if not is_discredited),
         (case for _, case in (*disputed, *struck)),
-        (Case(audit.header, audit.stripe_weights) for audit in audits),
+        (Case(audit.header, audit.stripe_weights) for audit in islice(audits, MAX_AUDIT_CASES)),
         islice(_iterate_skipped_audits(state), MAX_AUDIT_CASES),
     )
     return list(dict.fromkeys(cases))

@@ -8,6 +8,7 @@ from typing import NoReturn
 
 from roundledger.ledger.audits.rechecks import MAX_PENDING_RECHECKS
 from roundledger.ledger.state import LedgerState
+from roundledger.ledger.takedowns import has_removed_data
 from roundledger.protocol.api.nodes import ProposeRequest
 from roundledger.protocol.contributions import Header
 from roundledger.protocol.draws import Recheck, RequestRechecks
@@ -42,15 +43,24 @@ class RecheckRequester:
         audits = self._state.audits
         while True:
             await asyncio.sleep(INTERVAL_MS / 1000)
-            if audits.draws_at_acceptance and not audits.rechecks and self._cluster.log.is_leader:
+            is_idle = not self._select_executable(audits.rechecks)
+            if audits.draws_at_acceptance and is_idle and self._cluster.log.is_leader:
                 with suppress(UnavailableError):
                     await self._request_batch()
 
+    def _select_executable(self, rechecks: list[Recheck]) -> tuple[Recheck, ...]:
+        """A removal of data can be logged while a request is under way."""
+        return tuple(
+            item for item in rechecks if not has_removed_data(self._state, item.header.body.slot)
+        )
+
     def _iterate_slots(self) -> Iterator[tuple[int, int]]:
-        """Yield (round number, host index), except for the slots that the referee found wrong."""
+        """Yield (round number, host index), except for wrong slots and those without their data."""
         slots = [item.slot for item in self._state.advisories]
         slots += (item.slot for item in self._state.variations)
         settled = {(slot.round_number, slot.host_index) for slot in slots}
+        for readers in self._state.removal.readers if self._state.removal else ():
+            settled.update((readers.round_number, index) for index in readers.host_indexes)
         for round_number, contributions in self._voided_passes.group_by_round().items():
             for contribution in contributions:
                 if (round_number, contribution.host_index) not in settled:
@@ -64,6 +74,6 @@ class RecheckRequester:
             header = next(item for item in headers if item.body.slot.host_index == host_index)
             if final_slot := await self._load_final_slot(header.body):
                 rechecks.append(Recheck(header, final_slot.stripe_weights))
-        if rechecks:
-            request = ProposeRequest(RequestRechecks(tuple(rechecks)))
+        if executable := self._select_executable(rechecks):
+            request = ProposeRequest(RequestRechecks(executable))
             await self._cluster.call_leader(LEADER_PROPOSE, request)
