@@ -58,7 +58,7 @@ class RecheckRequester:
         """Yield (round number, host index), except for wrong slots and those without their data."""
         slots = [item.slot for item in self._state.advisories]
         slots += (item.slot for item in self._state.variations)
-        settled = {(slot.round_number, slot.host_index) for slot in slots}
+        settled: set[tuple[int, int]] = {(slot.round_number, slot.host_index) for slot in slots}
         for readers in self._state.removal.readers if self._state.removal else ():
             settled.update((readers.round_number, index) for index in readers.host_indexes)
         for round_number, contributions in self._voided_passes.group_by_round().items():
