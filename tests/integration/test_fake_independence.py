@@ -30,6 +30,7 @@ from roundledger.training.dataset import WholeDataset
 from roundledger.training.sequential import SequentialRun
 from tests.cluster.support import DECODER_TRAINING
 from tests.integration import crashing_leader
+from tests.integration.crashing_leader import CrashMode
 from tests.support.runs import TEST_TEXT
 
 HONEST_HOSTS = (0, 1, 2)
@@ -91,7 +92,8 @@ async def follow_schedule(local_run, forgery):
 
 
 async def run_with_forgery(owner, forgery, crashes_leader):
-    """Return the final checkpoints, and the abandoned commits of round 2."""
+    """Return the final checkpoints, the abandoned commits of round 2 and the logged commands."""
+    outcomes = []
     async with (
         asyncio.timeout(TIMEOUT_SECONDS),
         start_local_run(
@@ -102,11 +104,13 @@ async def run_with_forgery(owner, forgery, crashes_leader):
             names = owner.run.manifest.list_replica_names()
             local_run.cluster.node_modules.update(dict.fromkeys(names, crashing_leader.__name__))
             local_run.cluster.restart_nodes(*names)
+        local_run.observer.listeners.append(outcomes.append)
         await follow_schedule(local_run, forgery)
     state, final_rounds = local_run.observer.state, local_run.observer.final_rounds
     assert sorted(state.convictions) == [FIRST_OFFENDER, SECOND_OFFENDER]
     checkpoints = [build_checkpoint(final.commit.results) for final in final_rounds]
-    return checkpoints, state.rollbacks[0].abandoned[1].results
+    commands = [outcome.command for outcome in outcomes if outcome.command]
+    return checkpoints, state.rollbacks[0].abandoned[1].results, commands
 
 
 def compute_expected_checkpoints(recipe):
@@ -124,17 +128,23 @@ def compute_expected_checkpoints(recipe):
 
 
 @pytest.mark.timeout(2 * TIMEOUT_SECONDS)
-@pytest.mark.parametrize("crashes_leader", [False, True])
-def test_runs_with_different_fakes_end_in_one_lineage(tmp_path, monkeypatch, crashes_leader):
+@pytest.mark.parametrize("crash_mode", [None, *CrashMode])
+def test_runs_with_different_fakes_end_in_one_lineage(tmp_path, monkeypatch, crash_mode):
+    crashes_leader = crash_mode is not None
+    monkeypatch.setenv(crashing_leader.MODE_VARIABLE, str(crash_mode))
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=os.pathsep)
     faked_results = set()
     for index, forgery in enumerate([RandomizeUpdate(), ScaleUpdate(-1)]):
         owner = create_run(tmp_path / str(index), SETTINGS, text=TEST_TEXT)
         crashes_path = owner.directory.path / crashing_leader.CRASHES_DIRECTORY
         crashes_path.mkdir()
-        checkpoints, results = asyncio.run(run_with_forgery(owner, forgery, crashes_leader))
+        run = run_with_forgery(owner, forgery, crashes_leader)
+        checkpoints, results, commands = asyncio.run(run)
         assert checkpoints == compute_expected_checkpoints(owner.run.manifest.recipe)
         # An opening, an acceptance, a seal and a commit for each of nine computed rounds.
         assert len(list(crashes_path.iterdir())) >= 36 * crashes_leader
+        if crash_mode is CrashMode.WRITE:
+            marker_names = set(os.listdir(crashes_path))
+            assert set(map(crashing_leader.format_marker_name, commands)) <= marker_names
         faked_results.add(results)
     assert len(faked_results) == 2
