@@ -6,6 +6,7 @@ from contextlib import suppress
 import pytest
 
 from roundledger.client.context import RunResources
+from roundledger.client.lineage import Version
 from roundledger.client.weights_files import WeightsFiles
 from roundledger.ledger.duties import build_assignment
 from roundledger.protocol.api.stripes import UPLOAD_STRIPE
@@ -32,6 +33,23 @@ def test_delta_that_outlasts_its_caller_is_requested_once(scenario):
 
     assert len(scenario.run(fetch_with_interruptions())) == scenario.delta_bytes
     assert scenario.transport.byte_counts == {"get_delta": scenario.delta_bytes}
+
+
+def test_restart_resumes_a_snapshot_with_merged_ranges(scenario):
+    assignment, disk, errors = scenario.wait_for_assignment(3), MemoryDisk(0), []
+    download = scenario.downloader.plan_weights(0, 2, assignment.stripe_weights[0])
+    download.merge_ranges(WEIGHTS_BYTES // 4)
+    scenario.run(scenario.downloader.complete_download(download))
+    del download.ranges[WEIGHTS_BYTES // 4]
+    old, new = (RunResources(scenario.cluster.run, ()) for _ in range(2))
+    old.weights_cache.set_partial_snapshot(0, Version(2, assignment.base_digest), download)
+    with suppress(TimeoutError):
+        scenario.run(asyncio.wait_for(WeightsFiles(disk, old).run(errors.append), 0.1))
+    scenario.run(WeightsFiles(disk, new).restore_stripes())
+    scenario.cache = new.weights_cache
+    scenario.transport.byte_counts.clear()
+    scenario.load_assignment(assignment)
+    assert scenario.transport.byte_counts == {"get_weights": WEIGHTS_BYTES // 4} and not errors
 
 
 @pytest.mark.parametrize("is_damaged", [False, True])

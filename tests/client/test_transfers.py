@@ -36,11 +36,13 @@ class MeteredTransport:
     def __init__(self, inner):
         self.inner = inner
         self.byte_counts = Counter()
+        self.call_counts = Counter()
         self.source_names = set()
         self.corrupting_names = set()
         self.delays_seconds = {}
 
     async def call(self, node_name, endpoint, request, *, timeout_ms):
+        self.call_counts[endpoint.name] += 1
         reply = await self.inner.call(node_name, endpoint, request, timeout_ms=timeout_ms)
         await asyncio.sleep(self.delays_seconds.get(endpoint.name, 0))
         if isinstance(reply, ByteRange):
@@ -108,6 +110,28 @@ def test_one_cached_version_crosses_a_rollback_through_deltas(scenario):
         "get_weights": WEIGHTS_BYTES,
         "get_delta": 4 * scenario.delta_bytes,
     }
+
+
+def test_a_host_loads_a_rederived_lineage_in_two_round_trips(scenario):
+    scenario.cache = WeightsCache(scenario.manifest.recipe)
+    for round_number in (1, 2, 3, 4):
+        scenario.load_assignment(scenario.wait_for_assignment(round_number))
+    assignment, transport = scenario.wait_for_assignment(4, epoch=1), scenario.transport
+    scenario.session.min_hedge_ms = ROUND_MS
+    transport.delays_seconds = {"list_rounds": 0.5, "get_delta": 0.5}
+    transport.call_counts.clear()
+    start_seconds = scenario.cluster.loop.time()
+    scenario.load_assignment(assignment)
+    assert transport.call_counts == {"list_rounds": 1, "get_delta": 3}
+    assert scenario.cluster.loop.time() - start_seconds == pytest.approx(1, abs=0.1)
+
+
+def test_a_running_host_fetches_a_snapshot_in_ranges_as_large_as_a_delta(scenario):
+    for round_number in (3, 4):
+        scenario.load_assignment(scenario.wait_for_assignment(round_number))
+    scenario.transport.call_counts.clear()
+    scenario.load_assignment(scenario.wait_for_assignment(4, epoch=1))
+    assert scenario.transport.call_counts["get_weights"] == 4
 
 
 @pytest.mark.parametrize(("is_damaged", "delta_count"), [(False, 1), (True, 3)])

@@ -61,7 +61,7 @@ def build_crashing_replica(*arguments):
     def exit_at_write(store, write):
         if not armed_event.is_set():
             return write_log(store, write)
-        if len(os.listdir(crashes_path)) % 2:
+        if len(list(crashes_path.iterdir())) % 2:
             write_log(store, write)
         os._exit(1)
 

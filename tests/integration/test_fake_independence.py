@@ -144,7 +144,7 @@ def test_runs_with_different_fakes_end_in_one_lineage(tmp_path, monkeypatch, cra
         # An opening, an acceptance, a seal and a commit for each of nine computed rounds.
         assert len(list(crashes_path.iterdir())) >= 36 * crashes_leader
         if crash_mode is CrashMode.WRITE:
-            marker_names = set(os.listdir(crashes_path))
+            marker_names = {path.name for path in crashes_path.iterdir()}
             assert set(map(crashing_leader.format_marker_name, commands)) <= marker_names
         faked_results.add(results)
     assert len(faked_results) == 2

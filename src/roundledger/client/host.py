@@ -29,6 +29,7 @@ from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
+from roundledger.protocol.merkle import compute_merkle_root
 from roundledger.protocol.replies import Assignment, RequestError, RoundClosedError, StaleBaseError
 from roundledger.training.execution import Execution
 from roundledger.training.weights import Weights
@@ -74,8 +75,8 @@ class Host:
         # A finished job stays for as long as the latest duties list its slot.
         self._jobs: dict[Slot, _Job] = {}
         self._prefetch: tuple[CommittedRound, asyncio.Task[None]] | None = None
-        # The base of the latest job. None while this host is behind the rounds, when a delta
-        # attached to its duties would only delay them and the download in progress.
+        # The base of the latest job or prefetch. None while this host is behind the rounds, when a
+        # delta attached to its duties would only delay them and the download in progress.
         self.held_weights_digest: Digest | None = None
 
     def update_duties(self, duties: Duties) -> None:
@@ -87,6 +88,9 @@ class Host:
         if commit and not (self._prefetch and self._prefetch[0] == commit):
             if self._prefetch:
                 self._prefetch[1].cancel()
+            stripe_weights = [result.weights for result in commit.results]
+            if self.held_weights_digest:
+                self.held_weights_digest = compute_merkle_root(stripe_weights)
             self._prefetch = commit, self._scope.create_task(self._prefetch_weights(commit))
 
     async def _prefetch_weights(self, commit: CommittedRound) -> None:

@@ -56,6 +56,11 @@ class Download:
     # The requests in flight, by offset.
     range_tasks: dict[int, asyncio.Task[None]] = field(default_factory=dict)
 
+    def merge_ranges(self, min_bytes: int) -> None:
+        """Before any transfer, multiply `range_bytes` to reach `min_bytes` or `MAX_RANGE_BYTES`."""
+        factor = min(-(-min_bytes // self.range_bytes), MAX_RANGE_BYTES // self.range_bytes)
+        self.range_bytes *= max(1, factor)
+
     def assemble_ranges(self) -> Buffer:
         """Return the verified object."""
         parts = [self.ranges[offset] for offset in sorted(self.ranges)]

@@ -7,7 +7,7 @@ several rounds is resumed by the next load and then caught up through deltas.
 
 import asyncio
 from collections import OrderedDict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence, Set
 from contextlib import contextmanager, suppress
 from functools import partial
 from operator import itemgetter
@@ -33,6 +33,8 @@ DEFAULT_CACHE_BYTES = 1024**3
 MAX_VERSION_COUNT = 40
 # Each stripe in progress holds one more copy of itself.
 MAX_PARALLEL_STRIPES = 8
+# Per stripe. A rollback replaces about this many rounds: the window and the open one.
+MAX_PARALLEL_DELTAS = 5
 
 
 class _Stripe:
@@ -42,6 +44,8 @@ class _Stripe:
         # Least recently used first.
         self.versions: OrderedDict[Version, Int32Array] = OrderedDict()
         self.partial_snapshot: tuple[Version, Download] | None = None
+        # By digest: verified deltas that are not applied yet. They outlive a cancelled load.
+        self.fetched_deltas: dict[Digest, Buffer] = {}
         self._max_version_count = max_version_count
 
     def get_values(self, version: Version) -> Int32Array | None:
@@ -165,6 +169,7 @@ class WeightsCache:
             yield
         except (NotFoundError, VerificationError):
             self._lineage.links.clear()
+            stripe.fetched_deltas = {}
             if steps and steps[0].sign < 0:
                 stripe.versions.pop(source, None)
             raise
@@ -189,30 +194,41 @@ class WeightsCache:
         ]
         if path is None and nearby_rounds:
             rounds = [*nearby_rounds, target.round_number]
-            await self._fetch_links(downloader, min(rounds) - max_step_count, max(rounds))
-            path = self._lineage.find_path(stripe.versions, target)
+            first_round, reader = min(rounds) - max_step_count, Reader(downloader.session)
+            # A host knows the abandoned commits from its assignments, unless it missed some.
+            for fetch_links in (self._fetch_current_links, self._fetch_abandoned_links):
+                await fetch_links(reader, first_round, max(rounds))
+                if path := self._lineage.find_path(stripe.versions, target):
+                    break
         if path and len(path[1]) <= max_step_count:
             return path
         download = downloader.plan_weights(stripe.index, target.round_number, digest)
+        if nearby_rounds:
+            # The link carries a delta per round, so smaller ranges would only add round trips.
+            download.merge_ranges(get_delta_bytes(self._recipe, stripe.index))
         await _fetch_snapshot(downloader, stripe, target, download)
         return target, []
 
-    async def _fetch_links(self, downloader: Downloader, first_round: int, last_round: int) -> None:
-        """Learn the current and abandoned commits that connect versions of the given rounds."""
-        reader = Reader(downloader.session)
+    async def _fetch_current_links(self, reader: Reader, first_round: int, last_round: int) -> None:
         while True:
-            incidents = await reader.fetch_incidents()
-            for rollback in incidents.rollbacks:
-                if any(first_round <= c.round_number <= last_round for c in rollback.abandoned):
-                    first_round = min(first_round, rollback.first_round - 1)
-                    for commit in rollback.abandoned:
-                        self._lineage.add_commit(commit)
             with suppress(EpochSupersededError):
-                epoch = incidents.position.epoch
-                for summary in await reader.list_rounds(max(1, first_round), last_round, epoch):
+                for summary in await reader.list_rounds(max(1, first_round), last_round):
                     if summary.commit:
                         self._lineage.add_commit(summary.commit)
                 return
+
+    async def _fetch_abandoned_links(
+        self, reader: Reader, first_round: int, last_round: int
+    ) -> None:
+        """Learn the abandoned commits of these rounds, and the lineage from where they branch."""
+        branch_round = first_round
+        for rollback in (await reader.fetch_incidents()).rollbacks:
+            if any(branch_round <= c.round_number <= last_round for c in rollback.abandoned):
+                branch_round = min(branch_round, rollback.first_round - 1)
+                for commit in rollback.abandoned:
+                    self._lineage.add_commit(commit)
+        if max(1, branch_round) < first_round:
+            await self._fetch_current_links(reader, branch_round, first_round)
 
     async def _apply_path(
         self,
@@ -224,11 +240,13 @@ class WeightsCache:
         deltas: Mapping[Digest, Buffer],
     ) -> Int32Array:
         values = stripe.versions[source]
-        for step in steps:
+        for index, step in enumerate(steps):
             delta_digest = step.stripe_deltas[stripe.index]
-            delta = deltas.get(delta_digest) or await downloader.fetch_delta(
-                stripe.index, step.round_number, delta_digest
-            )
+            if not (delta := deltas.get(delta_digest)):
+                if delta_digest not in stripe.fetched_deltas:
+                    batch = steps[index : index + MAX_PARALLEL_DELTAS]
+                    await _fetch_deltas(downloader, stripe, batch, deltas.keys())
+                delta = stripe.fetched_deltas.pop(delta_digest)
             values, digest = await compute_by_size(
                 values.nbytes, partial(self._apply_delta, values, delta, step.sign)
             )
@@ -254,6 +272,21 @@ class WeightsCache:
         result = apply_delta(self._recipe, values, delta, sign)
         result.flags.writeable = False
         return result, hash_weights(result)
+
+
+async def _fetch_deltas(
+    downloader: Downloader, stripe: _Stripe, steps: list[DeltaStep], held_digests: Set[Digest]
+) -> None:
+    """Leave in `stripe.fetched_deltas` the deltas of `steps` that are not in `held_digests`."""
+    round_numbers = {step.stripe_deltas[stripe.index]: step.round_number for step in steps}
+    fetched = {key: delta for key, delta in stripe.fetched_deltas.items() if key in round_numbers}
+    stripe.fetched_deltas = fetched
+
+    async def fetch_delta(digest: Digest) -> None:
+        fetched[digest] = await downloader.fetch_delta(stripe.index, round_numbers[digest], digest)
+
+    missing = [key for key in round_numbers if key not in fetched and key not in held_digests]
+    await run_concurrently(map(fetch_delta, missing))
 
 
 async def _fetch_snapshot(

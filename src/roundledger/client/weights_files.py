@@ -149,7 +149,12 @@ class WeightsFiles:
                 round_number, digest = label.version.round_number, label.stripe_digest
                 download = plan_weights(self._recipe, stripe_index, round_number, digest)
                 ranges = (decode(payload, _Range) for payload in payloads[1:])
-                download.ranges = {item.offset: item.data for item in ranges}
+                # A saved range may span several, after `Download.merge_ranges`.
+                download.ranges = {
+                    item.offset + start: item.data[start : start + download.range_bytes]
+                    for item in ranges
+                    for start in range(0, len(item.data), download.range_bytes)
+                }
                 return label.version, download
         return None
 
