@@ -15,7 +15,7 @@ from typing import cast
 import msgspec
 import uvloop
 
-from roundledger.network.bandwidth import PACED_CHUNK_BYTES, BandwidthLimit
+from roundledger.network.bandwidth import MIN_CHUNK_BYTES, BandwidthLimit
 
 _RECEIVE_BUFFER_BYTES = 128 * 1024
 # Bounds the bytes in flight on a delayed link, as a TCP window does.
@@ -88,8 +88,8 @@ class _Forwarder(asyncio.Protocol):
             self._peer._write_chunk(data)
         elif conditions.bytes_per_second:
             self._limit.bytes_per_second = conditions.bytes_per_second
-            for offset in range(0, len(data), PACED_CHUNK_BYTES):
-                chunk = data[offset : offset + PACED_CHUNK_BYTES]
+            for offset in range(0, len(data), MIN_CHUNK_BYTES):
+                chunk = data[offset : offset + MIN_CHUNK_BYTES]
                 pacing_seconds = self._limit.reserve_delay(len(chunk))
                 self._queue_chunk(chunk, pacing_seconds)
             self._set_paced(True)

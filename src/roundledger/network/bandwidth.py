@@ -2,7 +2,9 @@
 
 import asyncio
 
-PACED_CHUNK_BYTES = 16 * 1024
+# A fast link moves larger chunks, because each one costs a timer and a wake-up.
+MIN_CHUNK_BYTES = 16 * 1024
+_CHUNK_SECONDS = 0.02
 # Unused bandwidth stays available this long, which absorbs the event loop's timer granularity.
 _BURST_SECONDS = 0.02
 
@@ -12,6 +14,7 @@ class BandwidthLimit:
 
     def __init__(self, bytes_per_second: float) -> None:
         self.bytes_per_second = bytes_per_second
+        self.chunk_bytes = max(MIN_CHUNK_BYTES, int(bytes_per_second * _CHUNK_SECONDS))
         self._free_time = 0.0
 
     def reserve_delay(self, byte_count: int) -> float:

@@ -14,7 +14,7 @@ from aiohttp.abc import AbstractResolver, AbstractStreamWriter, ResolveResult
 from aiohttp.http import HttpProcessingError, StreamWriter
 from yarl import URL
 
-from roundledger.network.bandwidth import PACED_CHUNK_BYTES, BandwidthLimit
+from roundledger.network.bandwidth import BandwidthLimit
 from roundledger.network.http_mapping import MESSAGEPACK_TYPE
 from roundledger.network.resolver import AddressInfo, resolve_host
 from roundledger.network.sockets import enable_keepalive, limit_unsent_bytes
@@ -160,7 +160,7 @@ class Exchange:
         """Return once the response's headers have arrived."""
         data: Any = body
         if body and (limit or len(body) > MAX_SINGLE_WRITE_BYTES):
-            chunk_bytes = PACED_CHUNK_BYTES if limit else BUFFER_BYTES
+            chunk_bytes = min(BUFFER_BYTES, limit.chunk_bytes) if limit else BUFFER_BYTES
             record_progress = partial(self._record_progress, limit=limit)
             data = self._chunked_body = _ChunkedBody(body, chunk_bytes, record_progress)
         _exchange_state.set(self._state)
@@ -172,7 +172,7 @@ class Exchange:
     async def read_body(self, max_bytes: int, limit: BandwidthLimit | None) -> bytes:
         content, body_bytes = cast(aiohttp.ClientResponse, self._response).content, 0
         chunks: list[bytes] = []
-        while chunk := await (content.read(PACED_CHUNK_BYTES) if limit else content.readany()):
+        while chunk := await (content.read(limit.chunk_bytes) if limit else content.readany()):
             chunks.append(chunk)
             body_bytes += len(chunk)
             if body_bytes > (MAX_DRAINED_BYTES if self._state.is_cancelled else max_bytes):

@@ -12,6 +12,7 @@ from roundledger.ledger.snapshots import (
 )
 from roundledger.ledger.state import create_state, decode_state
 from roundledger.ledger.transition import Outcome, apply_entry
+from roundledger.planning.intervals import compute_batching_ms
 from roundledger.protocol.api import nodes
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.checksums import is_intact
@@ -148,9 +149,10 @@ class LedgerFollower:
         await self.wait_for_index(reply.position.log_index)
 
     async def _follow_replica(self, name: str) -> None:
-        timeout_ms = POLL_WAIT_MS + self._poll_margin_ms
+        max_wait_ms = max(POLL_WAIT_MS, compute_batching_ms(self.state))
+        timeout_ms = max_wait_ms + self._poll_margin_ms
         first_index = self._applied_index + 1 if self._has_snapshot else None
-        wait_ms = POLL_WAIT_MS if self.is_current else 0
+        wait_ms = max_wait_ms if self.is_current else 0
         start_ms = get_monotonic_ms()
         try:
             reply = await self._poll_replica(name, first_index, wait_ms, timeout_ms)

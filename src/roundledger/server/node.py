@@ -28,6 +28,7 @@ class NodeContext:
     inherited_invites: Mapping[int, InheritedInvite] = field(default_factory=dict)
     # Equal for the nodes whose disks share their free space. Empty if no other node does.
     file_system_id: str = ""
+    core_count: int = 4
     # Filled by the probes of the node's process.
     observations: NodeObservations = field(default_factory=NodeObservations)
 

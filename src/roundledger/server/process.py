@@ -168,7 +168,9 @@ async def _serve_node(
     transport = PeerTransport(addresses.peers, identity, peer_settings, caller_context)
     urls = {name: tls.normalize_url(url) for name, url in addresses.urls.items()}
     context = NodeContext(
-        run, config.index, urls, transport, disk, SystemRandom(), file_system_id=file_system_id
+        *(run, config.index, urls, transport, disk, SystemRandom()),
+        file_system_id=file_system_id,
+        core_count=runtime.count_usable_cores(),
     )
     node = build_node(directory, config, context)
     checks = SelfChecks(node, context, config.node_name, config.settings.health)

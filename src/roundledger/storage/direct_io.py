@@ -12,6 +12,7 @@ import sys
 from collections import deque
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
+from io import BytesIO
 from pathlib import Path
 
 # A multiple of the logical block size of common disks, and of the size of a page.
@@ -85,7 +86,7 @@ def _split_at_blocks(buffer: memoryview, start: int, stop: int) -> Iterable[memo
 
 def read_range(descriptor: int, offset: int, size: int) -> bytes:
     """Return `size` bytes from `offset`, or fewer at the end of the file."""
-    parts, end_offset = [], offset + size
+    data, end_offset = BytesIO(), offset + size
     with borrow_staging_buffer() as buffer:
         while offset < end_offset:
             skipped_bytes = offset % ALIGNMENT_BYTES
@@ -94,6 +95,6 @@ def read_range(descriptor: int, offset: int, size: int) -> bytes:
             stop = min(stop, os.preadv(descriptor, [blocks], offset - skipped_bytes))
             if stop <= skipped_bytes:
                 break
-            parts.append(bytes(buffer[skipped_bytes:stop]))
+            data.write(buffer[skipped_bytes:stop])
             offset += stop - skipped_bytes
-    return b"".join(parts)
+    return data.getvalue()

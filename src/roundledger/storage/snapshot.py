@@ -12,11 +12,11 @@ TEMPORARY_SUFFIX = ".tmp"
 
 
 @contextmanager
-def replace_segment(disk: Disk, name: str) -> Iterator[SegmentFile]:
+def replace_segment(disk: Disk, name: str, *, is_cached: bool = True) -> Iterator[SegmentFile]:
     """Yield an empty segment that durably replaces `name` when the block ends."""
     temporary_name = name + TEMPORARY_SUFFIX
     try:
-        with SegmentFile(disk, temporary_name, create=True) as segment:
+        with SegmentFile(disk, temporary_name, create=True, is_cached=is_cached) as segment:
             if segment.get_size():
                 segment.truncate(0)
             yield segment

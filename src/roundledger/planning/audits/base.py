@@ -8,6 +8,7 @@ from roundledger.ledger.audits.dealer import compute_beacon_value
 from roundledger.ledger.state import LedgerState, Round
 from roundledger.ledger.transition import Outcome
 from roundledger.planning.audits.throughput import AuditThroughput
+from roundledger.planning.intervals import compute_batching_ms
 from roundledger.protocol.api.participation import Presence
 from roundledger.protocol.api.reads import Blocker
 from roundledger.protocol.beacon import BeaconChain
@@ -37,7 +38,9 @@ def compute_batch_interval_ms(state: LedgerState) -> int:
     if len(state.active_hosts) >= MIN_BATCHING_HOST_COUNT:
         key_count = max(key_count, len(state.active_hosts))
     max_interval_ms = max(BATCH_INTERVAL_MS, _compute_max_delay_ms(state))
-    return min(max_interval_ms, key_count // KEYS_PER_BATCH_MS)
+    interval_ms = min(max_interval_ms, key_count // KEYS_PER_BATCH_MS)
+    is_batching = key_count >= MIN_BATCHING_HOST_COUNT
+    return max(interval_ms, compute_batching_ms(state)) if is_batching else interval_ms
 
 
 def compute_plan_interval_ms(state: LedgerState) -> int:

@@ -67,8 +67,6 @@ class SharedComponents:
     delta_permits: asyncio.Semaphore = field(
         default_factory=lambda: asyncio.Semaphore(MAX_CONCURRENT_READS)
     )
-    # A scrubber holds it while it has a whole snapshot or sum in memory.
-    scrub_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     rebuild_permits: RebuildPermits = field(default_factory=RebuildPermits)
     measurement_permits: asyncio.Semaphore = field(
         default_factory=lambda: asyncio.Semaphore(MAX_CONCURRENT_MEASUREMENTS)
@@ -92,9 +90,9 @@ class GroupMember:
 
         self._sums = sums = RoundSums(store, states, peers, pacer)
         transfer = StateTransfer(store, states, peers, pacer)
-        self.deriver = deriver = Deriver(store, states, sums, transfer, context.problems)
+        self.deriver = deriver = Deriver(store, states, sums, transfer, pacer, context.problems)
         self.statistics = StatisticsProvider(
-            store, states, deriver, sums, shared.measurement_permits
+            store, states, deriver, sums, pacer, shared.measurement_permits
         )
 
         self.guard = guard = LedgerGuard(store, context.problems)
@@ -106,7 +104,7 @@ class GroupMember:
             store, states, self._weights_store, deriver, shared.rebuild_permits
         )
         self.downloads = DownloadHandler(
-            store, peers, deriver, weights, shared.read_permits, shared.delta_permits
+            store, peers, pacer, deriver, weights, shared.read_permits, shared.delta_permits
         )
         self.group = GroupHandler(store, weights)
 
@@ -122,9 +120,7 @@ class GroupMember:
 
     async def run(self) -> None:
         store, states, context = self.store, self.states, self._shared.context
-        scrubber = Scrubber(
-            store, states, self._weights_store, context.random, self._shared.scrub_lock
-        )
+        scrubber = Scrubber(store, states, self._weights_store, context.random, self._shared.pacer)
         lost_rounds = LostRoundRepairer(
             store, self._keeper, self.deriver, self._restorer, context.problems
         )

@@ -73,7 +73,7 @@ class Aggregator:
             ledger,
             EquivocationDetector(context, settings, ledger),
             WriteBacklog(len(held_stripes)),
-            BulkPacer(ledger, held_stripes),
+            BulkPacer(ledger, held_stripes, context.core_count),
             DiskSpace(context, ledger, held_stripes, settings.min_free_bytes),
             ArchiveClient(context, archive) if archive else None,
             load_initial_weights or partial(create_initial_stripe, load_program(manifest.recipe)),

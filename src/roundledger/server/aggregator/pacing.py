@@ -1,8 +1,9 @@
 """Delays a process's bulk work while a more urgent transfer needs its link and its cores."""
 
 import asyncio
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+import math
+from collections.abc import AsyncIterator, Iterator, Sequence
+from contextlib import asynccontextmanager, contextmanager
 
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.api.participation import MAX_ATTACHED_PARAMETER_COUNT
@@ -13,10 +14,14 @@ from roundledger.server.waiting import ChangeNotifier
 # A low estimate of how fast one process serves deltas.
 DISTRIBUTED_BYTES_PER_MS = 60_000
 MAX_DISTRIBUTION_ROUND_FRACTION = 1 / 10
+# Beyond that estimate, bulk work waits until no derivation or delta read has happened for this
+# long, and until this share of a round has passed at the latest.
+QUIET_INTERVAL_MS = 500
+MAX_DELAY_ROUND_FRACTION = 1 / 5
 
 
 class BulkPacer:
-    def __init__(self, ledger: LedgerView, stripes: Sequence[Stripe]) -> None:
+    def __init__(self, ledger: LedgerView, stripes: Sequence[Stripe], core_count: int) -> None:
         self._ledger = ledger
         manifest = ledger.state.manifest
         # The replicas distribute the delta of a small model.
@@ -25,7 +30,13 @@ class BulkPacer:
             for stripe in stripes
             if manifest.recipe.parameter_count > MAX_ATTACHED_PARAMETER_COUNT
         )
-        self._transfer_count = 0
+        max_fraction = MAX_DELAY_ROUND_FRACTION if self._served_bytes_per_host else 0
+        self.max_delay_ms = int(max_fraction * manifest.policy.round_ms)
+        self._transfer_count = self._urgent_count = 0
+        self._urgent_end_ms = -math.inf
+        # More optimizer steps at once would starve the event loop, and each allocates a state.
+        self.derivation_permits = asyncio.Semaphore(max(1, core_count - 1))
+        self._step_lock = asyncio.Lock()
         self._changes = ChangeNotifier()
 
     def estimate_distribution_ms(self) -> float:
@@ -39,6 +50,33 @@ class BulkPacer:
 
     async def wait_for_distribution(self) -> None:
         await asyncio.sleep(self.estimate_distribution_ms() / 1000)
+        while (delay_ms := self._compute_delay_ms()) > 0:  # noqa: ASYNC110
+            await asyncio.sleep(delay_ms / 1000)
+
+    @asynccontextmanager
+    async def schedule_bulk_step(self) -> AsyncIterator[None]:
+        """For a large model, run one step at a time, and none while hosts wait for a delta."""
+        if not self.max_delay_ms:
+            yield
+            return
+        async with self._step_lock:
+            await self.wait_for_distribution()
+            yield
+
+    @contextmanager
+    def prioritize_delta(self) -> Iterator[None]:
+        """Enter this to derive or to serve a delta."""
+        self._urgent_count += 1
+        try:
+            yield
+        finally:
+            self._urgent_count -= 1
+            self._urgent_end_ms = get_monotonic_ms()
+
+    def _compute_delay_ms(self) -> float:
+        now_ms = get_monotonic_ms()
+        quiet_end_ms = (now_ms if self._urgent_count else self._urgent_end_ms) + QUIET_INTERVAL_MS
+        return min(quiet_end_ms, self._ledger.round_closed_ms + self.max_delay_ms) - now_ms
 
     @contextmanager
     def prioritize_state_transfer(self) -> Iterator[None]:

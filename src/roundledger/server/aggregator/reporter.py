@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from typing import NoReturn
 
 from roundledger.concurrency import get_monotonic_ms
+from roundledger.planning.intervals import compute_batching_ms, compute_remaining_ms
 from roundledger.protocol.api.nodes import REPORT_STRIPES, AggregatorReport
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.ingest.pending import Stage
@@ -17,6 +18,8 @@ RETRY_INTERVAL_MS = 25
 # A quorum write is slow if it takes longer than both of these.
 MIN_SLOW_WRITE_MS = 250
 SLOW_WRITE_ROUND_FRACTION = 1 / 200
+# Headers wait for others for at most this share of the time to the deadline.
+BATCHING_REMAINING_FRACTION = 1 / 32
 
 
 class Reporter:
@@ -100,6 +103,11 @@ class Reporter:
             self._leadership_id = reply.leadership_id
             self._changes.notify()
         elif unreported:
-            due_ms = now_ms + compute_spacing_ms(self._ledger.state)
+            state = self._ledger.state
+            batching_ms = min(
+                compute_batching_ms(state) // 2,
+                int(compute_remaining_ms(state) * BATCHING_REMAINING_FRACTION),
+            )
+            due_ms = now_ms + max(compute_spacing_ms(state), batching_ms)
             if (delay_ms := due_ms - get_monotonic_ms()) > 0:
                 await asyncio.sleep(delay_ms / 1000)

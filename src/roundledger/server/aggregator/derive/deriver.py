@@ -17,6 +17,7 @@ from roundledger.protocol.identifiers import (
 from roundledger.protocol.replies import NotFoundError, RequestError, UnavailableError
 from roundledger.server.aggregator.derive.round_sums import RoundSums
 from roundledger.server.aggregator.derive.state_transfer import StateTransfer
+from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.store.states import HeldState, StateStore
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.stripe import StripeCommit
@@ -35,6 +36,7 @@ class Deriver:
         states: StateStore,
         sums: RoundSums,
         transfer: StateTransfer,
+        pacer: BulkPacer,
         problems: ProblemRegistry,
     ) -> None:
         self._store = store
@@ -43,6 +45,7 @@ class Deriver:
         self._states = states
         self._sums = sums
         self._transfer = transfer
+        self._pacer = pacer
         self._problems = problems
         # Allocated while a round is open, which takes page faults off the path to its commit.
         self._next_memory: StateMemory | None = None
@@ -96,12 +99,14 @@ class Deriver:
         newest = self.candidates[-1] if self.candidates else self._states.get_newest()
         self._sums.release_running_sums(min(self.get_derived_round(), state.head_round))
         if newest is None or newest.round_number < state.head_round:
-            await self._catch_up(newest)
+            with self._pacer.prioritize_delta():
+                await self._catch_up(newest)
             return
         self._transfer.record_progress()
         round_ = state.rounds.get(RoundNumber(newest.round_number + 1))
         if round_ and round_.seal_index is not None:
-            await self._prepare_candidate(newest, round_, round_.seal_index)
+            with self._pacer.prioritize_delta():
+                await self._prepare_candidate(newest, round_, round_.seal_index)
             return
         for round_ in state.open_rounds:
             if round_.contributions and not (self._next_memory or self.candidates):
@@ -180,9 +185,10 @@ class Deriver:
     ) -> HeldState:
         memory, self._next_memory = self._next_memory, None
         recipe = self._stripe.recipe.append_schedules(self._ledger.state.amended_schedules)
-        state, delta, result = await asyncio.to_thread(
-            advance_stripe, recipe, parent.state, stripe_sum, memory
-        )
+        async with self._pacer.derivation_permits:
+            state, delta, result = await asyncio.to_thread(
+                advance_stripe, recipe, parent.state, stripe_sum, memory
+            )
         commit = StripeCommit(parent.round_number + 1, seal_index, stripe_sum.update_count, result)
         self._store.deltas.put(result.delta, delta)
         self._sums.latest = commit, stripe_sum

@@ -82,8 +82,9 @@ class RoundSums:
             await files.delete_sum(number)
         if commit := self._find_unstored_commit():
             await self._pacer.wait_for_distribution()
-            digests = Counter(await store.list_update_digests(commit))
-            await files.write_sum(RoundSum(commit, digests, await self.load_sum(commit)))
+            async with self._pacer.schedule_bulk_step():
+                digests = Counter(await store.list_update_digests(commit))
+                await files.write_sum(RoundSum(commit, digests, await self.load_sum(commit)))
         elif self.latest and not self._awaits_screens(self.latest[0].round_number):
             self.latest = None
 

@@ -55,12 +55,14 @@ class StatisticsProvider:
         states: StateStore,
         deriver: Deriver,
         sums: RoundSums,
+        pacer: BulkPacer,
         permits: asyncio.Semaphore,
     ) -> None:
         self._store = store
         self._states = states
         self._sums = sums
         self._deriver = deriver
+        self._pacer = pacer
         self._permits = permits
         # By seal index.
         self._replies: LruCache[int, StatisticsReply] = LruCache(MAX_CACHED_ROUNDS)
@@ -96,7 +98,8 @@ class StatisticsProvider:
             async for indexes, payloads in store.iterate_payloads(commit):
                 headers = [content.headers[index].body for index in indexes]
                 host_indexes = [header.slot.host_index for header in headers]
-                await asyncio.to_thread(collector.add_payloads, host_indexes, payloads)
+                async with self._pacer.schedule_bulk_step():
+                    await asyncio.to_thread(collector.add_payloads, host_indexes, payloads)
         return self._replies.put(commit.seal_index, StatisticsReply(collector.build_statistics()))
 
 
@@ -151,7 +154,8 @@ class Screener:
         ]
 
     def _estimate_work_ms(self, commit: CommittedRound) -> int:
-        return commit.contribution_count * self._bytes_per_update // MEASURED_BYTES_PER_MS
+        work_ms = commit.contribution_count * self._bytes_per_update // MEASURED_BYTES_PER_MS
+        return work_ms + self._pacer.max_delay_ms
 
     async def _screen_later_round(self, commit: CommittedRound) -> None:
         with suppress(*RECOVERABLE_ERRORS):  # A failure must not cancel an earlier round.

@@ -7,6 +7,7 @@ from functools import partial
 from typing import NoReturn
 
 from roundledger.concurrency import get_monotonic_ms
+from roundledger.planning.intervals import compute_remaining_ms
 from roundledger.protocol.contributions import Header
 from roundledger.server.aggregator.endpoints import RelayReply, RelayRequest
 from roundledger.server.aggregator.ingest.backpressure import WriteBacklog
@@ -20,7 +21,10 @@ from roundledger.server.aggregator.tasks import ChangeSignal
 from roundledger.storage.disk import StorageError
 
 # A member adopts an update that is still unconfirmed after one to two of these intervals.
-ADOPTION_INTERVAL_MS = 500
+MIN_ADOPTION_INTERVAL_MS = 500
+# A header is accepted only after its last stripe, so an update of many stripes waits much longer.
+ADOPTION_INTERVAL_MS_PER_STRIPE = 200
+MAX_ADOPTION_REMAINING_FRACTION = 1 / 4
 
 
 class Replicator:
@@ -84,10 +88,17 @@ class Replicator:
         while True:
             await self._store.changes.wait_until(lambda: updates, timeout_ms=None)
             candidates = [entry for entry in updates.values() if entry.stage is Stage.UNCONFIRMED]
-            await asyncio.sleep(ADOPTION_INTERVAL_MS / 1000)
+            await asyncio.sleep(self._compute_adoption_interval_ms() / 1000)
             for batch in self._store.stripe.split_batches(candidates):
                 with suppress(StorageError):
                     await self._adopt_updates(batch)
+
+    def _compute_adoption_interval_ms(self) -> float:
+        interval_ms = min(
+            ADOPTION_INTERVAL_MS_PER_STRIPE * self._store.stripe.recipe.stripe_count,
+            MAX_ADOPTION_REMAINING_FRACTION * compute_remaining_ms(self._store.ledger.state),
+        )
+        return max(MIN_ADOPTION_INTERVAL_MS, interval_ms)
 
     async def _store_own_updates(self, updates: Sequence[RelayedUpdate]) -> Sequence[bool]:
         await self._store.store_updates(

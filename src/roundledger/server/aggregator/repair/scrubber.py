@@ -7,6 +7,7 @@ from random import Random
 from typing import NoReturn
 
 from roundledger.protocol.digests import Digest
+from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.store.final_index import LOCAL_LOCATIONS
 from roundledger.server.aggregator.store.states import StateStore
 from roundledger.server.aggregator.store.stripe_store import StripeStore
@@ -36,13 +37,13 @@ class Scrubber:
         states: StateStore,
         weights: WeightsStore,
         random: Random,
-        memory_lock: asyncio.Lock,
+        pacer: BulkPacer,
     ) -> None:
         self._store = store
         self._stripe = store.stripe
         self._states = states
         self._weights = weights
-        self._memory_lock = memory_lock
+        self._pacer = pacer
         self._random = random
         # Bit n is set once this process has compared the index of round n with the ledger.
         self._compared_rounds = 0
@@ -53,7 +54,8 @@ class Scrubber:
         while True:
             await asyncio.sleep(self._stripe.settings.scrub_interval_ms / 1000)
             with suppress(*RECOVERABLE_ERRORS):
-                await self._states.verify_cached_states()
+                async with self._pacer.schedule_bulk_step():
+                    await self._states.verify_cached_states()
             await self._weights.verify_cached_weights()
             for digest in store.deltas.list_keys():
                 await store.verify_cached_delta(digest)
@@ -86,11 +88,11 @@ class Scrubber:
 
     async def _scrub_snapshots(self) -> None:
         for key in self._states.list_snapshots():
-            async with self._memory_lock:
+            async with self._pacer.schedule_bulk_step():
                 await self._states.load_snapshot(key)
             await self._wait_for_rate_limit(self._stripe.state_bytes)
         for round_number in list(self._states.sums.seal_indexes):
-            async with self._memory_lock:
+            async with self._pacer.schedule_bulk_step():
                 await self._states.sums.load_sum(round_number, checks_digest=True)
             await self._wait_for_rate_limit(self._stripe.weights_bytes)
 

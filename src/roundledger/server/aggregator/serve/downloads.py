@@ -11,6 +11,7 @@ from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.replies import NotFoundError, RequestError
 from roundledger.server.aggregator.derive.deriver import Deriver
+from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.serve.weights import WeightsBuilder
 from roundledger.server.aggregator.store.records import parse_record
@@ -35,6 +36,7 @@ class DownloadHandler:
         self,
         store: StripeStore,
         peers: PeerGroup,
+        pacer: BulkPacer,
         deriver: Deriver,
         weights: WeightsBuilder,
         update_permits: asyncio.Semaphore,
@@ -42,6 +44,7 @@ class DownloadHandler:
     ) -> None:
         self._store = store
         self._peers = peers
+        self._pacer = pacer
         self._deriver = deriver
         self._weights = weights
         self._update_permits = update_permits
@@ -58,11 +61,12 @@ class DownloadHandler:
 
     async def get_delta(self, request: ObjectRead) -> ByteRange:
         store, digest = self._store, request.digest
-        if (delta := store.deltas.get(digest)) is None:
-            if request.round_number == 0:
-                raise NotFoundError("round 0 has no delta")
-            commit = await self._resolve_commit(request, lambda result: result.delta)
-            delta = await self._delta_reads.compute(digest, lambda: self._load_delta(commit))
+        with self._pacer.prioritize_delta():
+            if (delta := store.deltas.get(digest)) is None:
+                if request.round_number == 0:
+                    raise NotFoundError("round 0 has no delta")
+                commit = await self._resolve_commit(request, lambda result: result.delta)
+                delta = await self._delta_reads.compute(digest, lambda: self._load_delta(commit))
         return select_range(request, delta)
 
     async def get_updates(self, request: UpdatesRead) -> ByteRange:

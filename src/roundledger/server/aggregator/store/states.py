@@ -178,7 +178,8 @@ class StateStore:
             if not await self._matches_ledger(newest):
                 await self.verify_cached_states()
                 return
-            await asyncio.to_thread(self._write_snapshot, key, newest)
+            async with self._pacer.schedule_bulk_step():
+                await asyncio.to_thread(self._write_snapshot, key, newest)
             self._snapshots.add(key)
             self._store.changes.notify()
 
@@ -210,11 +211,11 @@ class StateStore:
         await asyncio.to_thread(self._store.disk.delete_file, self._format_name(key))
 
     def _write_snapshot(self, key: SnapshotKey, held: HeldState) -> None:
-        with replace_segment(self._store.disk, self._format_name(key)) as segment:
+        with replace_segment(self._store.disk, self._format_name(key), is_cached=False) as segment:
             segment.append([encode(held.commit), *held.state.to_buffers()])
 
     def _read_snapshot(self, key: SnapshotKey) -> HeldState:
-        with SegmentFile(self._store.disk, self._format_name(key)) as segment:
+        with SegmentFile(self._store.disk, self._format_name(key), is_cached=False) as segment:
             match [record.payload for record in segment.scan()]:
                 case [bytes(commit), bytes(weights), bytes(optimizer)]:
                     state = StripeState.from_buffers(weights, optimizer)

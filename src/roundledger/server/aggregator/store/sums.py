@@ -77,7 +77,7 @@ class SumStore:
 
         def write_file() -> None:
             name = self._format_name(commit.round_number, commit.seal_index)
-            with replace_segment(store.disk, name) as segment:
+            with replace_segment(store.disk, name, is_cached=False) as segment:
                 segment.append([encode(label), _serialize_totals(round_sum.stripe_sum)])
 
         await self.delete_sum(commit.round_number)
@@ -112,7 +112,7 @@ class SumStore:
 
     def _read_file(self, name: str, checks_digest: bool) -> RoundSum:
         stripe = self._store.stripe
-        with SegmentFile(self._store.disk, name) as segment:
+        with SegmentFile(self._store.disk, name, is_cached=False) as segment:
             match [record.payload for record in segment.scan()]:
                 case [bytes(encoded_label), bytes(totals)]:
                     label = decode(encoded_label, _SumLabel)

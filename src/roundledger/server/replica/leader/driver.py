@@ -288,6 +288,10 @@ class Leader:
             self._planner = None
             return
         self._planner.observe_entry(outcome)
+        if isinstance(outcome.command, Seal):
+            for cause, duration_ms in self._planner.clock.uncounted_ms.items():
+                logger.info("ledger time stood still for %d ms while %s", duration_ms, cause)
+            self._planner.clock.uncounted_ms.clear()
         if isinstance(outcome.command, RevealBeacon):
             self._unchecked_reveal_count += 1
         elif isinstance(outcome.command, Seal | Finalize):

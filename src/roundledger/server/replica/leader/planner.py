@@ -15,6 +15,7 @@ from roundledger.ledger.transition import Outcome
 from roundledger.planning.audit_planner import create_audit_planner
 from roundledger.planning.audits.base import compute_plan_interval_ms
 from roundledger.planning.audits.pacing import find_pace_blocker
+from roundledger.planning.intervals import compute_batching_ms
 from roundledger.planning.slow_storage import SlowStorageGuard
 from roundledger.planning.substitutes import SubstitutePlanner
 from roundledger.planning.thin_rounds import ThinRoundGuard
@@ -122,14 +123,15 @@ class Planner:
 
     def record_outage(self) -> None:
         """The leader has no quorum, so hosts may be unable to learn of the round or to upload."""
-        self.clock.stop()
+        self.clock.stop("the replicas had no quorum")
         self._grace_end_ms = None
 
     def advance_clock(self, now_ms: int) -> Blocker | None:
         """Return why ledger time stands still from now on, if it does."""
         self.clock.advance(now_ms)
         if blocker := self._check_group_quorums(now_ms):
-            self.clock.stop()  # Nobody can upload, or download the weights for a challenge.
+            # Nobody can upload, or download the weights for a challenge.
+            self.clock.stop("a group of aggregators had no quorum")
         return blocker
 
     def plan_commands(self, now_ms: int) -> list[Command]:
@@ -188,7 +190,8 @@ class Planner:
         if interval_ms > 0 and now_ms < self._next_accept_ms:
             return ()
         if signed_headers := self._headers.take_admissible():
-            self._next_accept_ms = now_ms + min(interval_ms, MAX_ACCEPT_INTERVAL_MS)
+            max_interval_ms = max(MAX_ACCEPT_INTERVAL_MS, compute_batching_ms(state))
+            self._next_accept_ms = now_ms + min(interval_ms, max_interval_ms)
         return signed_headers
 
     def _plan_seals(self, now_ms: int, accepted: Sequence[SignedHeader]) -> Iterator[Command]:
