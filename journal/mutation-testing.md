@@ -47,7 +47,13 @@ all. With them, 1,087 of 1,302 mutants were killed and 148 had a reason. Most of
 coverage, version 1 assignment and takedowns. Further tests killed 63 of those, and 4 are equivalent, which
 makes 1,150 killed and 152 explained. That total adds up several runs. In a repeat of all mutants without
 a reason, against the ledger's, audits', planning and specification tests and four files of the replica's,
-22 survived at up to 15 s each. Only the earlier runs, with more tests, count those as killed.
+22 survived at up to 15 s each, although earlier runs had counted them as killed.
+
+Another repeat, at 10 s each, left 28. Among them were the substitute's surplus in `is_covered`, the taint of a
+full re-derivation in `roll_back`, and the rejection in `advance_phase`. `tests/ledger/test_rare_states.py`
+kills all 28 in under a second. The earlier kills may have been timeouts: the limit was wall time, and the
+machine was busy. The limit is now CPU time, with six times as much wall time for a mutant that blocks.
+Of 35 mutants that had ended by a timeout of wall time, 22 still do; a test's assertion kills the others.
 
 One guess was wrong: that a varying slot always covers its executor's earlier work. It does so only if it
 had a pass. A conviction also rebuilds coverage without the struck slots of non-final rounds, which can
@@ -68,3 +74,25 @@ final on a contradicted pass.
 Removing the deferred check of a dispute's credentials also removed the referee's test of a forged
 credential that follows an accepted one. A mutant that skips that comparison survived, and
 `tests/dispute/test_credentials.py` now kills it.
+
+## The replica's reads, and the volunteer's priorities and worker
+
+| Source | Mutants | Killed at first, at 8 to 10 s each | Killed with new tests | Explained |
+|---|---|---|---|---|
+| Duties, status, rounds, browsing and ownership in `server/replica` | 288 | 115 | 271 | 17 |
+| `client/{priorities,worker,worker_process}.py` | 44 | 15 | 41 | 3 |
+
+The first run had only the tests of `tests/replica` and `tests/client`, whose clusters spend the budget on
+lines that every request passes. In that time, they did not notice a read that skipped its `min_log_index` and epoch, duties
+without the run's exclusions, an unsigned claim of an inherited invite, or a worker that skipped a fraud
+proof's verification. No test ran the worker in the test's process, where a mutant can reach it. The new tests
+put each service on a hand-written ledger, and take about two seconds in all.
+
+No survivor showed a fault. Reading the same code found these, and each now has a test:
+
+| Fault | Fix |
+|---|---|
+| A volunteer kept the exclusions of the one replica that it polled, so one wrong value there made its hosts sign false results | It uses a new list only once two replicas have it. A list that lacks its last exclusion altogether is still not noticed |
+| After damaged inputs in the middle of a game, a party signed claims without first reproducing its signed result | Every trace of a step follows that check |
+| A referee's worker that hung held finality for good, and one that could not start crashed the referee | Both are failed executions. The timeout doubles, so that a slow machine still finishes |
+| The only replica of a cluster crashed if it was paused during a latency probe | It sends none |
