@@ -21,7 +21,8 @@ SHAPES = {
         "1.2b": (2048, 16, 8, 8192, 128_256, 500_000),
     }.items()
 }
-STRIPE_COUNTS = {"tiny": 2, "135m": 8, "1.2b": 48}
+SHAPES["3b"] = SHAPES["1.2b"] | {"width": 3072, "layer_count": 28, "head_width": 128}
+STRIPE_COUNTS = {"tiny": 2, "135m": 8, "1.2b": 48, "3b": 96}
 RANDOM_TOKENS = WholeDataset(create_hasher("benchmark").digest(2**18))
 
 

@@ -85,6 +85,14 @@ async def fetch_losses(local_run: LocalRun, last_round: int) -> list[float | Non
         await asyncio.sleep(1)
 
 
+async def measure_dispute_seconds(local_run: LocalRun) -> float:
+    """Return the time from the first challenge to the first conviction."""
+    await local_run.observer.wait_for_state(lambda state: state.disputes or state.convictions)
+    start_seconds = time.monotonic()
+    await local_run.observer.wait_for_state(lambda state: state.convictions)
+    return time.monotonic() - start_seconds
+
+
 async def train_and_download(owner: Owner, directory: Path, options: argparse.Namespace) -> dict:
     events, cheater = [], build_cheater(owner)
     async with AsyncExitStack() as stack:
@@ -102,6 +110,8 @@ async def train_and_download(owner: Owner, directory: Path, options: argparse.Na
             )
             stack.push_async_callback(child.stop)
         observer, start_seconds = local_run.observer, time.monotonic()
+        dispute = asyncio.create_task(measure_dispute_seconds(local_run))
+        stack.callback(dispute.cancel)
         while not observer.state.is_run_complete:
             previous = observer.state.final_round
             await observer.wait_for_state(lambda state, n=previous: state.final_round > n)
@@ -109,6 +119,7 @@ async def train_and_download(owner: Owner, directory: Path, options: argparse.Na
         fakes = [item.event.header for item in events if isinstance(item.event, FakeCreated)]
         result = {
             "training_seconds": time.monotonic() - start_seconds,
+            "dispute_seconds": dispute.result() if dispute.done() else None,
             "losses": await fetch_losses(local_run, options.rounds),
             "fakes_created": len(fakes),
             "fakes_finalized": await observer.count_finalized(fakes),

@@ -9,6 +9,7 @@ import pyarrow
 import pyarrow.parquet
 import pytest
 import torch
+from safetensors.numpy import save_file
 from tokenizers import Tokenizer
 from transformers import LlamaConfig, LlamaForCausalLM
 
@@ -143,3 +144,14 @@ def test_other_head_widths_give_the_loss_of_transformers(
     tokens = torch.from_numpy(windows).long()
     loss = program.compute_loss(Weights.from_stripes(stripes), dataset)
     assert loss == pytest.approx(model(tokens, labels=tokens).loss.item(), abs=1e-3)
+
+
+def test_other_weights_in_the_directory_of_the_model_are_ignored(tmp_path, model_path):
+    def read_weights(path):
+        model = ModelSettings(str(path), ("config.json",))
+        preparation = ModelPreparation(path, model, TrainingSettings("llama"))
+        return preparation.select_weights(preparation.draft)(0)
+
+    shutil.copytree(model_path, tmp_path, dirs_exist_ok=True)
+    save_file({"model.norm.weight": np.zeros(128, np.float32)}, tmp_path / "model_old.safetensors")
+    assert np.array_equal(read_weights(tmp_path), read_weights(model_path))

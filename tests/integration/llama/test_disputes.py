@@ -107,10 +107,10 @@ def test_a_subtree_that_contradicts_the_claim_aborts_the_game(fixture, field, ta
     assert "party 0 cannot open" in game.abort_reason
 
 
-@pytest.mark.parametrize("batch_size", [4, 16])
-def test_every_operation_of_the_largest_shape_has_a_small_proof(batch_size):
+@pytest.mark.parametrize(("shape", "batch_size"), [("1.2b", 4), ("1.2b", 16), ("3b", 4)])
+def test_every_operation_of_the_largest_shapes_has_a_small_proof(shape, batch_size):
     settings = {"batch_size": batch_size, "context_length": 1024, "layer_count": 1}
-    graph = create_program("1.2b", local_steps=1, **settings).graph
+    graph = create_program(shape, local_steps=1, **settings).graph
     operations = [item for step in graph.steps for item in step.operations if item.tiling]
     sizes = {item.name: estimate_proof_bytes(graph, item) for item in operations}
     assert {name: size for name, size in sizes.items() if size > 0.95 * MAX_WITNESS_BYTES} == {}

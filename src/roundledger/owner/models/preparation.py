@@ -13,7 +13,12 @@ from numpy.typing import NDArray
 
 from roundledger.owner.models.configuration import CONFIGURATION_NAME, parse_configuration
 from roundledger.owner.models.documents import list_data_files
-from roundledger.owner.models.sources import WEIGHTS_PATTERN, locate_files, read_stripe
+from roundledger.owner.models.sources import (
+    WEIGHTS_PATTERNS,
+    list_weights_files,
+    locate_files,
+    read_stripe,
+)
 from roundledger.owner.models.tokenization import TOKENIZER_NAME, FileTokenizer
 from roundledger.owner.settings import ModelSettings, TrainingSettings
 from roundledger.protocol.digests import hash_object
@@ -30,6 +35,7 @@ from roundledger.protocol.recipe import (
 )
 from roundledger.storage.dataset_shards import write_shards
 from roundledger.storage.local_files import read_file
+from roundledger.training.llama.builder import MAX_REGION_BYTES
 from roundledger.training.llama.dimensions import SETTINGS, Dimensions
 from roundledger.training.registry import load_program
 from roundledger.training.tiles import estimate_proof_bytes
@@ -46,8 +52,6 @@ HELD_OUT_DIVISOR, MAX_HELD_OUT_TOKENS = 20, 2**22
 MAX_STRIPE_PARAMETERS = 2**25
 # See journal/llama-program.md.
 FINE_TUNING_RATE_SHIFT = 9
-# The part of a witness that is left for the state's opening and the claimed leaf.
-WITNESS_RESERVE_BYTES = 256 * 1024
 
 StripeSource = Callable[[int], NDArray[np.int32]]
 
@@ -59,13 +63,13 @@ class ModelPreparation:
         self, run_directory: Path, model: ModelSettings, training: TrainingSettings
     ) -> None:
         patterns = [CONFIGURATION_NAME, GENERATION_NAME, *TOKENIZER_NAMES]
-        patterns += [] if model.random_weights else [WEIGHTS_PATTERN]
+        patterns += [] if model.random_weights else WEIGHTS_PATTERNS
         path = locate_files(run_directory, model.source, patterns)
         self._directory = path if path.is_dir() else path.parent
         self._base_model = "" if model.random_weights or not path.is_dir() else model.source
-        if self._base_model and not any(path.glob(WEIGHTS_PATTERN)):
+        if self._base_model and not list_weights_files(path):
             raise ConfigurationError(
-                f"{model.source} has no {WEIGHTS_PATTERN}; to start from random weights, "
+                f"{model.source} has no {WEIGHTS_PATTERNS[0]}; to start from random weights, "
                 f"name its {CONFIGURATION_NAME} or pass --random-weights"
             )
         if self._base_model and training.rate_shift is None:
@@ -178,8 +182,9 @@ def _check_proof_sizes(recipe: RecipeV2) -> None:
         if item.tiling
     }
     for operation in operations.values():
-        if estimate_proof_bytes(graph, operation) > MAX_WITNESS_BYTES - WITNESS_RESERVE_BYTES:
+        if estimate_proof_bytes(graph, operation) > MAX_REGION_BYTES:
             raise ConfigurationError(
                 f"a fraud proof of operation {operation.name!r} would exceed {MAX_WITNESS_BYTES} "
-                "bytes; use a smaller model or batch_size, or a denser update_codec"
+                "bytes; use a smaller model, batch_size or context_length, or "
+                " a denser update_codec"
             )

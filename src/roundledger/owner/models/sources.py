@@ -15,7 +15,7 @@ from roundledger.protocol.recipe import Recipe
 from roundledger.training.llama.model import MAX_WEIGHT
 from roundledger.training.optimizer import WEIGHT_FRACTION_BITS
 
-WEIGHTS_PATTERN = "model*.safetensors"
+WEIGHTS_PATTERNS = ("model.safetensors", "model-*-of-*[0-9].safetensors")
 
 
 def locate_files(run_directory: Path, name: str, patterns: Sequence[str]) -> Path:
@@ -31,12 +31,15 @@ def locate_files(run_directory: Path, name: str, patterns: Sequence[str]) -> Pat
         ) from error
 
 
+def list_weights_files(directory: Path) -> list[Path]:
+    """Return the files that Transformers would load, and no variant or backup beside them."""
+    return [*directory.glob(WEIGHTS_PATTERNS[0])] or sorted(directory.glob(WEIGHTS_PATTERNS[1]))
+
+
 def read_stripe(directory: Path, recipe: Recipe, stripe_index: int) -> NDArray[np.int32]:
     """Return one stripe of the pretrained weights, rounded to Q16."""
     try:
-        files: list[Any] = [
-            safe_open(path, "pt") for path in sorted(directory.glob(WEIGHTS_PATTERN))
-        ]
+        files: list[Any] = [safe_open(path, "pt") for path in list_weights_files(directory)]
     except (OSError, SafetensorError) as error:
         raise ConfigurationError(f"cannot read the weights in {directory}: {error}") from error
     slices = {name: file.get_slice(name) for file in files for name in file.keys()}  # noqa: SIM118

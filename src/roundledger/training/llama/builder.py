@@ -14,12 +14,15 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.evidence import MAX_WITNESS_BYTES
 from roundledger.training.graph import Operation, OperationContext, Tiling
 from roundledger.training.hash_tree import LEAF_BYTES
 from roundledger.training.values import Region, Shape, Value, ValueType, crop_value
 
 # An output tile shrinks until it needs at most this much of each input, or one strip of its tiles.
 STRIP_BYTES = 512 * 1024
+# The rest of a witness is left for the state's opening and the claimed leaf.
+MAX_REGION_BYTES = MAX_WITNESS_BYTES - 256 * 1024
 
 
 @dataclass(frozen=True)
@@ -86,6 +89,11 @@ def build_matrix_type(shape: Shape, dtype: Any, limits: Shape | None = None) -> 
             break
         tile_shape[max(axes, key=lambda axis: shape[axis] // tile_shape[axis])] *= 2
     return ValueType(shape, dtype, tile_shape=tuple(tile_shape))
+
+
+def _build_unlimited_type(matrix: Symbol) -> ValueType:
+    dtype: Any = matrix.type.dtype
+    return build_matrix_type(matrix.shape, dtype)
 
 
 @cache
@@ -174,15 +182,18 @@ class OperationBuilder:
 
     def restore_tiles(self, matrix: Symbol) -> Symbol:
         """Copy a matrix whose tiles had to shrink, since padding would inflate later proofs."""
-        dtype: Any = matrix.type.dtype
-        output_type = build_matrix_type(matrix.shape, dtype)
+        output_type = _build_unlimited_type(matrix)
         if output_type.serialized_bytes == matrix.type.serialized_bytes or matrix.shape[1] == 1:
             return matrix
+        return self.copy_matrix(matrix)
+
+    def copy_matrix(self, matrix: Symbol) -> Symbol:
+        """Return the same values in tiles that balance the strips of rows and of columns."""
         return self.add_operation(
             Operation(
                 self.create_name("copy"),
                 (matrix.name,),
-                output_type,
+                _build_unlimited_type(matrix),
                 lambda context, value: value,
                 tiling=Tiling(lambda region: [region], lambda context, region, value: value),
             )

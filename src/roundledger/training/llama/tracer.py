@@ -8,6 +8,7 @@ import numpy as np
 
 from roundledger.training.graph import Operation, OperationContext, Tiling
 from roundledger.training.llama.builder import (
+    MAX_REGION_BYTES,
     STRIP_BYTES,
     Call,
     Slab,
@@ -47,7 +48,11 @@ class Tracer(HeadTracer):
             lambda context, value: value[offset : offset + row_count * width].reshape(shape),
             tiling=Tiling(select_inputs, compute_tile),
         )
-        return self.restore_tiles(self.add_operation(operation))
+        matrix = self.add_operation(operation)
+        column_strip_bytes = matrix.type.tile_counts[0] * matrix.type.padded_tile_bytes
+        if column_strip_bytes > MAX_REGION_BYTES:
+            return self.copy_matrix(matrix)
+        return self.restore_tiles(matrix)
 
     def join_values(self, values: Sequence[Symbol]) -> Symbol:
         offsets = [0, *accumulate(math.prod(value.shape) for value in values)]
