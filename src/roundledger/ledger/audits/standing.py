@@ -57,10 +57,15 @@ def is_still_verified(
     return not is_discredited or contribution.host_index in rechecked_hosts
 
 
-def _iterate_all_contributions(state: LedgerState) -> Iterator[Contribution]:
-    for round_ in state.rounds.values():
-        yield from round_.iterate_all_contributions()
-        yield from round_.struck.values()
+def _list_passed(state: LedgerState) -> list[Contribution]:
+    """The leader scans every non-final contribution in each pass, so `is_reexecuted` is inlined."""
+    return [
+        item
+        for round_ in state.rounds.values()
+        for group in (round_.contributions, round_.abandoned, round_.struck)
+        for item in group.values()
+        if item.audits.auditor_indexes or item.audits.is_passed_by_referee
+    ]
 
 
 def _iterate_weakly_covered(
@@ -68,9 +73,7 @@ def _iterate_weakly_covered(
 ) -> Iterator[Contribution]:
     """Yield the unaudited contributions of `round_` that no standing pass covers."""
     weak_ids, covered_indexes = set(), dict[tuple[int, bool], int]()
-    for item in _iterate_all_contributions(state):
-        if not item.is_reexecuted:
-            continue
+    for item in _list_passed(state):
         # A varying slot counts as checked.
         if _has_standing_pass(item, contradicted_keys) or item.finding is Finding.VARYING:
             key = item.header.executor_index, item.is_substituted

@@ -1,6 +1,7 @@
 """Drives the production ledger and audit planner with a modelled fleet. No tensors or servers."""
 
 import math
+from functools import lru_cache
 from random import Random
 
 from msgspec.structs import replace
@@ -18,10 +19,10 @@ from roundledger.planning.audits.weights import DUE_SHARE
 from roundledger.protocol import entries
 from roundledger.protocol.api.participation import MAX_AUDIT_CAPACITY, AuditTask, Presence
 from roundledger.protocol.audits import AuditPass, SlotResult
-from roundledger.protocol.beacon import build_beacon_chain
+from roundledger.protocol.beacon import BeaconChain, build_beacon_chain
 from roundledger.protocol.checkpoints import Checkpoint, StripeResult
 from roundledger.protocol.contributions import Header, SignedHeader, Slot, hash_header
-from roundledger.protocol.digests import DIGEST_BYTES, hash_values
+from roundledger.protocol.digests import DIGEST_BYTES, Digest, hash_values
 from roundledger.protocol.encoding import encode
 from roundledger.protocol.enrollment import Enrollment, Invite
 from roundledger.protocol.evidence import Verdict
@@ -44,13 +45,24 @@ COMPUTE_SPREAD = 0.07
 DIGEST, SIGNATURE = bytes(DIGEST_BYTES), bytes(64)
 
 
+class _CachedBeaconChain(BeaconChain, frozen=True):
+    """The planner asks for each value several times, and each takes up to 1,024 hashes."""
+
+    def compute_value(self, position: int) -> Digest:
+        return _compute_beacon_value(self, position)
+
+
+_compute_beacon_value = lru_cache(maxsize=256)(BeaconChain.compute_value)
+
+
 class FleetSimulation:
     """Uploads, commits, entries and the referee take no time. Screens select at random."""
 
     def __init__(self, policy: Policy, workload: Workload, seed: int) -> None:
         self.workload = workload
         self.random = Random(seed)
-        self.beacon = build_beacon_chain(hash_values("model", seed), BEACON_SEGMENT_COUNT)
+        chain = build_beacon_chain(hash_values("model", seed), BEACON_SEGMENT_COUNT)
+        self.beacon = _CachedBeaconChain(chain.anchors)
         self.state = create_state(self._build_run(policy))
         self.planner = create_audit_planner(self.state, [self.beacon])
         self.time_ms = self.ledger_bytes = 0
@@ -186,6 +198,10 @@ class FleetSimulation:
     def _finalize_round(self) -> None:
         oldest = self.state.oldest_round
         if oldest is None or oldest.seal_index is None:
+            return
+        audits = self.state.audits
+        # The planner has just evaluated the other conditions, and reveals once they all hold.
+        if audits.draws_at_acceptance and audits.revealed_round < oldest.round_number:
             return
         blocker = conditions.find_finality_blocker(self.state, oldest, self.time_ms)
         if not (blocker or self.planner.find_finality_blocker(oldest)):
