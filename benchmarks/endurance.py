@@ -72,6 +72,8 @@ class EnduranceRun:
         self._observer.listeners.append(self._observe_entry)
         self.cheater_indexes: list[int] = []
         self.fault_count = 0
+        # By the final round at each wipe: until the replica and the aggregator are both ready.
+        self.wiped_ready_seconds: dict[int, float] = {}
 
     async def run_periods(self) -> list[dict[str, Any]]:
         """Return the measurement of each period, once every round is final."""
@@ -126,9 +128,10 @@ class EnduranceRun:
 
     async def _wipe_machine(self) -> None:
         await asyncio.gather(*map(self._cluster.wipe_node, FAULTY_NODES))
-        start_seconds = time.monotonic()
+        final_round, start_seconds = self._observer.state.final_round, time.monotonic()
         await self._start_nodes(*FAULTY_NODES)
-        print_progress(f"the wiped machine is ready after {time.monotonic() - start_seconds:.1f} s")
+        self.wiped_ready_seconds[final_round] = seconds = time.monotonic() - start_seconds
+        print_progress(f"the wiped machine is ready after {seconds:.1f} s")
 
     async def _kill_machine(self) -> None:
         self._cluster.kill_nodes(*FAULTY_NODES)
@@ -272,6 +275,7 @@ async def measure_endurance(options: argparse.Namespace, directory: Path) -> dic
         "replayed_rounds": report.final_rounds,
         "replayed_updates": update_count,
         "fault_count": endurance_run.fault_count,
+        "wiped_ready_seconds": endurance_run.wiped_ready_seconds,
         "rollback_count": report.epoch,
         "mean_round_seconds": round((end_seconds - start_seconds) / report.final_rounds, 3),
         "export_seconds": round(exported_seconds - end_seconds, 1),

@@ -26,6 +26,7 @@ class SlotTimes(Struct):
 class LedgerRecord(Struct):
     # By log index.
     entry_times: dict[int, float] = field(default_factory=dict)
+    entry_ledger_ms: dict[int, int] = field(default_factory=dict)
     # By round number: its first opening.
     open_indexes: dict[int, int] = field(default_factory=dict)
     # Those of every lineage, by the digest of the weights that they produced.
@@ -38,6 +39,7 @@ class LedgerRecord(Struct):
 
     def add_entry(self, state: LedgerState, outcome: Outcome) -> None:
         self.entry_times[state.log_index] = time.time()
+        self.entry_ledger_ms[state.log_index] = state.time_ms
         self.rollbacks, self.convicted_indexes = state.rollbacks, sorted(state.convictions)
         if outcome.final_round:
             self.final_rounds.append(outcome.final_round)

@@ -50,6 +50,7 @@ class Report:
             "delta_bytes": create_codec(recipe.delta_codec).get_encoded_bytes(parameter_count),
             "final_rounds": len(self._final_rounds),
             "goodput": self._compute_goodput(),
+            "ledger_time_share": self._compute_ledger_time_share(),
             "round_seconds": median(self._list_round_seconds()),
             "seal_to_commit_seconds": median(map(self._get_commit_seconds, commits.values())),
             "reexecuted_count": self._final_rounds[-1].lineage_reexecuted_count,
@@ -64,6 +65,13 @@ class Report:
         """Return when the first machine learned of an entry."""
         times = (record.ledger.entry_times.get(log_index) for record in self._records)
         return min(filter(None, times))
+
+    def _compute_ledger_time_share(self) -> float:
+        """Return the rate of ledger time against real time, from the first opening to the last."""
+        first, last = self._ledger.open_indexes[1], max(self._ledger.open_indexes.values())
+        ledger_ms = self._ledger.entry_ledger_ms[last] - self._ledger.entry_ledger_ms[first]
+        seconds = self._get_time(last) - self._get_time(first)
+        return ledger_ms / 1000 / seconds if seconds else 1
 
     def _get_commit_seconds(self, commit: CommittedRound) -> float:
         return self._get_time(commit.commit_index) - self._get_time(commit.seal_index)

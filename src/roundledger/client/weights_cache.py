@@ -108,17 +108,14 @@ class WeightsCache:
         round_number = assignment.round_number - 1
         deltas = {hash_object(delta): delta for delta in attached_deltas}
         target = Version(round_number, assignment.base_digest)
+        transferred_deltas: Sequence[Digest] = ()
         if self._transfers_every_delta and self._transferred_versions.get(downloader) != target:
-            missing = [
-                item for item in enumerate(assignment.stripe_deltas) if item[1] not in deltas
-            ]
-            payloads = await run_concurrently(
-                downloader.fetch_delta(stripe_index, round_number, digest)
-                for stripe_index, digest in missing
-            )
-            deltas.update(zip((digest for _, digest in missing), payloads, strict=True))
-            self._transferred_versions[downloader] = target
-        return await self._load_version(downloader, target, assignment.stripe_weights, deltas)
+            transferred_deltas = assignment.stripe_deltas
+        weights = await self._load_version(
+            downloader, target, assignment.stripe_weights, deltas, transferred_deltas
+        )
+        self._transferred_versions[downloader] = target
+        return weights
 
     async def load_weights(
         self, downloader: Downloader, round_number: int, stripe_digests: Sequence[Digest]
@@ -141,9 +138,15 @@ class WeightsCache:
         downloader: Downloader,
         target: Version,
         stripe_digests: tuple[Digest, ...],
-        deltas: Mapping[Digest, Buffer],
+        attached_deltas: Mapping[Digest, Buffer],
+        transferred_deltas: Sequence[Digest] = (),
     ) -> Weights:
+        """`transferred_deltas` are fetched, one per stripe, even if the result is cached."""
+
         async def load_stripe(stripe: _Stripe, digest: Digest) -> Int32Array:
+            deltas = attached_deltas
+            if transferred_deltas and (key := transferred_deltas[stripe.index]) not in deltas:
+                deltas = {key: await downloader.fetch_delta(stripe.index, target.round_number, key)}
             if (values := stripe.get_values(target)) is not None:
                 return values
             async with stripe.lock:

@@ -1,12 +1,15 @@
 """The index of an export: facts that `export` derives to save work, and that nothing trusts."""
 
+import os
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from hashlib import file_digest
+from io import FileIO
+from operator import attrgetter
 from pathlib import Path
-from typing import Any, cast
 
 from blake3 import blake3
 
+from roundledger.concurrency import MAX_INLINE_BYTES
 from roundledger.ledger.snapshots import compute_layout_digest
 from roundledger.network.runtime import count_usable_cores
 from roundledger.protocol.digests import Digest, hash_values
@@ -28,19 +31,43 @@ class ExportIndex(Record, frozen=True):
     content_digest: Digest
 
 
-def _hash_file(path: Path) -> Digest:
-    with path.open("rb", buffering=0) as file:
-        return bytes(file_digest(file, cast(Any, blake3)).digest())
+def iterate_files(directory: Path | str) -> Iterator[os.DirEntry[str]]:
+    """Walk in order of name. `Path.rglob` takes longer than hashing small files."""
+    with os.scandir(directory) as entries:
+        ordered = sorted(entries, key=attrgetter("name"))
+    for entry in ordered:
+        if entry.is_dir(follow_symlinks=False):
+            yield from iterate_files(entry.path)
+        elif entry.is_file():
+            yield entry
+
+
+def _hash_file(path: str, buffer_bytes: int) -> Digest:
+    hasher = blake3()
+    with FileIO(path) as file:
+        while data := file.read(buffer_bytes):
+            hasher.update(data)
+    return hasher.digest()
 
 
 def hash_content(directory: ExportDirectory) -> Digest:
     """Return one digest of the names and bytes of all files but the index."""
-    root = directory.root
-    paths = sorted(path for path in root.rglob("[!.]*") if path.is_file())
-    paths = [path for path in paths if path.name != INDEX_NAME]
+    root = directory.root.absolute()
+    files = [
+        (entry.path, entry.stat().st_size)
+        for entry in iterate_files(root)
+        if entry.name != INDEX_NAME and not entry.name.startswith(".")
+    ]
     with ThreadPoolExecutor(min(MAX_HASHING_THREADS, count_usable_cores())) as pool:
-        digests = list(pool.map(_hash_file, paths))
-    return hash_values("export", [bytes(path.relative_to(root)) for path in paths], digests)
+        jobs = {
+            path: pool.submit(_hash_file, path, MAX_INLINE_BYTES)
+            for path, size in files
+            if size > MAX_INLINE_BYTES
+        }
+        small = {path: _hash_file(path, size + 1) for path, size in files if path not in jobs}
+        digests = [small.get(path) or jobs[path].result() for path, _ in files]
+    names = [os.fsencode(path.removeprefix(f"{root}{os.sep}")) for path, _ in files]
+    return hash_values("export", names, digests)
 
 
 def read_index(directory: ExportDirectory) -> ExportIndex | None:

@@ -1,0 +1,53 @@
+"""When the bulk work of a large model runs."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from roundledger.concurrency import get_monotonic_ms
+from roundledger.ledger.state import create_state
+from roundledger.protocol.api.participation import MAX_ATTACHED_PARAMETER_COUNT
+from roundledger.protocol.manifest import Policy
+from roundledger.server.aggregator.pacing import QUIET_INTERVAL_MS, BulkPacer
+from roundledger.server.aggregator.stripe import Stripe
+from tests.aggregator.cluster import SETTINGS, run_simulated
+from tests.support.runs import build_test_run
+
+STEP_MS = 100
+
+
+async def list_step_times_ms(parameter_count, urgent_ms):
+    """Return when two bulk steps start, after a seal and a derivation of `urgent_ms`."""
+    state, start_ms = create_state(build_test_run(Policy()).run), get_monotonic_ms()
+    recipe = replace(state.manifest.recipe, stripe_bounds=(0, parameter_count))
+    state.manifest = replace(state.manifest, recipe=recipe)
+    ledger = SimpleNamespace(state=state, round_closed_ms=start_ms)
+    pacer = BulkPacer(ledger, [Stripe(state.manifest, SETTINGS, 0, 1)], core_count=2)
+
+    async def derive_delta():
+        with pacer.prioritize_delta():
+            await asyncio.sleep(urgent_ms / 1000)
+
+    async def run_step():
+        async with pacer.schedule_bulk_step():
+            time_ms = get_monotonic_ms() - start_ms
+            await asyncio.sleep(STEP_MS / 1000)
+        return time_ms
+
+    return (await asyncio.gather(derive_delta(), run_step(), run_step()))[1:]
+
+
+@pytest.mark.parametrize(
+    ("urgent_ms", "expected_ms"), [(3_200, 3_200 + QUIET_INTERVAL_MS), (60_000, 18_000)]
+)
+@run_simulated
+async def test_steps_take_turns_after_the_delta_or_a_fifth_of_a_round(urgent_ms, expected_ms):
+    times_ms = await list_step_times_ms(2 * MAX_ATTACHED_PARAMETER_COUNT, urgent_ms)
+    assert times_ms == [expected_ms, expected_ms + STEP_MS]
+
+
+@run_simulated
+async def test_steps_of_a_small_model_never_wait():
+    assert await list_step_times_ms(MAX_ATTACHED_PARAMETER_COUNT, 3_200) == [0, 0]
