@@ -10,12 +10,12 @@ from tests.consensus.cluster import simulate
 from tests.simulation.loop import SimulatedLoop
 
 
-def delay_messages(cluster, is_distant):
-    """Add 50 ms to each message from or to a replica whose name satisfies `is_distant`."""
+def delay_messages(cluster, is_distant, seconds=0.05):
+    """Add `seconds` to each message from or to a replica whose name satisfies `is_distant`."""
     transmit = cluster.network.transmit
 
     def transmit_later(source, target, *arguments):
-        delay_seconds = 0.05 if is_distant(source) or is_distant(target) else 0
+        delay_seconds = seconds if is_distant(source) or is_distant(target) else 0
         cluster.loop.call_later(delay_seconds, transmit, source, target, *arguments)
 
     cluster.network.transmit = transmit_later
@@ -50,6 +50,19 @@ async def test_handovers_become_rare_if_leading_makes_any_replica_slow(cluster):
     delay_messages(cluster, lambda name: logs[name].is_leader)
     await asyncio.sleep(60)
     assert cluster.find_leader().log.term == term + 3
+
+
+@simulate(3)
+async def test_leader_hands_over_within_its_tenure_if_it_is_far_slower_than_the_last(cluster):
+    leader, *_ = await cluster.wait_until_settled()
+    logs = {replica.name: replica.log for replica in cluster.replicas}
+    delay_messages(cluster, lambda name: logs[name].is_leader, seconds=0.03)
+    await asyncio.sleep(45)
+    leader = cluster.find_leader()
+    term = leader.log.term
+    delay_messages(cluster, lambda name: name == leader.name, seconds=0.08)
+    await asyncio.sleep(4)
+    assert cluster.find_leader(leader).log.term == term + 1
 
 
 @simulate(3)

@@ -90,11 +90,13 @@ class StatisticsProvider:
         seed = (await store.ledger.call_replica(GET_SKETCH_SEED, read)).seed
         await self._deriver.wait_for_commit(commit)
         async with self._permits:
-            total = await self._sums.load_sum(commit)
-            state = self._find_nearest_state(commit.round_number - 1)
-            collector = StatisticsCollector(
-                stripe.recipe, stripe.index, total, state, sketch_seed=seed
-            )
+            # The collector keeps a sum and optimizer moments in memory, so it starts only now.
+            async with self._pacer.schedule_bulk_step():
+                collector = StatisticsCollector(
+                    *(stripe.recipe, stripe.index, await self._sums.load_sum(commit)),
+                    self._find_nearest_state(commit.round_number - 1),
+                    sketch_seed=seed,
+                )
             async for indexes, payloads in store.iterate_payloads(commit):
                 headers = [content.headers[index].body for index in indexes]
                 host_indexes = [header.slot.host_index for header in headers]

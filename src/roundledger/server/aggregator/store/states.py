@@ -172,23 +172,31 @@ class StateStore:
         superseded = [key for key in current if key.round_number <= final_round][:-1]
         for key in [*superseded, *sorted(self._snapshots.difference(current))]:
             await self._delete_snapshot(key)
-        if (newest := self.get_newest()) and self._is_snapshot_due(newest):
-            key = SnapshotKey(newest.round_number, newest.commit.seal_index)
+        if self._is_snapshot_due():
             await self._pacer.wait_for_distribution()
-            if not await self._matches_ledger(newest):
-                await self.verify_cached_states()
-                return
             async with self._pacer.schedule_bulk_step():
-                await asyncio.to_thread(self._write_snapshot, key, newest)
-            self._snapshots.add(key)
-            self._store.changes.notify()
+                await self._store_newest()
+
+    async def _store_newest(self) -> None:
+        """A state that was selected before the pacer's delay would stay in memory during it."""
+        if not ((newest := self.get_newest()) and self._is_snapshot_due()):
+            return
+        if not await self._matches_ledger(newest):
+            await self.verify_cached_states()
+            return
+        key = SnapshotKey(newest.round_number, newest.commit.seal_index)
+        await asyncio.to_thread(self._write_snapshot, key, newest)
+        self._snapshots.add(key)
+        self._store.changes.notify()
 
     async def _matches_ledger(self, held: HeldState) -> bool:
         with suppress(NotFoundError):
             return held.commit == await self._store.load_commit(held.round_number)
         return False
 
-    def _is_snapshot_due(self, newest: HeldState) -> bool:
+    def _is_snapshot_due(self) -> bool:
+        if (newest := self.get_newest()) is None:
+            return False
         stripe, snapshot_round = self._stripe, self.get_snapshot_round()
         if not self.can_rebuild(newest.round_number):
             return True

@@ -47,6 +47,8 @@ class TakeOverRequest(CheckedMessage, frozen=True):
     term: Unsigned
     # How long the successor leads before it may hand over in turn.
     min_tenure_ms: Unsigned
+    # The leader's latency. Load may make the successor as slow, but not much slower.
+    latency_ms: Unsigned
 
 
 DELIVER_MESSAGE = define_replica_endpoint(

@@ -27,6 +27,9 @@ HOSTS_PER_MARGIN_MS = 40
 TENURE_FACTOR = 4
 MIN_TENURE_MS = 5_000
 MAX_TENURE_MS = 1_800_000
+# Within that tenure, a leader hands over only if it is slower than its predecessor was, by
+# `LATENCY_FACTOR` plus this many margins.
+EARLY_MARGIN_COUNT = 2
 # The leader takes no proposals while its successor catches up, for at most this long.
 TRANSFER_TIMEOUT_MS = 1_000
 
@@ -46,8 +49,8 @@ class Handover:
         self._peer_names = {index: NodeRole.REPLICA.format_name(index) for index in peer_indexes}
         self._transport = transport
         self._count_hosts = count_hosts
-        # The term that this replica was last asked to lead, and that term's minimum length.
-        self._requested_tenure = (0, 0)
+        # The latest request to lead.
+        self._request: endpoints.TakeOverRequest | None = None
         service.bind(endpoints.PING, self._answer_ping)
         service.bind(endpoints.MEASURE_LATENCY, self._report_latency)
         service.bind(endpoints.TAKE_OVER, self._take_over)
@@ -60,37 +63,38 @@ class Handover:
 
     async def _watch_term(self, term: int) -> None:
         log, start_ms = self._log, get_monotonic_ms()
-        requested_term, min_tenure_ms = self._requested_tenure
-        if requested_term != term:
-            min_tenure_ms = MIN_TENURE_MS // TENURE_FACTOR
+        min_tenure_ms, previous_ms = MIN_TENURE_MS // TENURE_FACTOR, PING_TIMEOUT_MS
+        if self._request and self._request.term + 1 == term:
+            min_tenure_ms, previous_ms = self._request.min_tenure_ms, self._request.latency_ms
         while log.is_leader and log.term == term:
             await asyncio.sleep(PROBE_INTERVAL_MS / 1000)
-            tenure_ms = get_monotonic_ms() - start_ms
-            if tenure_ms < min_tenure_ms or await self._ping_majority() <= self._get_margin_ms():
+            tenure_ms, max_ms = get_monotonic_ms() - start_ms, self._get_margin_ms()
+            if tenure_ms < min_tenure_ms:
+                max_ms = EARLY_MARGIN_COUNT * max_ms + int(LATENCY_FACTOR * previous_ms)
+            if await self._ping_majority() <= max_ms:
                 continue
-            if (successor_index := await self._find_successor()) is not None:
+            own_ms, best_ms, best_index = await self._compare_latencies()
+            if own_ms > max(max_ms, LATENCY_FACTOR * best_ms + self._get_margin_ms()):
+                logger.warning(
+                    "handing over to replica %d, which reaches a majority in %d ms, not %d ms",
+                    *(best_index, best_ms, own_ms),
+                )
                 next_tenure_ms = min(TENURE_FACTOR * min_tenure_ms, MAX_TENURE_MS)
                 if tenure_ms >= TENURE_FACTOR * min_tenure_ms:
                     next_tenure_ms = MIN_TENURE_MS
                 await self._hand_over(
-                    successor_index, endpoints.TakeOverRequest(term, next_tenure_ms)
+                    best_index, endpoints.TakeOverRequest(term, next_tenure_ms, own_ms)
                 )
 
     def _get_margin_ms(self) -> int:
         return max(LATENCY_MARGIN_MS, self._count_hosts() // HOSTS_PER_MARGIN_MS)
 
-    async def _find_successor(self) -> int | None:
+    async def _compare_latencies(self) -> tuple[int, int, int]:
+        """Return this replica's latency, the best of the others', and that replica's index."""
         own_ms, *peer_latencies_ms = await run_concurrently(
             [self._measure_latency(), *map(self._fetch_latency, self._peer_names.values())]
         )
-        best_ms, best_index = min(zip(peer_latencies_ms, self._peer_names, strict=True))
-        if own_ms <= LATENCY_FACTOR * best_ms + self._get_margin_ms():
-            return None
-        logger.warning(
-            "handing over to replica %d, which reaches a majority in %d ms instead of %d ms",
-            *(best_index, best_ms, own_ms),
-        )
-        return best_index
+        return own_ms, *min(zip(peer_latencies_ms, self._peer_names, strict=True))
 
     async def _hand_over(self, successor_index: int, request: endpoints.TakeOverRequest) -> None:
         log, name = self._log, self._peer_names[successor_index]
@@ -151,6 +155,6 @@ class Handover:
         return endpoints.LatencyReply(latency_ms)
 
     async def _take_over(self, request: endpoints.TakeOverRequest) -> Empty:
-        self._requested_tenure = (request.term + 1, request.min_tenure_ms)
+        self._request = request
         self._log.take_over(request.term)
         return Empty()
