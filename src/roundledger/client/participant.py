@@ -49,6 +49,10 @@ from roundledger.training.registry import is_built_in
 HEDGE_ROUND_FRACTION = 1 / 50
 MIN_HEDGE_MS = 50
 MAX_HEDGE_MS = 3_000
+# Healthy nodes take this long to answer a whole fleet. Shorter hedges would multiply its requests.
+HOSTS_PER_HEDGE_MS = 12
+# The initial hosts may all enroll at once, and each enrollment is a ledger entry.
+ENROLLMENT_HEDGE_MS_PER_HOST = 1
 # A shorter suspicion would send the first delta read of every round to the same dead machine.
 MIN_SUSPICION_ROUNDS = 4
 # After an outage, the deadline approaches again while a host still waits for its next attempt.
@@ -60,6 +64,11 @@ class Departure(StrEnum):
 
     RUN_COMPLETE = "run_complete"
     CONVICTED = "convicted"
+
+
+def compute_min_hedge_ms(round_ms: int, host_count: int) -> float:
+    hedge_ms = max(MIN_HEDGE_MS, round_ms * HEDGE_ROUND_FRACTION, host_count / HOSTS_PER_HEDGE_MS)
+    return min(MAX_HEDGE_MS, hedge_ms)
 
 
 class Participant:
@@ -81,8 +90,8 @@ class Participant:
     ) -> None:
         manifest, index = resources.run.manifest, enrollment.invite.body.participant_index
         session = Session(transport, manifest.list_replica_names(), random, affinity=index)
-        hedge_ms = manifest.policy.round_ms * HEDGE_ROUND_FRACTION
-        session.min_hedge_ms = min(MAX_HEDGE_MS, max(MIN_HEDGE_MS, hedge_ms))
+        policy = manifest.policy
+        session.min_hedge_ms = compute_min_hedge_ms(policy.round_ms, policy.start_host_count)
         session.suspicion_ms = max(
             session.suspicion_ms, MIN_SUSPICION_ROUNDS * manifest.policy.round_ms
         )
@@ -107,7 +116,8 @@ class Participant:
     async def enroll(self) -> None:
         """Redeem the invite. Raise `InvalidRequestError` if another key has redeemed it."""
         await self._verify_release()
-        await self._context.session.call_replica(ENROLL, EnrollRequest(self._enrollment))
+        hedge_ms = ENROLLMENT_HEDGE_MS_PER_HOST * self.manifest.policy.start_host_count
+        await self._context.session.call_replica(ENROLL, EnrollRequest(self._enrollment), hedge_ms)
 
     async def run(self) -> Departure:
         """Enroll and work until there is nothing more to do. Outages are retried without limit."""
@@ -156,6 +166,7 @@ class Participant:
         while True:
             duties = await poller.fetch_duties(host.held_weights_digest)
             context.resources.exclusions.observe_duties(duties)
+            context.session.min_hedge_ms = compute_min_hedge_ms(round_ms, duties.host_count)
             self._report_progress(duties)
             if duties.is_convicted:
                 await self._await_recomputations()

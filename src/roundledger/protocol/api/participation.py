@@ -97,6 +97,8 @@ class Duties(Reply, frozen=True):
     handover: HandOver | None = None
     # All of the run's, if it has more than the request's `known_exclusion_count`.
     exclusions: tuple[Exclusion, ...] = ()
+    # The active hosts. They all call at once when a round opens, which delays every reply.
+    host_count: Unsigned = 0
 
 
 class PresentedPass(Message, frozen=True):

@@ -16,7 +16,9 @@ from roundledger.protocol.replies import Assignment, RequestError, UnavailableEr
 from roundledger.server.node import NodeContext
 
 # The longest that a round's announcement waits. Hosts then download the deltas themselves.
-FETCH_TIMEOUT_MS = 100
+MIN_FETCH_TIMEOUT_MS = 100
+# The downloads of a large fleet take longer than this wait, and overload the aggregators.
+HOSTS_PER_TIMEOUT_MS = 12
 
 
 class AttachedDeltas:
@@ -35,17 +37,20 @@ class AttachedDeltas:
         is_next_base = held_digest == assignment.parent_digest != assignment.base_digest
         return self._deltas if is_next_base and assignment.stripe_deltas == self._digests else ()
 
-    async def fetch_deltas(self, commit: CommittedRound) -> None:
+    async def fetch_deltas(self, commit: CommittedRound, host_count: int) -> None:
         digests = tuple(result.delta for result in commit.results)
+        timeout_ms = max(MIN_FETCH_TIMEOUT_MS, host_count // HOSTS_PER_TIMEOUT_MS)
         with suppress(TimeoutError, UnavailableError):
-            async with asyncio.timeout(FETCH_TIMEOUT_MS / 1000):
+            async with asyncio.timeout(timeout_ms / 1000):
                 deltas = await run_concurrently(
-                    self._fetch_delta(ObjectRead(stripe_index, commit.round_number, digest))
+                    self._fetch_delta(
+                        ObjectRead(stripe_index, commit.round_number, digest), timeout_ms
+                    )
                     for stripe_index, digest in enumerate(digests)
                 )
                 self._digests, self._deltas = digests, tuple(deltas)
 
-    async def _fetch_delta(self, read: ObjectRead) -> memoryview:
+    async def _fetch_delta(self, read: ObjectRead, timeout_ms: int) -> memoryview:
         """Ask the whole group, because any minority may be down or still computing the delta."""
         names = self._manifest.list_group_names(read.stripe_index)
         replies: asyncio.Queue[ByteRange | None] = asyncio.Queue()
@@ -53,9 +58,7 @@ class AttachedDeltas:
         async def fetch_from_member(name: str) -> None:
             reply = None
             with suppress(RequestError):
-                reply = await self._transport.call(
-                    name, GET_DELTA, read, timeout_ms=FETCH_TIMEOUT_MS
-                )
+                reply = await self._transport.call(name, GET_DELTA, read, timeout_ms=timeout_ms)
             replies.put_nowait(reply)
 
         async with TaskScope() as scope:

@@ -57,7 +57,7 @@ class DutyService:
             await self._has_opened_round.wait()
             self._has_opened_round.clear()
             if commit := self._state.head_commit:
-                await self._deltas.fetch_deltas(commit)
+                await self._deltas.fetch_deltas(commit, len(self._state.active_hosts))
             self._polls.wake_polls(None)
 
     async def _end_polls_in_outages(self) -> None:
@@ -155,4 +155,5 @@ class DutyService:
             head_commit=state.head_commit if is_head_new else None,
             exclusions=state.exclusions if has_new_exclusions else (),
             busy_replica_name=self._liveness.view.busy_replica_name,
+            host_count=len(state.active_hosts),
         )

@@ -38,6 +38,8 @@ from roundledger.server.replica.state.history import HistoryStore
 from roundledger.server.waiting import Batcher
 
 VERIFICATIONS_PER_ITERATION = 32
+# Each is an entry with two signatures. Thousands at once would outlast an election timeout.
+MAX_CONCURRENT_ENROLLMENTS = 64
 # A command is built again if another entry got in before it and the ledger rejected it.
 MAX_PROPOSAL_ATTEMPTS = 3
 CHALLENGE_RETRY_MS = 1_000
@@ -61,6 +63,7 @@ class WriteService:
         self._history = history
         self._final_rounds = final_rounds
         self._pacer = Pacer(VERIFICATIONS_PER_ITERATION)
+        self._enrollment_permits = asyncio.Semaphore(MAX_CONCURRENT_ENROLLMENTS)
         self._passes: Batcher[list[Signed[AuditPass]]] = Batcher(self._record_passes)
 
     async def run(self) -> None:
@@ -77,7 +80,8 @@ class WriteService:
             return command
 
         await self._verify_signatures(command)
-        return await self._submit_command(build_command)
+        async with self._enrollment_permits:
+            return await self._submit_command(build_command)
 
     async def submit_order(self, request: participation.OrderRequest) -> Reply:
         command = entries.ApplyOrder(request.order)
