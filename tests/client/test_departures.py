@@ -27,6 +27,7 @@ DISPUTE = Mock(**{"header.body.slot.round_number": 1})
 def build_duties(**fields):
     defaults = {"is_convicted": False, "is_run_complete": True, "disputes": (), "round_ms": None}
     defaults |= {"assignment": None, "audits": (), "exclusions": (), "final_round": 0}
+    defaults |= {"host_count": 1}
     return Mock(**(defaults | fields))
 
 

@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from roundledger.client.participant import MAX_HEDGE_MS, compute_min_hedge_ms
 from roundledger.client.polling import DutyPoller
 from tests.simulation.loop import SimulatedLoop
 
@@ -35,3 +36,10 @@ def test_a_poll_outlasts_the_usual_commit_but_not_an_outage(opening_delays_ms, e
         for _ in delays_ms:
             loop.run_until_complete(poller.fetch_duties(None))
     assert requests[-1].wait_ms == ROUND_MS + expected_margin_ms
+
+
+def test_hedge_delay_grows_only_for_a_fleet_that_takes_longer_to_answer():
+    assert compute_min_hedge_ms(5_000, 600) == 100
+    assert compute_min_hedge_ms(5_000, 6_000) == 500
+    assert compute_min_hedge_ms(90_000, 6_000) == 1_800
+    assert compute_min_hedge_ms(5_000, 10**9) == MAX_HEDGE_MS

@@ -117,6 +117,22 @@ def test_connections(open_connections):
     uvloop.run(scenario())
 
 
+def test_a_new_connection_evicts_the_longest_idle_one_of_its_address(open_connections):
+    async def scenario():
+        async with start_http(max_connections=20) as fixture:
+            request, sockets = build_request("POST", "/echo", body=encode(Echo())), []
+            for count in range(1, 14):
+                sockets.extend(open_connections(fixture.port, 1, request))
+                await wait_until(lambda: select.select(sockets[-1:], [], [], 0)[0])
+                assert sockets[-1].recv(4096).startswith(b"HTTP/1.1 200")
+                assert fixture.get_metric("connections") == min(count, 10)
+            await wait_until(lambda: count_closed(sockets[:3]) == 3)
+            assert count_closed(sockets[3:]) == 0
+            assert fixture.get_metric("refused_connections_total") == 0
+
+    uvloop.run(scenario())
+
+
 def test_unfinished_tls_handshakes(open_connections, tmp_path, caplog):
     async def scenario():
         context = build_context(tmp_path, RunAuthority(RUN_ID, OWNER_SEED))

@@ -102,7 +102,7 @@ async def test_round_is_announced_once_its_deltas_can_be_attached():
     replica = DutyReplica()
     replica.run_rounds()
     replica.deltas.is_enabled, has_deltas = True, asyncio.Event()
-    replica.deltas.fetch_deltas = lambda commit: has_deltas.wait()
+    replica.deltas.fetch_deltas = lambda *_: has_deltas.wait()
     announcer = asyncio.create_task(replica.service._announce_rounds())
     poll = await replica.park_poll()
     replica.open_round()
@@ -195,7 +195,7 @@ async def test_only_verified_deltas_from_the_held_weights_are_attached():
     replies = [SimpleNamespace(data=data) for data in (b"wrong", delta, b"wrong")]
     transport = Mock(call=AsyncMock(side_effect=replies))
     deltas = AttachedDeltas(Mock(transport=transport, **{"run.manifest": manifest}))
-    await deltas.fetch_deltas(Mock(round_number=1, results=[Mock(delta=hash_object(delta))]))
+    await deltas.fetch_deltas(Mock(round_number=1, results=[Mock(delta=hash_object(delta))]), 2)
     assignment = Mock(parent_digest=b"a", base_digest=b"b", stripe_deltas=(hash_object(delta),))
     assert deltas.get_deltas(assignment, b"a") == (delta,)
     assert deltas.get_deltas(assignment, b"b") == ()

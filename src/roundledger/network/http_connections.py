@@ -3,7 +3,7 @@
 import asyncio
 import math
 import re
-from collections import Counter
+from collections import Counter, OrderedDict
 from collections.abc import Awaitable, Callable
 from email.utils import formatdate
 from http import HTTPStatus
@@ -60,6 +60,8 @@ class ClientLimits:
     def __init__(self, settings: HttpSettings) -> None:
         self.settings = settings
         self.connections: set[ClientConnection] = set()
+        # By address: those between two requests, the longest idle first.
+        self._idle_connections: dict[str, OrderedDict[ClientConnection, None]] = {}
         self.request_share = FairShare(settings.max_requests_per_second)
         self.upload_share = FairShare(settings.max_upload_bytes)
         self.round_traffic = TrafficClass(settings, ROUND_REQUESTS_PER_ITERATION)
@@ -85,6 +87,21 @@ class ClientLimits:
             for connection in [item for item in self.connections if item.deadline < cutoff]:
                 self.counters["timed_out_connections"] += 1
                 connection.abort()
+
+    def add_idle_connection(self, connection: "ClientConnection") -> None:
+        self._idle_connections.setdefault(connection.address, OrderedDict())[connection] = None
+
+    def remove_idle_connection(self, connection: "ClientConnection") -> None:
+        if idle := self._idle_connections.get(connection.address):
+            idle.pop(connection, None)
+            if not idle:
+                del self._idle_connections[connection.address]
+
+    def evict_idle_connection(self, address: str) -> None:
+        """Hosts that share an address leave idle connections behind at each failover."""
+        if idle := self._idle_connections.get(address):
+            self.counters["evicted_connections"] += 1
+            next(iter(idle)).evict()
 
     async def wait_for_rate(self, address: str) -> None:
         if not await self.request_share.acquire(address, 1, timeout_ms=_RATE_WAIT_MS):
@@ -155,6 +172,7 @@ class ClientConnection(HttpStream):
         if data and not self.is_discarding_input:
             super().data_received(data)
             if self._task is None and (self.has_head or self.parse_error is not None):
+                self.limits.remove_idle_connection(self)
                 self._task = self.loop.create_task(self._serve_request())
 
     def on_url(self, part: bytes) -> None:
@@ -177,6 +195,12 @@ class ClientConnection(HttpStream):
         """Close without waiting for the client to read buffered output."""
         self.transport.abort()
         self.discard_input()
+
+    def evict(self) -> None:
+        """Close an idle connection, and release its permit before the event loop reports that."""
+        self.abort()
+        self.is_closed = True
+        self._release_if_unused()
 
     async def read_body(self, body_bytes: int) -> Buffer:
         """Return the request's body. A client below the minimum rate is disconnected."""
@@ -238,6 +262,7 @@ class ClientConnection(HttpStream):
             self.target, self.has_sent_head = b"", False
             self.expect_message()
             self.deadline = self.loop.time() + self.limits.settings.idle_timeout_ms / 1000
+            self.limits.add_idle_connection(self)
             return
         if self.is_complete and not self.is_discarding_input:
             self.transport.close()
@@ -269,4 +294,5 @@ class ClientConnection(HttpStream):
         # An abandoned long poll keeps its slot, or a client could leave any number behind.
         if self.is_closed and self._task is None and self in self.limits.connections:
             self.limits.connections.remove(self)
+            self.limits.remove_idle_connection(self)
             self._permit.release()

@@ -56,6 +56,7 @@ class HttpServer:
             lambda permit: ClientConnection(permit, self._limits, self._handle_request),
             settings.max_connections,
             settings.stall_timeout_ms,
+            self._limits.evict_idle_connection,
         )
         self._encoder = ReplyEncoder()
         self._router: Router[_HandlerFactory] = Router()

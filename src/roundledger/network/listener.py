@@ -46,19 +46,24 @@ class ConnectionPermit:
 
 
 class Listener:
-    """Once its connection is made, a protocol from `create_protocol` must release the permit."""
+    """Once its connection is made, a protocol from `create_protocol` must release the permit.
+
+    `evict_connection` may release a permit of an address that has used up its share.
+    """
 
     def __init__(
         self,
         create_protocol: Callable[[ConnectionPermit], StreamProtocol],
         max_connections: int,
         handshake_timeout_ms: int,
+        evict_connection: Callable[[str], None] = lambda _: None,
     ) -> None:
         self.share = FairShare(max_connections)
         self.refused_count = 0
         # Replacing it affects only later connections.
         self.tls_context: ssl.SSLContext | None = None
         self._create_protocol = create_protocol
+        self._evict_connection = evict_connection
         self._timeout_seconds = handshake_timeout_ms / 1000
         self._scheduler = FairScheduler(_MAX_HANDSHAKES_PER_ITERATION, _HANDSHAKE_MS_PER_ITERATION)
 
@@ -89,6 +94,8 @@ class Listener:
     ) -> None:
         connection, (host, *_) = bound_socket.accept()
         address = _group_address(host)
+        if not self.share.has_capacity(address):
+            self._evict_connection(address)
         if self.share.try_acquire(address):
             permit = ConnectionPermit(self.share, address)
             tasks.create_task(self._open_connection(connection, tls_context, permit))

@@ -89,7 +89,7 @@ class Replica:
             peer_indexes,
             context.transport,
             self.service,
-            lambda: len(self.state.active_hosts),
+            lambda: max(len(self.state.active_hosts), run.manifest.policy.start_host_count),
         )
         signatures = SignatureCache(run, self.state)
         cluster = self._cluster = Cluster(context, self.log, self.service)

@@ -39,7 +39,7 @@ from roundledger.server.waiting import Batcher
 
 VERIFICATIONS_PER_ITERATION = 32
 # Each is an entry with two signatures. Thousands at once would outlast an election timeout.
-MAX_CONCURRENT_ENROLLMENTS = 64
+MAX_CONCURRENT_ENROLLMENTS = 24
 # A command is built again if another entry got in before it and the ledger rejected it.
 MAX_PROPOSAL_ATTEMPTS = 3
 CHALLENGE_RETRY_MS = 1_000
