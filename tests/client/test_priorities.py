@@ -29,6 +29,8 @@ def build_task(round_number, reason=AuditReason.SAMPLE):
         (2, build_task(1), True, 4),
         (2, build_task(2), True, 2),
         (2, build_task(1, AuditReason.BEST_EFFORT), True, 2),
+        (2, build_task(1, AuditReason.DUPLICATE), True, 4),
+        (2, build_task(1, AuditReason.REPEAT), True, 2),
         # The slot must start after 2.75 s, so two steps of the audit fit before it.
         (5, build_task(1), True, 7),
         (8, build_task(1), True, 8),

@@ -8,8 +8,8 @@
 | 3    | Other audits                                                                 |
 
 Hosts are training on the contributions of rank 1, so a fake among them wastes the slot anyway. But
-a late slot delays its own audit, so one with a deadline yields only to first audits, and only for
-the time of one execution. See journal/audits-at-acceptance.md.
+a late slot delays its own audit, so one with a deadline yields only to first audits and their
+duplicates, and only for the time of one execution. See journal/audits-at-acceptance.md.
 """
 
 import asyncio
@@ -113,9 +113,8 @@ class DevicePriorities:
         index, reason = self._audits.get(slot, (0, AuditReason.BEST_EFFORT))
         is_urgent = reason is not AuditReason.BEST_EFFORT and slot.round_number < self._slot_round
         if is_urgent and self._yield_end_time is not None:
-            is_urgent = (
-                reason.is_first_audit and asyncio.get_running_loop().time() < self._yield_end_time
-            )
+            has_time = asyncio.get_running_loop().time() < self._yield_end_time
+            is_urgent = has_time and reason.is_unanswered
         return (1 if is_urgent else 3, index)
 
 

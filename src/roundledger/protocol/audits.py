@@ -15,7 +15,7 @@ from roundledger.protocol.signatures import Statement
 
 
 class AuditReason(StrEnum):
-    """Why a contribution is audited, in order of priority."""
+    """Why a contribution is audited, in order of priority. A duplicate ranks as a sample."""
 
     SAMPLE = "sample"
     SCREEN = "screen"
@@ -28,6 +28,11 @@ class AuditReason(StrEnum):
     @property
     def is_first_audit(self) -> bool:
         return self in (AuditReason.SAMPLE, AuditReason.SCREEN)
+
+    @property
+    def is_unanswered(self) -> bool:
+        """Whether nobody has re-executed the contribution of a task with this reason."""
+        return self.is_first_audit or self is AuditReason.DUPLICATE
 
     @property
     def is_required(self) -> bool:

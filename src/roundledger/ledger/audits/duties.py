@@ -40,15 +40,20 @@ def _build_tasks(
     def build_task(audit: Audit) -> AuditTask:
         reason = audit.reason
         if auditor_index in audit.assignments:
+            kind = audit.assignments[auditor_index].kind
             if reason.is_first_audit and not is_urgent(state, audit):
-                reason = AuditReason.REPEAT
-            reason = _UNCOUNTED_REASONS.get(audit.assignments[auditor_index].kind, reason)
+                is_counted = kind not in _UNCOUNTED_REASONS
+                reason = AuditReason.REPEAT if is_counted else AuditReason.BEST_EFFORT
+            else:
+                reason = _UNCOUNTED_REASONS.get(kind, reason)
         stripe_weights = state.get_stripe_weights(audit.signed_header.body)
         return AuditTask(audit.contribution_id, reason, audit.signed_header, stripe_weights)
 
     def get_priority(task: AuditTask) -> tuple[int, int]:
         reason, round_number = task.reason, task.header.body.slot.round_number
-        if reason is AuditReason.REPEAT and state.audits.draws_at_acceptance:
+        if reason is AuditReason.DUPLICATE:
+            reason = AuditReason.SAMPLE  # The sort is stable, so a later draw cannot displace it.
+        elif reason is AuditReason.REPEAT and state.audits.draws_at_acceptance:
             if round_number + DEFERRED_ROUND_COUNT > state.last_opened_round:
                 return AUDIT_PRIORITIES[AuditReason.DUPLICATE], state.last_opened_round + 1
             reason = AuditReason.SAMPLE

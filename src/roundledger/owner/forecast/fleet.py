@@ -97,4 +97,4 @@ class Machine:
     def _precedes_slot(self, task: AuditTask, end_ms: float) -> bool:
         is_older = task.header.body.slot.round_number < self.slot_round
         has_slack = end_ms + self.slot_work_ms <= self.slot_due_ms
-        return is_older and has_slack and task.reason.is_first_audit
+        return is_older and has_slack and task.reason.is_unanswered

@@ -4,11 +4,10 @@ The leader chooses these auditors, so their passes never count. Their challenges
 """
 
 import heapq
-import math
 from collections import Counter
 from collections.abc import Iterator, Set
 from dataclasses import dataclass
-from itertools import islice
+from itertools import islice, takewhile
 
 from roundledger.ledger.audits.dealer import Dealer, build_draw
 from roundledger.ledger.audits.draws import can_assign
@@ -16,24 +15,25 @@ from roundledger.ledger.audits.lifecycle import is_fully_audited
 from roundledger.ledger.audits.pool import MAX_SHARE_PERCENT
 from roundledger.ledger.audits.state import AuditPhase
 from roundledger.ledger.state import Contribution, LedgerState, Round
+from roundledger.planning.audits.answer_times import TRANSFER_DELAY, AnswerPredictor
 from roundledger.planning.audits.auditors import AuditorTracker
 from roundledger.planning.audits.weights import Device
 from roundledger.protocol.draws import Draw, DrawKind
 from roundledger.protocol.identifiers import (
+    ContributionId,
     ParticipantIndex,
     RoundNumber,
 )
 
 # In round lengths: the time from a challenge to its verdict, and the least gain of a duplicate.
 VERDICT_DELAY = 0.25
-MIN_GAIN = 0.2
+MIN_GAIN = 0.12
 PLANNING_INTERVAL = 0.025
 # A plan looks at every auditor, so a larger fleet gets fewer plans.
 AUDITORS_PER_PLANNING_MS = 12
 MAX_DUPLICATE_COUNT = 3
-# An auditor is taken as absent once it has used this multiple of its estimated time, and at
-# least this share of a round.
-LATE_FACTOR, MIN_LATE_DELAY = 1.5, 0.25
+# In round lengths: the assumed wait for the answer of an auditor that is overdue.
+OVERDUE_ANSWER_DELAY = 0.7
 # A slower host has too little slack for the step of a spare that delays its next slot.
 MAX_SPARE_DUTY = 0.55
 # Each of these audits costs the replicas a poll and a pass, like a required one.
@@ -45,9 +45,6 @@ MAX_TRIAL_COUNT = 8
 @dataclass(slots=True)
 class _Unanswered:
     contribution: Contribution
-    # When the first answer is expected, and when that expectation is given up.
-    expected_ms: float
-    late_ms: float
     duplicate_count: int = 0
 
 
@@ -63,8 +60,8 @@ class IdleWork:
         self._dealer = dealer
         self._tracker = tracker
         self._live_indexes = live_indexes
-        # By contribution id.
-        self._unanswered: dict[int, _Unanswered] = {}
+        self._predictor = AnswerPredictor(state, self._get_device)
+        self._unanswered: dict[ContributionId, _Unanswered] = {}
         # A heap of (secret number, round number, host index) of contributions with one pass.
         self._unrepeated: list[tuple[int, RoundNumber, ParticipantIndex]] = []
         self._last_plan_ms = state.time_ms
@@ -74,23 +71,10 @@ class IdleWork:
         self._devices: dict[ParticipantIndex, Device] = {}
         self._spare_counts: Counter[int] = Counter()
 
-    def add_unanswered(
-        self, contribution: Contribution, auditor_index: ParticipantIndex, time_ms: int
-    ) -> None:
-        if not self._is_enabled(contribution):
-            return
-        state, device = self._state, self._tracker.estimate_device(auditor_index)
-        newest = state.rounds[state.last_opened_round]
-        delay = device.duty * (1 + self._tracker.count_required(auditor_index, newest.round_number))
-        if device.is_host and auditor_index not in newest.contributions:
-            elapsed = (time_ms - newest.opened_ms) / state.policy.round_ms
-            # A host whose own slot is this late has probably dropped out of the round.
-            is_absent = not newest.has_roster and elapsed > 2 * device.duty + MIN_GAIN
-            delay += 1 if is_absent else max(0, device.duty - elapsed)
-        delay_ms = delay * state.policy.round_ms
-        self._unanswered[contribution.contribution_id] = _Unanswered(
-            contribution, time_ms + delay_ms, self._compute_late_ms(time_ms, delay_ms)
-        )
+    def add_unanswered(self, contribution: Contribution, time_ms: int) -> None:
+        self._predictor.record_acceptance(contribution.header.executor_index, time_ms)
+        if self._is_enabled(contribution):
+            self._unanswered[contribution.contribution_id] = _Unanswered(contribution)
 
     def add_unrepeated(self, contribution: Contribution) -> None:
         """In a sampled round, idle capacity is better spent on unaudited contributions."""
@@ -124,8 +108,8 @@ class IdleWork:
             draws += islice(self._iterate_spares(available), max_count - len(draws))
         return draws + list(self._iterate_probes())
 
-    def _compute_late_ms(self, time_ms: int, delay_ms: float) -> float:
-        return time_ms + max(LATE_FACTOR * delay_ms, MIN_LATE_DELAY * self._state.policy.round_ms)
+    def _get_device(self, auditor_index: ParticipantIndex) -> Device:
+        return self._devices.get(auditor_index) or self._tracker.estimate_device(auditor_index)
 
     def _is_enabled(self, contribution: Contribution) -> bool:
         return self._state.rounds[contribution.header.slot.round_number].audits.policy.best_effort
@@ -143,13 +127,13 @@ class IdleWork:
         self._drop_answered()
 
     def _drop_answered(self) -> None:
-        final_round = self._state.final_round
+        pending = self._state.audits.pending
         self._unanswered = {
             key: item
             for key, item in self._unanswered.items()
-            if item.contribution.audits.phase is AuditPhase.PENDING
+            if key in pending
+            and item.contribution.audits.phase is AuditPhase.PENDING
             and not item.contribution.audits.uncounted_indexes
-            and item.contribution.signed_header.body.slot.round_number > final_round
         }
 
     def _is_available(self, auditor_index: ParticipantIndex) -> bool:
@@ -176,7 +160,7 @@ class IdleWork:
     def _iterate_duplicates(
         self, time_ms: int, available: list[ParticipantIndex]
     ) -> Iterator[Draw]:
-        """Give the fastest auditors the audits whose answers are expected last.
+        """Give the fastest auditors the audits whose answers are expected to cost most.
 
         A fake costs nothing if its verdict precedes the seal, or else as long as that takes.
         """
@@ -185,31 +169,34 @@ class IdleWork:
         if not fast:
             return
         self._drop_answered()
-        for item in self._unanswered.values():
-            if item.late_ms < time_ms:
-                item.expected_ms = math.inf
+        answer_times_ms = self._predictor.predict_answers(self._unanswered, time_ms)
+        overdue_answer_ms = time_ms + OVERDUE_ANSWER_DELAY * round_ms
+
+        def compute_gain_ms(key: ContributionId, auditor_index: ParticipantIndex) -> float:
+            round_ = state.rounds[state.audits.pending[key].round_number]
+            harmless_ms = round_.deadline_ms - VERDICT_DELAY * round_ms
+            delay_ms = (self._devices[auditor_index].duty + TRANSFER_DELAY) * round_ms
+            answer_ms = answer_times_ms.get(key, overdue_answer_ms)
+            return answer_ms - max(time_ms + delay_ms, harmless_ms)
+
         # By round number. These hosts can start such an audit at once.
         candidates: dict[int, list[ParticipantIndex]] = {}
-        for item in sorted(self._unanswered.values(), key=lambda item: -item.expected_ms):
+        ranking = sorted((-compute_gain_ms(key, fast[0]), key) for key in self._unanswered)
+        for _, key in takewhile(lambda pair: -pair[0] >= MIN_GAIN * round_ms, ranking):
+            item = self._unanswered[key]
             header = item.contribution.signed_header.body
             round_ = state.rounds[number := header.slot.round_number]
             if number not in candidates:
                 candidates[number] = [index for index in fast if not self._has_slot(index, round_)]
             if not (indexes := candidates[number]) or item.duplicate_count == MAX_DUPLICATE_COUNT:
                 continue
-            delay_ms = self._devices[indexes[0]].duty * round_ms
-            harmless_ms = round_.deadline_ms - VERDICT_DELAY * round_ms
-            gain_ms = item.expected_ms - max(time_ms + delay_ms, harmless_ms)
+            gain_ms = compute_gain_ms(key, indexes[0])
             if gain_ms < MIN_GAIN * round_ms or not state.find_contribution(header):
                 continue
             if draw := self._take_auditor(item.contribution, DrawKind.DUPLICATE, indexes):
                 for others in (available, fast, *candidates.values()):
                     if draw.auditor_indexes[0] in others:
                         others.remove(draw.auditor_indexes[0])
-                item.expected_ms, item.late_ms = (
-                    time_ms + delay_ms,
-                    self._compute_late_ms(time_ms, delay_ms),
-                )
                 item.duplicate_count += 1
                 yield draw
 

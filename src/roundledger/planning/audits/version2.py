@@ -138,7 +138,7 @@ class AcceptanceDrawPlanner(AuditPlanner):
                 draw = self._balance_audit(contribution, free_counts)
             if draw := draw or self._dealer.draw_auditors(contribution):
                 if reason.is_first_audit and not draw.attempt:
-                    self._idle_work.add_unanswered(contribution, draw.auditor_indexes[0], time_ms)
+                    self._idle_work.add_unanswered(contribution, time_ms)
                 yield draw
 
     def _balance_audit(
