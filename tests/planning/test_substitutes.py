@@ -117,3 +117,24 @@ def test_second_slot_of_a_sampled_round_goes_to_a_substitute_only_as_the_last_re
     fill_slots(script, [5], 30_000)
     appointments = script.appoint_substitutes([4, 5], offline={1, 2, 3})
     assert [item.substitute_index for item in appointments] == [5, 4]
+
+
+@pytest.mark.parametrize(("seal_when_complete", "expected_ms"), [(False, 87_400), (True, 1000)])
+def test_restarted_round_gets_substitutes_only_if_they_advance_its_seal(
+    seal_when_complete, expected_ms
+):
+    policy = {"round_ms": ROUND_MS, "seal_when_complete": seal_when_complete}
+    script = LedgerScript(4, **policy)
+    for round_number in (1, 2):
+        script.time_ms = script.open_round().opened_ms + 1000
+        script.accept_hosts()
+        if round_number == 1:
+            script.close_round()
+    script.convict_participant(OFFENDER)
+    script.run_rounds()
+    assert not script.open_round().has_roster
+    fill_slots(script, [2, 3], 1000)
+    while not (appointments := script.appoint_substitutes([2], offline={ABSENT})):
+        script.time_ms += 100
+    assert appointments == (Appointment(ABSENT, 2),)
+    assert script.time_ms - script.state.open_round.opened_ms == expected_ms

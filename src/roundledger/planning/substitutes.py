@@ -26,6 +26,8 @@ TIMEOUT_FACTOR = 1.25
 TIMEOUT_SLACK_MS = 50
 # Once at most this share of a roster is unfilled, each slot gets two executors.
 HEDGED_SLOT_PERCENT = 5
+# A restarted round lasts until its deadline, so substitutes start this many timeouts earlier.
+DEADLINE_ATTEMPT_COUNT = 2
 # While more slots than both of these are overdue, timeouts are suspended, for at most that many
 # substitute timeouts from the round's opening.
 CONGESTED_SLOT_PERCENT = 25
@@ -103,6 +105,8 @@ class SubstitutePlanner:
         unfilled_count = len(round_.host_indexes) - len(round_.contributions)
         is_hedged = 100 * unfilled_count <= HEDGED_SLOT_PERCENT * len(round_.host_indexes)
         candidates = self._rank_candidates(round_, idle_indexes)
+        has_deadline = not (round_.has_roster or self._state.policy.seal_when_complete)
+        min_seal_ms = round_.deadline_ms if has_deadline else 0
         # The candidates of each request must finish before this ledger time.
         requests: list[tuple[int, float, ParticipantIndex]] = []
         for host_index, times_ms in finish_times_ms.items():
@@ -121,7 +125,10 @@ class SubstitutePlanner:
                     continue
                 is_last_resort = candidate.has_timed_out or candidate.costs_audits
                 is_needed = not (is_last_resort and finish_times_ms[host_index])
-                if is_needed and time_ms + self._compute_timeout_ms(index) < limit_ms:
+                timeout_ms = self._compute_timeout_ms(index)
+                # A substitute that gains no time takes capacity from the audits.
+                is_due = min(limit_ms, time_ms + DEADLINE_ATTEMPT_COUNT * timeout_ms) >= min_seal_ms
+                if is_needed and is_due and time_ms + timeout_ms < limit_ms:
                     candidates.remove(candidate)
                     yield Appointment(host_index, index)
                 break
