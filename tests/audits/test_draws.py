@@ -349,3 +349,16 @@ def test_coverage_audits_start_after_the_only_auditor_has_lapsed():
             script.reexecute_header(audit.signed_header)
         script.finalize_ready_rounds()
     assert script.state.final_round == 1
+
+
+@pytest.mark.parametrize(("elapsed_rounds", "has_lapsed"), [(6, False), (9, True)])
+def test_slow_host_that_is_slower_than_its_best_case_does_not_lapse(elapsed_rounds, has_lapsed):
+    """At a duty of 0.8 instead of the measured 0.7, one audit takes four rounds of idle time."""
+    script = AuditScript(1, 0)
+    script.enroll(1, is_host=True, is_auditor=True)
+    script.connect_auditors([1])
+    script.time_ms = script.open_round().opened_ms + 7 * ROUND_MS // 10
+    script.accept_hosts()
+    script.run_planner()
+    script.advance_time(elapsed_rounds * ROUND_MS)
+    assert (1 in script.state.audits.pool.lapsed) == has_lapsed

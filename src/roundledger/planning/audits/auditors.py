@@ -39,6 +39,8 @@ MAX_ALLOWANCE_ROUNDS, MAX_WEIGHTED_ALLOWANCE_ROUNDS = 1, 3
 THROTTLED_ROUND_COUNT = 8
 # Bounds on the time that a slow host is given for one audit between its own slots.
 MIN_IDLE_SHARE, MAX_AUDIT_ROUNDS = 0.1, 6
+# A key's duty is its best case. In a slow host's small idle time, that error would cause a lapse.
+SILENCE_DUTY_FACTOR = 1.25
 CHECKS_PER_TIMEOUT = 8
 # A fleet is congested if this share of its keys is busy, or the second if it lacks fast keys.
 CONGESTED_SHARE, MIN_BUSY_SHARE = 0.75, 0.25
@@ -159,7 +161,8 @@ class AuditorTracker:
     def _compute_silence_end_ms(self, auditor_index: ParticipantIndex, assigned_ms: int) -> float:
         """Return when an auditor that still works would have given some answer."""
         state, device = self._state, self.estimate_device(auditor_index, default_duty=0)
-        round_count = device.duty / max(MIN_IDLE_SHARE, 1 - device.is_host * device.duty)
+        duty = SILENCE_DUTY_FACTOR * device.duty
+        round_count = duty / max(MIN_IDLE_SHARE, 1 - device.is_host * duty)
         allowance_ms = min(round_count, MAX_AUDIT_ROUNDS) * state.policy.round_ms
         answer_ms = state.participants[auditor_index].audits.answer_ms or 0
         return max(assigned_ms, answer_ms) + allowance_ms + state.policy.audit_timeout_ms
