@@ -106,7 +106,7 @@ class FleetBuilder:
             self._add_key(behaviors.ChallengeFalsely(first_round=number), behaviors.DelayMoves())
 
     def add_resender(self) -> None:
-        self._add_key(behaviors.ResendPasses())
+        self._add_key(behaviors.ResendPasses(request_count=120))
 
     def add_equivocations(self) -> None:
         for number in self._list_incident_rounds(3):

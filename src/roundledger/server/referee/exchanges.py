@@ -20,6 +20,7 @@ from roundledger.protocol.identifiers import (
 )
 from roundledger.protocol.signatures import verify_signature
 from roundledger.server.follower import LedgerFollower
+from roundledger.server.key_limits import KeyLimiter, TrackedRequest
 from roundledger.server.polls import ParkedPolls
 from roundledger.server.waiting import ChangeNotifier
 
@@ -43,6 +44,7 @@ class ExchangeRouter:
         # By header digest and party index.
         self._polls: ParkedPolls[tuple[Digest, int]] = ParkedPolls()
         self._changes = ChangeNotifier()
+        self._limiter = KeyLimiter(lambda: follower.state.position)
         follower.entry_listeners.append(lambda _: self._changes.notify())
 
     async def play_game(
@@ -70,6 +72,10 @@ class ExchangeRouter:
         return QuestionReply(self._follower.state.position, self._find_question(*key))
 
     async def submit_move(self, move: MoveRequest) -> Reply:
+        async with self._limiter.track_request(move.credential.body.party_index) as tracked:
+            return await self._answer_move(move, tracked)
+
+    async def _answer_move(self, move: MoveRequest, tracked: TrackedRequest) -> Reply:
         follower, credential = self._follower, move.credential
         header_digest, party_index = credential.body.header_digest, credential.body.party_index
         if party_index not in follower.state.participants:
@@ -78,7 +84,7 @@ class ExchangeRouter:
         if self._find_question(header_digest, party_index) == move.question:
             exchange = self._exchanges[header_digest]
             exchange.credentials.verify_move(move)
-            exchange.answers[party_index] = move.answer
+            exchange.answers[party_index], tracked.has_effect = move.answer, True
             self._changes.notify()
         else:
             verify_signature(state.run_id, credential, get_public_key(state, party_index))

@@ -25,6 +25,7 @@ from roundledger.server.aggregator.ingest.replication import Replicator
 from roundledger.server.aggregator.store.records import StoredObject
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.store.verified import verify_update
+from roundledger.server.key_limits import BYTES_PER_REQUEST, KeyLimiter, TrackedRequest
 
 # A node that is behind the ledger can reach these wrongly.
 _PROVISIONAL_ADMISSIONS = (Admission.ROUND_NOT_OPEN, Admission.STALE_BASE, Admission.NOT_ELIGIBLE)
@@ -53,11 +54,19 @@ class UploadHandler:
         self._replicator = replicator
         self._pending = pending
         self._detector = detector
+        self._limiter = KeyLimiter(lambda: store.ledger.state.position)
 
     async def handle_upload(self, upload: StripeUpload) -> UploadReply:
+        request_count = 1 + len(upload.payload) // BYTES_PER_REQUEST
+        async with self._limiter.track_request(
+            upload.header.body.executor_index, request_count
+        ) as tracked:
+            return await self._answer_upload(upload, tracked)
+
+    async def _answer_upload(self, upload: StripeUpload, tracked: TrackedRequest) -> UploadReply:
         await self._verify_header(upload.header)
         try:
-            status = await self._process_upload(upload)
+            status = await self._process_upload(upload, tracked)
         except asyncio.CancelledError:
             self._detector.offer_header(upload.header)
             raise
@@ -90,7 +99,9 @@ class UploadHandler:
         stripe.update_codec.validate(upload.payload, stripe.parameter_count, stripe.recipe.norm_cap)
         return verify_update(stripe, upload.header, upload.proof.siblings, upload.payload)
 
-    async def _process_upload(self, upload: StripeUpload) -> ContributionStatus:
+    async def _process_upload(
+        self, upload: StripeUpload, tracked: TrackedRequest
+    ) -> ContributionStatus:
         header, ledger = upload.header.body, self._ledger
         await ledger.require_current(upload.min_log_index)
         update = None
@@ -101,7 +112,8 @@ class UploadHandler:
             await ledger.synchronize()
             admission = judge_header(ledger.state, header)
         if admission is Admission.ADMISSIBLE:
-            if not update and not self._replicator.has_payload(header):
+            tracked.has_effect = not self._replicator.has_payload(header)
+            if tracked.has_effect and not update:
                 self._request_payload(header)
             admission = await self._store_update(
                 upload.header, update, min(upload.wait_ms, MAX_WAIT_MS)

@@ -17,6 +17,7 @@ from roundledger.protocol.identifiers import (
 )
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.signatures import Signed, verify_signature
+from roundledger.server.key_limits import KeyLimiter
 from roundledger.server.polls import ParkedPolls
 from roundledger.server.replica.api.attached_deltas import AttachedDeltas
 from roundledger.server.replica.api.duty_versions import DutyVersions
@@ -39,7 +40,9 @@ class DutyService:
         self._deltas = deltas
         self._has_opened_round = asyncio.Event()
         self._versions = DutyVersions(applier.state)
-        # Both by participant index.
+        self._limiter = KeyLimiter(lambda: applier.state.position)
+        # All three by participant index.
+        self._served_versions: dict[int, int] = {}
         self._verified_presences: dict[int, Signed[Presence]] = {}
         self._polls: ParkedPolls[int] = ParkedPolls()
         self._leader_blocker_code: str | None = None
@@ -70,6 +73,17 @@ class DutyService:
                 await role_changes.wait_until(log.is_available, None)
 
     async def poll_duties(self, request: PollRequest) -> Duties:
+        index = request.presence.body.participant_index
+        async with self._limiter.track_request(index) as tracked:
+            await self._wait_for_duties(request)
+            version = self._versions.get_version(index)
+            tracked.has_effect = self._served_versions.get(index) != version
+            self._served_versions[index] = version
+        if not tracked.has_effect:  # The limiter may have waited.
+            await self._applier.wait_for_index(request.min_log_index, timeout_ms=0)
+        return self._build_duties(index, request)
+
+    async def _wait_for_duties(self, request: PollRequest) -> None:
         presence = request.presence.body
         index = presence.participant_index
         if self._verified_presences.get(index) != request.presence:
@@ -84,7 +98,6 @@ class DutyService:
                 await self._applier.wait_for_index(request.min_log_index, timeout_ms=0)
         finally:
             self._liveness.finish_poll(presence)
-        return self._build_duties(index, request)
 
     async def _verify_presence(self, presence: Signed[Presence]) -> None:
         state, index = self._state, presence.body.participant_index

@@ -27,6 +27,7 @@ from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.replies import InvalidRequestError, NotFoundError, UnavailableError
 from roundledger.protocol.signatures import Signed
+from roundledger.server.key_limits import KeyLimiter, TrackedRequest
 from roundledger.server.polls import Pacer
 from roundledger.server.replica.api.permissions import check_proposer
 from roundledger.server.replica.cluster import Cluster
@@ -43,6 +44,8 @@ MAX_CONCURRENT_ENROLLMENTS = 24
 # A command is built again if another entry got in before it and the ledger rejected it.
 MAX_PROPOSAL_ATTEMPTS = 3
 CHALLENGE_RETRY_MS = 1_000
+# This many passes cost about as much as one request.
+PASSES_PER_REQUEST_COST = 64
 
 
 class WriteService:
@@ -64,6 +67,7 @@ class WriteService:
         self._final_rounds = final_rounds
         self._pacer = Pacer(VERIFICATIONS_PER_ITERATION)
         self._enrollment_permits = asyncio.Semaphore(MAX_CONCURRENT_ENROLLMENTS)
+        self._limiter = KeyLimiter(lambda: self._state.position)
         self._passes: Batcher[list[Signed[AuditPass]]] = Batcher(self._record_passes)
 
     async def run(self) -> None:
@@ -79,9 +83,10 @@ class WriteService:
             participants.check_enrollment(self._state, enrollment)
             return command
 
-        await self._verify_signatures(command)
-        async with self._enrollment_permits:
-            return await self._submit_command(build_command)
+        async with self._limiter.track_request(enrollment.invite.body.participant_index) as tracked:
+            await self._verify_signatures(command)
+            async with self._enrollment_permits:
+                return await self._submit_command(build_command, tracked)
 
     async def submit_order(self, request: participation.OrderRequest) -> Reply:
         command = entries.ApplyOrder(request.order)
@@ -89,8 +94,9 @@ class WriteService:
         async def build_command() -> Command | None:
             return command if needs_entry(self._state, request.order) else None
 
-        await self._verify_signatures(command)
-        return await self._submit_command(build_command)
+        async with self._limiter.track_request(None) as tracked:
+            await self._verify_signatures(command)
+            return await self._submit_command(build_command, tracked)
 
     async def submit_challenge(self, request: participation.ChallengeRequest) -> Reply:
         challenge, header = request.challenge, request.challenge.body.header.body
@@ -113,9 +119,18 @@ class WriteService:
                 raise
             return command
 
-        return await self._submit_command(build_command)
+        async with self._limiter.track_request(challenge.body.challenger_index) as tracked:
+            return await self._submit_command(build_command, tracked)
 
     async def submit_passes(self, request: participation.PassesRequest) -> Reply:
+        index = request.passes[0].audit_pass.body.auditor_index if request.passes else None
+        request_count = 1 + len(request.passes) // PASSES_PER_REQUEST_COST
+        async with self._limiter.track_request(index, request_count) as tracked:
+            tracked.has_effect = await self._submit_new_passes(request)
+            return Reply(self._state.position)
+
+    async def _submit_new_passes(self, request: participation.PassesRequest) -> bool:
+        """Return whether any pass answers a pending audit."""
         state = self._state
         await self._applier.wait_for_index(request.min_log_index)
         if not all(find_answered_audit(state, item.audit_pass.body) for item in request.passes):
@@ -136,7 +151,7 @@ class WriteService:
             if interval_ms := compute_batch_interval_ms(state):
                 await asyncio.sleep((interval_ms - get_monotonic_ms() % interval_ms) / 1000)
             await self._passes.submit_item(passes)
-        return Reply(state.position)
+        return bool(passes)
 
     async def forward_proposal(self, request: ProposeRequest) -> ProposeReply:
         """Log a node's command. A verdict that finality has overtaken still needs its advisory."""
@@ -157,7 +172,7 @@ class WriteService:
         self._signatures.verify_command(command)
 
     async def _submit_command(
-        self, build_command: Callable[[], Awaitable[Command | None]]
+        self, build_command: Callable[[], Awaitable[Command | None]], tracked: TrackedRequest
     ) -> Reply:
         """`build_command` returns None if the request has already taken effect."""
         await self._applier.synchronize()
@@ -170,6 +185,7 @@ class WriteService:
             except RejectedCommandError as error:
                 raise InvalidRequestError(str(error)) from error
             if command is None or (rejection := await self._propose(command)) is None:
+                tracked.has_effect = command is not None
                 return Reply(self._state.position)
         raise UnavailableError(f"the ledger changed during the request: {rejection}")
 
