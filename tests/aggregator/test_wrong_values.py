@@ -129,6 +129,23 @@ async def test_two_remaining_members_that_disagree_recompute(monkeypatch):
     await cluster.close_round()
 
 
+@pytest.mark.parametrize("field_name", ["round_number", "contribution_count"])
+@run_simulated
+async def test_a_huge_number_in_the_ledger_state_sizes_no_allocation(field_name):
+    cluster = await Cluster().start()
+    await cluster.run_rounds(1, is_finalized=True)
+    await cluster.wait_for_history()
+    member = cluster.nodes[0].members[0]
+    state = member.store.ledger.state
+    state.final_commit = replace(state.final_commit, **{field_name: 2**20})
+    with pytest.raises(UnavailableError, match=str(2**20)):
+        await member._weights.reconcile_files()
+        await anext(member.store.iterate_payloads(member.stripe.extract_commit(state.final_commit)))
+    if field_name == "round_number":
+        with pytest.raises(UnavailableError, match="exceeds head_round"):
+            await member._keeper.reconcile()
+
+
 @pytest.mark.parametrize("wrong_round", [2, 2**30])
 @run_simulated
 async def test_a_cached_state_with_a_wrong_round_number_is_replaced(wrong_round):

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from roundledger.ledger.audits import pool
 from roundledger.ledger.audits.coverage import is_coverage_due, is_covered, is_predictable
-from roundledger.ledger.audits.dealer import Dealer, build_draw
+from roundledger.ledger.audits.dealer import Dealer, _ShuffledDeck, build_draw
 from roundledger.ledger.audits.draw_check import DrawChecker, RevealedBeacon
 from roundledger.ledger.audits.duties import list_referee_audits
 from roundledger.ledger.audits.eligibility import may_audit, needs_referee
@@ -23,7 +23,7 @@ from roundledger.protocol.draws import (
     Selection,
     UpdateAuditors,
 )
-from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.errors import CorruptMemoryError, VerificationError
 from roundledger.protocol.manifest import MILLION, Coverage
 from roundledger.protocol.orders import EndRun, Pardon, Pause, Revoke
 from roundledger.protocol.signatures import Signed
@@ -178,6 +178,13 @@ def test_deck_has_a_card_for_recent_and_new_hosts_and_as_many_undealt_ones(monke
     assert (deck.host_indexes, deck.card_count) == ([0, 1, 3], 6)
     script.apply(UpdateAuditors(offline=tuple(script.auditors[3:])))
     assert pool.build_deck(script.state, None) is None
+
+
+def test_deck_with_a_wrong_card_count_is_not_shuffled():
+    deck = pool.build_deck(AuditScript(3, 8).state, None)
+    deck.card_count ^= 2**20
+    with pytest.raises(CorruptMemoryError, match="card_count"):
+        _ShuffledDeck(deck, bytes(32))
 
 
 def test_lapsed_keys_count_in_the_fleet_unless_audits_would_wait_for_good():

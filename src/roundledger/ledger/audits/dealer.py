@@ -14,6 +14,7 @@ from roundledger.ledger.audits.pool import (
     TOTAL_SHARE,
     compute_cap_size,
     compute_shares,
+    count_cards,
     is_pool_depleted,
 )
 from roundledger.ledger.audits.state import Deck
@@ -22,7 +23,7 @@ from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.digests import Digest, create_hasher, hash_values
 from roundledger.protocol.draws import Draw, DrawKind
 from roundledger.protocol.encoding import encode
-from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.errors import ConfigurationError, CorruptMemoryError
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
     RoundNumber,
@@ -49,6 +50,10 @@ class _ShareTable:
 
 class _ShuffledDeck:
     def __init__(self, deck: Deck, seed: Digest) -> None:
+        if deck.card_count != count_cards(len(deck.host_indexes)):
+            raise CorruptMemoryError(
+                f"card_count={deck.card_count} does not match the deck's hosts"
+            )
         self._deck = deck
         self._table = _ShareTable(deck.shares)
         self._offset = int.from_bytes(seed[:_KEY_BYTES])
@@ -164,7 +169,7 @@ class Dealer:
         audit = state.audits.pending.get(contribution.contribution_id)
         replacement_count = audit.replacement_count if audit else 0
         drawn: list[ParticipantIndex] = []
-        for _ in range(max(1, replacement_count)):
+        for _ in range(max(1, min(replacement_count, len(state.participants)))):
             if (auditor_index := self._draw_weighted(contribution, drawn)) is not None:
                 drawn.append(auditor_index)
         kind = DrawKind.REPLACEMENT if replacement_count else DrawKind.FRESH

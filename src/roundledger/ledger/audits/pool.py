@@ -168,6 +168,10 @@ def _compute_carry_over(pool: AuditorPool, previous: Deck | None) -> dict[Partic
     }
 
 
+def count_cards(host_count: int) -> int:
+    return host_count + max(host_count, MIN_UNDEALT_CARD_COUNT)
+
+
 def build_deck(state: LedgerState, previous: Deck | None) -> Deck | None:
     """Fix the weights of a new round, and refill the cards that `previous` did not deal."""
     pool = state.audits.pool
@@ -179,7 +183,7 @@ def build_deck(state: LedgerState, previous: Deck | None) -> Deck | None:
         return None
     pool.target_shares = compute_shares(pool.ready, pool.weights, compute_cap_size(pool))
     host_indexes = _list_expected_hosts(state)
-    card_count = len(host_indexes) + max(len(host_indexes), MIN_UNDEALT_CARD_COUNT)
+    card_count = count_cards(len(host_indexes))
     # Cards above the cap stay owed, or a capped key would on average be dealt less than the cap.
     pool.balances = {
         index: max(0, share * card_count + min(share * card_count, carry_over.get(index, 0)))

@@ -101,6 +101,13 @@ class LedgerView(LedgerFollower):
             raise UnavailableError("this aggregator has lost contact with the replicas")
         await self.wait_for_index(min_log_index, CATCH_UP_WAIT_MS)
 
+    def require_final_round(self) -> int:
+        """For a caller that lists all final rounds, which a wrong number would make endless."""
+        state = self.state
+        if state.final_round > state.head_round:
+            raise UnavailableError(f"final_round={state.final_round} exceeds head_round")
+        return state.final_round
+
     def get_assignment(self) -> Assignment | None:
         return build_assignment(self.state, self.state.time_ms)
 

@@ -74,7 +74,7 @@ class HistoryKeeper:
         for name in self._temporary_names:
             await asyncio.to_thread(store.disk.delete_file, name)
         names: set[str] = set()
-        final_round = store.ledger.state.final_round
+        final_round = store.ledger.require_final_round()
         may_lack_updates = store.archive or store.stripe.settings.retention_rounds
         for number in range(1, final_round + 1):
             if number == 1 or number % ROUNDS_PER_DIRECTORY == 0:
@@ -105,7 +105,7 @@ class HistoryKeeper:
 
     def _select_batch(self) -> list[int]:
         """Return the rounds that a replay needs next, or else the newest."""
-        store, final_round = self._store, self._store.ledger.state.final_round
+        store, final_round = self._store, self._store.ledger.require_final_round()
         store.incomplete_rounds.update(
             range(self._listed_round + 1, final_round + 1),
             (number for number in store.rounds.list_rounds() if number <= final_round),

@@ -99,7 +99,7 @@ class WeightsBuilder:
         """Store the weights of regularly spaced final rounds, which bounds every walk."""
         store, stored = self._store, self._weights.stored_rounds
         interval = store.stripe.weights_interval_rounds
-        due_rounds = range(interval, store.ledger.state.final_round + 1, interval)
+        due_rounds = range(interval, store.ledger.require_final_round() + 1, interval)
         if (
             len(stored) < len(due_rounds)
             and not store.incomplete_rounds

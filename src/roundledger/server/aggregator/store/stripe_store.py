@@ -9,7 +9,7 @@ from roundledger.ledger.state import Round
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.errors import VerificationError
-from roundledger.protocol.replies import NotFoundError
+from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.aggregator.ledger_view import LedgerView
 from roundledger.server.aggregator.store.archive import ArchiveClient
 from roundledger.server.aggregator.store.archived_rounds import ArchivedRounds
@@ -210,6 +210,8 @@ class StripeStore:
 
         An upload segment is read in file order, which takes one system call per batch.
         """
+        if commit.update_count > len(self.ledger.state.participants):
+            raise UnavailableError(f"update_count={commit.update_count} exceeds the enrolled keys")
         unread_indexes = dict.fromkeys(range(commit.update_count))
         if commit.round_number in self.rounds.list_rounds():
             digests = await self.list_update_digests(commit)
