@@ -60,6 +60,9 @@ def check_continued_run(tmp_path, key):
         result = run_command(*verify)
         assert result.returncode == 5 and "does not account for ancestor run" in result.stdout
         assert "ancestors" in run_json(*verify, "--skip-ancestors")["checks_not_run"]
+        assert "no replica of ancestor run" in run_failing("hand-over", path, tmp_path / "next")
+        assert run_json("status", path)["last_order_number"] == 0
+        assert run_json("hand-over", path, tmp_path / "next", "--skip-ancestors")["run_id"]
     assert run_json("replay", export, "--reexecute")["final_rounds"] == 1
     (export / "initial-weights/0000.bin").unlink()
     assert "initial-weights/0000.bin: No such file" in run_failing("replay", export)

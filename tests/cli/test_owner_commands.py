@@ -214,6 +214,23 @@ def test_node_refuses_the_data_of_another_run(tmp_path):
     assert "belongs to another node or run" in error
 
 
+def test_invites_repeat_no_index_after_a_restore(tmp_path):
+    owner = create_small_run(tmp_path, replica_count=1)
+    paths = owner.directory.owner_path / "counters.bin", owner.directory.invite_count_path
+    backup = {path: path.read_bytes() for path in paths}
+    owner.create_invitations(2)
+    assert not owner.may_be_restored()
+    paths[0].write_bytes(backup[paths[0]])
+    [invitation] = owner.create_invitations(1)
+    assert invitation.invite.body.participant_index == 2 and owner.may_be_restored()
+    with start_cluster(tmp_path):
+        run_json("revoke", tmp_path, 2)
+        for path in paths:
+            path.write_bytes(backup[path])
+        assert run_json("invite", tmp_path)["participant_indexes"] == [3]
+    assert not owner.may_be_restored()
+
+
 def test_orders_take_effect_after_the_owner_directory_is_restored(tmp_path, monkeypatch):
     owner = create_small_run(tmp_path, replica_count=1)
     counters_path = owner.directory.owner_path / "counters.bin"

@@ -98,7 +98,7 @@ def test_worker_reports_whether_the_program_caused_a_failure(
     run_worker, monkeypatch, is_program_defect
 ):
     error = ExecutionFailedError("it raised", is_program_defect)
-    monkeypatch.setattr(worker, "verify_program", Mock(side_effect=error))
+    monkeypatch.setattr(worker, "verify_installed_program", Mock(side_effect=error))
     assert run_worker(VerifyProgram()) == WorkerReply((), "it raised", is_program_defect)
 
 

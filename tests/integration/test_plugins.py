@@ -12,6 +12,7 @@ from unittest.mock import patch
 import pytest
 
 from roundledger.client.invitation import format_invitation
+from roundledger.client.worker import LENGTH_BYTES, Setup, VerifyProgram, WorkerRequest
 from roundledger.harness.cluster import LocalCluster
 from roundledger.owner.creation import create_run
 from roundledger.owner.settings import (
@@ -21,9 +22,17 @@ from roundledger.owner.settings import (
     RunSettings,
     TrainingSettings,
 )
+from roundledger.protocol.encoding import encode
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.server.referee.conviction_guard import MIN_MASS_CONVICTION_COUNT
-from roundledger.training.registry import compute_known_answer
+from roundledger.storage.installed_programs import (
+    compute_installed_digest,
+    compute_release_digest,
+    verify_installed_program,
+)
+from roundledger.training.registry import build_recipe, compute_known_answer, load_program
+from roundledger.training.self_test import compute_program_digest
+from roundledger.verify.programs import load_verified_program
 from tests.support.commands import (
     TIMEOUT_SECONDS,
     run_json,
@@ -189,8 +198,8 @@ def test_slot_that_raises_everywhere_but_on_its_host_is_struck(tmp_path, install
     assert "IndexError" in get_problems(status)["varying_result"]
 
 
-def test_release_that_passes_the_self_test_convicts_nobody(tmp_path, install_plugin):
-    """The releases differ only in slots that the manifest's `program_digest` does not cover."""
+def test_release_that_differs_only_in_a_future_slot_signs_nothing(tmp_path, install_plugin):
+    """No test of its results can tell this release from the run's."""
     install_plugin("100")
     owner = create_toy_run(path := tmp_path / "run")
 
@@ -199,8 +208,117 @@ def test_release_that_passes_the_self_test_convicts_nobody(tmp_path, install_plu
             with ExitStack() as stack:
                 for _ in range(HOST_COUNT):
                     stack.enter_context(start_volunteer(path, owner, is_auditor=False))
+                status = await asyncio.to_thread(wait_for_finality, path, 2)
+                round_number = status["head_round"] + 6
+                install_plugin(f"200 if round_number == {round_number} and host_index < 9 else 100")
+                cluster.restart_nodes("referee-0")
+                volunteer = stack.enter_context(start_volunteer(path, owner))
+                await asyncio.wait_for(volunteer.wait_for_exit(), TIMEOUT_SECONDS)
+                status = await asyncio.to_thread(
+                    wait_for_status,
+                    path,
+                    lambda item: (
+                        "program_mismatch" in get_problems(item) or item["conviction_count"]
+                    ),
+                )
+                await asyncio.to_thread(stack.close)
+                return status
+
+    status = asyncio.run(upgrade_referee())
+    assert status["conviction_count"] == 0
+    for text in (get_problems(status)["program_mismatch"], (path / "volunteers.log").read_text()):
+        assert "another version or other source files" in text
+    load_verified_program(owner.run.manifest)
+
+
+def test_release_is_its_version_and_sources_with_any_line_ends(tmp_path, install_plugin):
+    install_plugin("100")
+    digest, source_path = compute_release_digest("toy"), tmp_path / "site" / "toy.py"
+    source_path.write_bytes(source_path.read_bytes().replace(b"\n", b"\r\n"))
+    assert compute_release_digest("toy") == digest
+    (tmp_path / "site" / "toy-1.dist-info" / "METADATA").write_text("Version: 2\n")
+    assert compute_release_digest("toy") != digest
+
+
+def test_manifest_that_pins_no_release_still_verifies(install_plugin):
+    install_plugin("100")
+    program = load_program(build_recipe("toy", text=TEST_TEXT))
+    program_digest = compute_program_digest(program)
+    assert program_digest != compute_installed_digest(program)
+    verify_installed_program(program, program_digest)
+
+
+JOIN_SCRIPT = """
+import asyncio, os, sys
+import roundledger
+
+async def join_run():
+    {statement}
+    async with roundledger.join_run(*sys.argv[1:], may_restart_process={may_restart}):
+        print("joined with", os.environ["PYTHONHASHSEED"])
+
+import roundledger.client.volunteer
+asyncio.run(join_run())
+"""
+
+
+def test_no_script_runs_a_plugin_under_an_unpinned_hash_seed(tmp_path, install_plugin):
+    install_plugin("100")
+    owner = create_toy_run(path := tmp_path / "run")
+    set_platform = "from roundledger.client import hash_seeds as module; " + (
+        "module.sys = type('System', (), vars(sys) | dict(platform='win32'))"
+    )
+
+    def run_script(statement, may_restart):
+        script = JOIN_SCRIPT.format(statement=statement, may_restart=may_restart)
+        arguments = [sys.executable, "-c", script, token, tmp_path / "volunteer"]
+        result = subprocess.run(
+            arguments, env=os.environ | RARE_ENVIRONMENT, capture_output=True, text=True
+        )
+        return result.stderr if result.returncode else result.stdout
+
+    with start_cluster(path):
+        token = format_invitation(*owner.create_invitations(1))
+        for statement in ("pass", "os.environ['PYTHONHASHSEED'] = '1'"):
+            assert "start Python with PYTHONHASHSEED=1" in run_script(statement, False)
+        for statement in ("pass", set_platform):
+            assert run_script(statement, True) == "joined with 1\n"
+
+
+def test_worker_exits_quietly_when_its_parent_dies(tmp_path, install_plugin):
+    install_plugin("100")
+    setup = Setup(create_toy_run(tmp_path / "run").run.manifest, "cpu")
+    frames = map(encode, (setup, WorkerRequest(VerifyProgram())))
+    data = b"".join(len(frame).to_bytes(LENGTH_BYTES) + frame for frame in frames)
+    for sent_data in (b"", data[:-1], data):
+        pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+        with subprocess.Popen([sys.executable, "-m", Setup.__module__], **pipes) as worker:
+            worker.stdout.close()
+            worker.stdin.write(sent_data)
+            worker.stdin.close()
+            assert (worker.stderr.read(), worker.wait()) == (b"", 0)
+
+
+def test_dependency_that_passes_the_self_test_convicts_nobody(tmp_path, install_plugin):
+    """Its releases differ only in slots that the manifest's `program_digest` does not cover."""
+
+    def install_dependency(expression):
+        source = f"compute_offset = lambda round_number, host_index: {expression}"
+        (tmp_path / "site" / "toy_dependency.py").write_text(source)
+
+    install_dependency("100")
+    install_plugin("__import__('toy_dependency').compute_offset(round_number, host_index)")
+    owner = create_toy_run(path := tmp_path / "run")
+
+    async def upgrade_referee():
+        async with LocalCluster(path) as cluster:
+            with ExitStack() as stack:
+                for _ in range(HOST_COUNT):
+                    stack.enter_context(start_volunteer(path, owner, is_auditor=False))
                 await asyncio.to_thread(wait_for_finality, path, 2)
-                install_plugin(f"200 if round_number > 1 and host_index <= {HOST_COUNT} else 100")
+                install_dependency(
+                    f"200 if round_number > 1 and host_index <= {HOST_COUNT} else 100"
+                )
                 cluster.restart_nodes("referee-0")
                 status = await asyncio.to_thread(
                     wait_for_status,

@@ -210,9 +210,8 @@ def test_verify_checks_every_file_of_the_directory(finished_run, checkpoint_path
     shutil.copytree(checkpoint_path.parent, directory, ignore=shutil.ignore_patterns("mutated*"))
     card = (directory / "README.md").read_bytes()
     (directory / "README.md").write_bytes(codecs.BOM_UTF8 + card.replace(b"\n", b"\r\n"))
-    assert "other_files" not in verify_file(directory, owner_key).checks_not_run
-    (directory / "pytorch_model.bin").touch()
-    assert "other_files" in verify_file(directory, owner_key).checks_not_run
+    (directory / ".gitattributes").touch()
+    assert "companion_files" in verify_file(directory, owner_key).checks_run
     (directory / "README.md").write_bytes(card.replace(b"re-executed ", b"re-executed 1"))
     with pytest.raises(VerificationError, match="is not the model card"):
         verify_file(directory, owner_key)
@@ -293,9 +292,10 @@ def test_oversized_header_is_not_parsed(tmp_path):
         load_checkpoint(tmp_path, None)
 
 
-def test_directory_with_an_adapter_is_refused(finished_run, checkpoint_path, tmp_path):
+@pytest.mark.parametrize("name", ["adapter_config.json", "added_tokens.json", "pytorch_model.bin"])
+def test_directory_with_another_file_is_refused(finished_run, checkpoint_path, tmp_path, name):
     shutil.copy(checkpoint_path, tmp_path)
-    (tmp_path / "adapter_config.json").write_text("{}")
-    with pytest.raises(VerificationError, match="load an adapter"):
+    (tmp_path / name).write_text("{}")
+    with pytest.raises(VerificationError, match=f"did not certify .*{name}"):
         verify_file(tmp_path, finished_run.owner_key)
     assert "weights" in verify_file(tmp_path / FILE_NAMES[-1], finished_run.owner_key).checks_run

@@ -170,6 +170,15 @@ def test_pruned_round_is_replayed_by_reexecution(selective_run, tmp_path):
     assert report.checked_counts["reexecuted_contributions"] == 2
 
 
+def test_export_completes_a_round_that_earlier_servers_had_pruned(selective_run, tmp_path):
+    for _ in range(2):
+        selective_run.query_mirror(prune_round_2, export_run, tmp_path)
+        assert len(list(tmp_path.rglob("*.pruned"))) == 1
+    selective_run.query_cluster(export_run, tmp_path)
+    assert not list(tmp_path.rglob("*.pruned"))
+    assert replay_export(tmp_path) == replay_export(selective_run.export)
+
+
 def test_missing_updates_with_unaudited_work_are_an_error(finished_run, tmp_path):
     with pytest.raises(NotFoundError):
         finished_run.query_mirror(prune_round_2, export_run, tmp_path)

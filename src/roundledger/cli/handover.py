@@ -8,6 +8,11 @@ from typing import Annotated
 import typer
 
 from roundledger.cli.creation import report_run
+from roundledger.cli.downstream import (
+    AncestorKeysOption,
+    AncestorUrlsOption,
+    parse_ancestor_sources,
+)
 from roundledger.cli.options import JsonOption, RunDirectoryArgument
 from roundledger.cli.orders import YesOption, confirm_end
 from roundledger.cli.output import print_report
@@ -18,6 +23,11 @@ def hand_over_run(
     successor_directory: Annotated[Path, typer.Argument(help="The directory of the new run.")],
     draft: Annotated[
         bool, typer.Option("--draft", help="Only write the new run.toml, to edit it first.")
+    ] = False,
+    ancestor_urls: AncestorUrlsOption = None,
+    ancestor_keys: AncestorKeysOption = None,
+    skip_ancestors: Annotated[
+        bool, typer.Option("--skip-ancestors", help="Go on if an earlier run does not answer.")
     ] = False,
     is_confirmed: YesOption = False,
     as_json: JsonOption = False,
@@ -43,6 +53,7 @@ def hand_over_run(
         print_report({"run_file": str(path)}, message, as_json=as_json)
         return
     settings = read_settings(path, RunSettings)
+    ancestors = parse_ancestor_sources(ancestor_urls, ancestor_keys)
     confirm_end(directory, is_confirmed)
-    predecessor = Predecessor(owner, partial(print, file=sys.stderr))
+    predecessor = Predecessor(owner, partial(print, file=sys.stderr), ancestors, skip_ancestors)
     report_run(create_run(successor_directory, settings, predecessor=predecessor), as_json)

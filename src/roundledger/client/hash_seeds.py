@@ -5,21 +5,42 @@ volunteer. See journal/referee-confirmation.md.
 """
 
 import os
+import subprocess
 import sys
+from typing import NoReturn
+
+from roundledger.protocol.errors import ConfigurationError
 
 HASH_SEED_VARIABLE = "PYTHONHASHSEED"
 HASH_SEED_COUNT = 8
+_PROBE_TEXT = "roundledger"
 
 
 def select_hash_seed(index: int) -> int:
     return 1 + index % HASH_SEED_COUNT
 
 
-def restart_with_hash_seed(participant_index: int) -> None:
-    """Replace this process unless it has the participant's seed. Python reads it only at start."""
+def has_pinned_hash_seed() -> bool:
+    """The variable does not suffice: `python -I` ignores it, and a script may set it too late."""
+    pinned_values = [str(select_hash_seed(index)) for index in range(HASH_SEED_COUNT)]
+    if os.environ.get(HASH_SEED_VARIABLE) not in pinned_values:
+        return False
+    arguments = [sys.executable, "-S", "-c", f"print(hash({_PROBE_TEXT!r}))"]
+    return int(subprocess.check_output(arguments)) == hash(_PROBE_TEXT)
+
+
+def restart_with_hash_seed(participant_index: int, *, may_restart: bool) -> NoReturn:
+    """Start this command again with the participant's seed. Python reads it only at start."""
     hash_seed = str(select_hash_seed(participant_index))
-    # On Windows, `execve` starts another process and detaches it from the console's command.
-    if os.name == "posix" and os.environ.get(HASH_SEED_VARIABLE) != hash_seed:
-        sys.stdout.flush()
-        arguments = [sys.executable, *sys.orig_argv[1:]]
-        os.execve(sys.executable, arguments, os.environ | {HASH_SEED_VARIABLE: hash_seed})
+    if not may_restart or sys.flags.ignore_environment:
+        raise ConfigurationError(
+            f"the run's program is a plug-in, whose results may depend on the hash seed: start "
+            f"Python with {HASH_SEED_VARIABLE}={hash_seed} and without -E or -I"
+        )
+    sys.stdout.flush()
+    arguments = [sys.executable, *sys.orig_argv[1:]]
+    environment = os.environ | {HASH_SEED_VARIABLE: hash_seed}
+    if sys.platform == "win32":
+        # There, `execve` detaches the new process from the console's command.
+        sys.exit(subprocess.call(arguments, env=environment))
+    os.execve(sys.executable, arguments, environment)

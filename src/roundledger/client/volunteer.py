@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager
+from contextlib import ExitStack, asynccontextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from random import Random
@@ -12,7 +12,7 @@ from roundledger.client.compute import ComputeEngine
 from roundledger.client.connection import DEFAULT_RETRY_TIMEOUT_MS, UPGRADE_ADVICE, connect_run
 from roundledger.client.context import ParticipantSettings, RunResources
 from roundledger.client.events import DisputeJoined, ParticipantEvent, RequestFailed
-from roundledger.client.hash_seeds import restart_with_hash_seed
+from roundledger.client.hash_seeds import has_pinned_hash_seed, restart_with_hash_seed
 from roundledger.client.invitation import Invitation, parse_invitation
 from roundledger.client.node_urls import UrlFollower, read_node_urls
 from roundledger.client.participant import Participant
@@ -36,8 +36,8 @@ from roundledger.protocol.replies import InvalidRequestError
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import SigningKey
 from roundledger.storage.disk import FileDisk
+from roundledger.storage.installed_programs import verify_installed_program
 from roundledger.training.registry import is_built_in, load_program
-from roundledger.training.self_test import verify_program
 
 
 @dataclass(frozen=True)
@@ -73,7 +73,8 @@ async def join_run(
 ) -> AsyncIterator[Participant]:
     """Lock `state_directory`, verify the run and this machine, and yield a participant to `run`.
 
-    With `may_restart_process`, a plug-in's run first replaces the process to set its hash seed.
+    A plug-in needs a `PYTHONHASHSEED` of 1 to 8. Without one, this raises `ConfigurationError` or,
+    with `may_restart_process`, starts the process's command again.
     """
     invitation = parse_invitation(invitation) if isinstance(invitation, str) else invitation
     state_directory = Path(state_directory)
@@ -81,15 +82,18 @@ async def join_run(
     invitation = await asyncio.to_thread(find_latest_invitation, state_directory, invitation)
     key_path = get_key_path(state_directory, invitation)
     urls_path = key_path.with_suffix(".urls")
-    with lock_state_directory(state_directory):
+    with ExitStack() as lock:
+        lock.enter_context(lock_state_directory(state_directory))
         saved_key = await asyncio.to_thread(read_key, key_path)
         # A volunteer that has reached the run before waits out an outage; a new one reports it.
         retry_timeout_ms = None if saved_key else DEFAULT_RETRY_TIMEOUT_MS
         saved_urls = await asyncio.to_thread(read_node_urls, urls_path)
         run, node_urls = await _fetch_run(invitation, saved_urls, retry_timeout_ms, on_event)
         is_plugin = not is_built_in(run.manifest.recipe.program.name)
-        if is_plugin and may_restart_process:
-            restart_with_hash_seed(invitation.invite.body.participant_index)
+        if is_plugin and not await asyncio.to_thread(has_pinned_hash_seed):
+            lock.close()
+            participant_index = invitation.invite.body.participant_index
+            restart_with_hash_seed(participant_index, may_restart=may_restart_process)
         resources = await _prepare_resources(run, node_urls, limits, device)
         # The key is durable before the invite, which works only once, is redeemed for it.
         signing_key = saved_key or await asyncio.to_thread(create_key, key_path)
@@ -145,7 +149,9 @@ async def _prepare_resources(
     except ConfigurationError as error:
         raise ConfigurationError(f"{error}; {UPGRADE_ADVICE}") from error
     resources = RunResources(run, node_urls, WeightsCache(recipe, limits.cache_bytes), device)
-    await asyncio.to_thread(verify_program, resources.program, run.manifest.program_digest)
+    await asyncio.to_thread(
+        verify_installed_program, resources.program, run.manifest.program_digest
+    )
     return resources
 
 

@@ -5,7 +5,7 @@ It answers requests on its standard input until that closes. `worker_process` is
 
 import os
 import sys
-from collections.abc import Iterator
+from contextlib import suppress
 from typing import BinaryIO
 
 from roundledger.dispute.proofs import verify_fraud_proof
@@ -17,13 +17,14 @@ from roundledger.protocol.evidence import FraudProof
 from roundledger.protocol.manifest import AnyManifest
 from roundledger.protocol.signatures import PublicKey
 from roundledger.protocol.takedowns import Exclusion
+from roundledger.storage.installed_programs import verify_installed_program
 from roundledger.training.aggregation import deserialize_weights
 from roundledger.training.dataset import DatasetChunk, PartialDataset
 from roundledger.training.exclusions import apply_exclusions
 from roundledger.training.execution import ExecutionFailedError, execute_contribution
 from roundledger.training.program import Program
 from roundledger.training.registry import load_program
-from roundledger.training.self_test import Probe, verify_program
+from roundledger.training.self_test import Probe
 from roundledger.training.weights import Weights
 
 # A frame is its length as a big-endian integer of this size, and then its bytes.
@@ -77,19 +78,22 @@ class WorkerReply(Message, frozen=True):
     is_program_defect: bool = False
 
 
-def _read_frames(stream: BinaryIO) -> Iterator[bytes]:
-    while length := stream.read(LENGTH_BYTES):
-        yield stream.read(int.from_bytes(length))
+def _read_exactly(byte_count: int) -> bytes:
+    if len(data := sys.stdin.buffer.read(byte_count)) < byte_count:
+        raise EOFError
+    return data
 
 
-def _perform_task(
-    setup: Setup, program: Program, task: Task, frames: Iterator[bytes]
-) -> tuple[Digest, ...]:
+def _read_frame() -> bytes:
+    return _read_exactly(int.from_bytes(_read_exactly(LENGTH_BYTES)))
+
+
+def _perform_task(setup: Setup, program: Program, task: Task) -> tuple[Digest, ...]:
     match task:
         case ExecuteSlot(run_id, slot, stripe_digests, chunks, exclusions):
             stripes = None
             if program.reads_weights:
-                stripes = tuple(deserialize_weights(next(frames)) for _ in stripe_digests)
+                stripes = tuple(deserialize_weights(_read_frame()) for _ in stripe_digests)
             dataset = PartialDataset(program.recipe.dataset, chunks)
             inputs = (
                 Weights(stripe_digests, stripes),
@@ -100,28 +104,33 @@ def _perform_task(
         case VerifyProof(run_id, proof, public_key):
             verify_fraud_proof(run_id, program, proof, public_key)
         case VerifyProgram():
-            verify_program(program, setup.manifest.program_digest)
+            verify_installed_program(program, setup.manifest.program_digest)
         case ProbeSlot(slot_index):
             return (hash_values("probe", Probe(program).compute_trace(slot_index)),)
     return ()
 
 
-def main() -> None:
-    replies = os.fdopen(os.dup(sys.stdout.fileno()), "wb")
-    os.dup2(sys.stderr.fileno(), sys.stdout.fileno())  # A plug-in may print.
-    frames = _read_frames(sys.stdin.buffer)
-    setup = decode(next(frames), Setup)
+def _serve_requests(replies: BinaryIO) -> None:
+    setup = decode(_read_frame(), Setup)
     program = load_program(setup.manifest.recipe, setup.device)
-    for frame in frames:
+    while True:
         try:
-            task = decode(frame, WorkerRequest).task
-            reply = WorkerReply(_perform_task(setup, program, task, frames))
+            task = decode(_read_frame(), WorkerRequest).task
+            reply = WorkerReply(_perform_task(setup, program, task))
         except RoundledgerError as error:
             is_defect = isinstance(error, ExecutionFailedError) and error.is_program_defect
             reply = WorkerReply(error=str(error), is_program_defect=is_defect)
         data = encode(reply)
         replies.write(len(data).to_bytes(LENGTH_BYTES) + data)
         replies.flush()
+
+
+def main() -> None:
+    replies = os.fdopen(os.dup(sys.stdout.fileno()), "wb", 0)
+    os.dup2(sys.stderr.fileno(), sys.stdout.fileno())  # A plug-in may print.
+    # Both mean that the parent has exited.
+    with suppress(EOFError, BrokenPipeError):
+        _serve_requests(replies)
 
 
 if __name__ == "__main__":

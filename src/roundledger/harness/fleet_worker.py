@@ -32,8 +32,8 @@ from roundledger.protocol.identifiers import (
 )
 from roundledger.protocol.manifest import verify_manifest
 from roundledger.protocol.rpc import Transport
+from roundledger.storage.installed_programs import verify_installed_program
 from roundledger.training.registry import load_program
-from roundledger.training.self_test import verify_program
 
 REPORT_DELAY_SECONDS = 0.01
 CONNECTIONS_PER_PARTICIPANT = 2
@@ -131,7 +131,7 @@ async def serve_fleet(
     reader, writer = await asyncio.open_unix_connection(sock=socket.socket(fileno=descriptor))
     setup = await read_message(reader, WorkerSetup)
     manifest = setup.manifest.body
-    verify_program(load_program(manifest.recipe), manifest.program_digest)
+    verify_installed_program(load_program(manifest.recipe), manifest.program_digest)
     async with TaskScope() as scope:
         worker = create_worker(setup, writer, scope)
         tune_garbage_collector()

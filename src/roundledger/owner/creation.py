@@ -29,6 +29,7 @@ from roundledger.protocol.recipe import Recipe, RecipeV2
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import KeySeed, SigningKey, parse_public_key
 from roundledger.server.config import NodeConfig, TlsSettings, write_manifest
+from roundledger.storage.installed_programs import compute_installed_digest
 from roundledger.storage.local_files import read_file, write_file
 from roundledger.storage.settings_files import convert_settings, format_settings
 from roundledger.storage.staging import STAGING_NAME, stage_files
@@ -40,7 +41,6 @@ from roundledger.training.aggregation import (
 from roundledger.training.dataset import load_default_text
 from roundledger.training.program import create_initial_stripe
 from roundledger.training.registry import find_program_class, load_program
-from roundledger.training.self_test import compute_program_digest
 
 # Every aggregator keeps the text in memory.
 MAX_TEXT_BYTES = 1024**3
@@ -130,7 +130,7 @@ def create_run(
     replica_seeds = [generate_seed() for _ in range(settings.cluster.replica_count)]
     segment_count = -(-settings.cluster.beacon_length // SEGMENT_LENGTH)
     beacon = build_beacon_chain(generate_seed(), segment_count)
-    program_digest = compute_program_digest(load_program(recipe))
+    program_digest = compute_installed_digest(load_program(recipe))
     if predecessor:
         parent = predecessor.end_run(placement, settings.cluster.own_certificates, recipe.dataset)
     pretrained = model.select_weights(recipe) if model and not parent else None

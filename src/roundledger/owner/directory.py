@@ -42,6 +42,8 @@ class RunDirectory:
         self.authority_path = path / "ca.pem"
         self.peers_path = path / "peers.pem"
         self.owner_path = path / "owner"
+        # Outside `owner_path`, so that restoring that directory leaves it current.
+        self.invite_count_path = path / "invite-count.bin"
         self.nodes_path = path / "nodes"
         self.shards_path = path / "shards"
         self.logs_path = path / "logs"
@@ -54,6 +56,7 @@ class RunDirectory:
             self.urls_path,
             self.nodes_path,
             self.shards_path,
+            self.invite_count_path,
         )
         return [*(path.name for path in (*paths, self.owner_path)), MANIFEST_FILE]
 

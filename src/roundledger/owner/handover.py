@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 from msgspec.structs import replace
@@ -75,6 +75,8 @@ def build_successor_settings(owner: Owner) -> RunSettings:
 class Predecessor:
     owner: Owner
     report_progress: Callable[[str], None] = lambda message: None
+    ancestors: AncestorSources = field(default_factory=AncestorSources)
+    skips_ancestors: bool = False
 
     def end_run(
         self, placement: Placement, system_roots: bool, dataset: DatasetSpec
@@ -95,7 +97,12 @@ class Predecessor:
         self, handover: HandOver, urls: tuple[str, ...], dataset: DatasetSpec
     ) -> ParentCheckpoint:
         run = self.owner.run
-        ancestry = await fetch_ancestry(run.manifest, AncestorSources())
+        ancestry = await fetch_ancestry(run.manifest, self.ancestors)
+        if (unchecked := ancestry.unchecked) and not self.skips_ancestors:
+            raise ConfigurationError(
+                f"no replica of ancestor run {unchecked.run_id.hex()} answered, so it may have an "
+                "advisory; pass --ancestor-url, or --skip-ancestors if its servers are gone"
+            )
         async with open_session(self.owner.directory) as session:
             reader = Reader(session)
             # An advisory refuses the successor, so look for one before the run is ended.

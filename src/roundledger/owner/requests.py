@@ -59,6 +59,16 @@ async def issue_orders(
     return orders, await submit_orders(owner.directory, orders, on_retry)
 
 
+async def refresh_counters(owner: Owner) -> None:
+    """Skip the numbers that the ledger has seen, or raise `RequestError` within seconds."""
+    node_name = (await fetch_best_status(owner.directory)).node_name
+    async with _create_transport(owner.directory) as transport:
+        used = await transport.call(
+            node_name, GET_USED_NUMBERS, Empty(), timeout_ms=STATUS_TIMEOUT_MS
+        )
+    owner.skip_used_numbers(used.invite_count, used.order_count)
+
+
 async def fetch_best_status(directory: RunDirectory) -> Status:
     """Ask every replica, and return the leader's status or else the most advanced one."""
     run = directory.read_run()

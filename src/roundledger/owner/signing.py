@@ -3,6 +3,7 @@
 import secrets
 import unicodedata
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -15,7 +16,7 @@ from roundledger.owner.directory import RunDirectory
 from roundledger.protocol.digests import hash_values
 from roundledger.protocol.encoding import Record, Unsigned
 from roundledger.protocol.enrollment import Invite
-from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
@@ -45,6 +46,12 @@ class _Counters(Record, frozen=True):
     order_count: Unsigned
 
 
+class _InviteCount(Record, frozen=True):
+    invite_count: Unsigned = 0
+    # The inode and change time of the counters file. A copy or a restored backup has others.
+    counters_identity: str = ""
+
+
 class _OrderFile(Record, frozen=True):
     orders: tuple[Signed[Order], ...]
 
@@ -57,6 +64,13 @@ def create_owner_directory(path: Path, seed: KeySeed, invite_count: int) -> None
     path.mkdir(mode=0o700)
     write_key_file(path / _KEY_FILE, seed)
     write_record_file(path / _COUNTERS_FILE, "counters", _Counters(invite_count, 0))
+    record = _InviteCount(invite_count, _identify_file(path / _COUNTERS_FILE))
+    write_record_file(RunDirectory(path.parent).invite_count_path, "invite-count", record)
+
+
+def _identify_file(path: Path) -> str:
+    status = path.stat()
+    return f"{status.st_ino}:{status.st_ctime_ns}"
 
 
 class Owner:
@@ -132,7 +146,12 @@ class Owner:
         self._advance_counters(
             invite_count=max(0, invite_count - old.invite_count),
             order_count=max(0, order_count - old.order_count),
+            has_asked_ledger=True,
         )
+
+    def may_be_restored(self) -> bool:
+        """Return whether the counters were copied or restored since they last met the ledger's."""
+        return self._read_invite_count().counters_identity != _identify_file(self._counters_path)
 
     def get_seed(self) -> KeySeed:
         return self._seed
@@ -170,14 +189,27 @@ class Owner:
                 )
 
     def _read_counters(self) -> _Counters:
-        return read_record_file(self._counters_path, "counters", _Counters)
+        stored = read_record_file(self._counters_path, "counters", _Counters)
+        invite_count = max(stored.invite_count, self._read_invite_count().invite_count)
+        return _Counters(invite_count, stored.order_count)
 
-    def _advance_counters(self, *, invite_count: int = 0, order_count: int = 0) -> _Counters:
+    def _read_invite_count(self) -> _InviteCount:
+        with suppress(RoundledgerError):
+            return read_record_file(self.directory.invite_count_path, "invite-count", _InviteCount)
+        return _InviteCount()
+
+    def _advance_counters(
+        self, *, invite_count: int = 0, order_count: int = 0, has_asked_ledger: bool = False
+    ) -> _Counters:
         """Return the previous counters. The new ones are durable first, so no number repeats."""
         with lock_directory(self.directory.owner_path, is_blocking=True):
             old = self._read_counters()
             new = _Counters(old.invite_count + invite_count, old.order_count + order_count)
+            is_current = has_asked_ledger or not self.may_be_restored()
             write_record_file(self._counters_path, "counters", new)
+            identity = _identify_file(self._counters_path) if is_current else ""
+            record = _InviteCount(new.invite_count, identity)
+            write_record_file(self.directory.invite_count_path, "invite-count", record)
         return old
 
 

@@ -103,7 +103,7 @@ def compute_codec_digest(*specs: CodecSpec) -> Digest:
 
 
 def compute_program_digest(program: Program) -> Digest:
-    """Return the value of `ManifestV2.program_digest` for the installed release of `program`."""
+    """Return a digest of the behaviour of the installed release of `program`."""
     probe, recipe, slot_indexes = Probe(program), program.recipe, range(PINNED_SLOT_COUNT)
     data_ranges = [
         (byte_range.start, byte_range.stop)
@@ -120,10 +120,11 @@ def compute_program_digest(program: Program) -> Digest:
     )
 
 
-def verify_program(program: Program, program_digest: Digest | None) -> None:
+def verify_program(program: Program, program_digest: Digest | None) -> Digest:
     """Raise `VerificationError` unless this machine computes what the run's owner signed.
 
-    `program_digest` is the manifest's, and None in version 1.
+    `program_digest` is the manifest's or a prefix of it, and None in version 1. Return this
+    machine's whole digest.
     """
     recipe = program.recipe
     run_self_test(recipe.program.name)
@@ -133,9 +134,10 @@ def verify_program(program: Program, program_digest: Digest | None) -> None:
             raise VerificationError(f"this machine fails the self-test of the {name} codec")
     # Computing the digest also tests the path of disputes, so version 1 runs do it too.
     actual_digest = compute_program_digest(program)
-    if program_digest is not None and actual_digest != program_digest:
+    if program_digest is not None and not actual_digest.startswith(program_digest):
         raise VerificationError(
             f"the installed release of program {recipe.program.name!r} behaves differently from "
             f"the run's: its digest is {actual_digest.hex()[:16]}, and the manifest has "
             f"program_digest={program_digest.hex()[:16]}; install the release that `init` used"
         )
+    return actual_digest

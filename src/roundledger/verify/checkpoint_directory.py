@@ -20,7 +20,6 @@ from roundledger.verify.reporting import require_regular_file
 
 MODEL_CARD_NAME = "README.md"
 FILE_NAMES = (MODEL_CARD_NAME, CERTIFICATE_NAME, WEIGHTS_NAME)
-ADAPTER_CONFIG_NAME = "adapter_config.json"
 
 
 def list_file_names(recipe: Recipe) -> list[str]:
@@ -43,11 +42,13 @@ def write_checkpoint_directory(
 
 
 def verify_companion_files(directory: Path, loaded: LoadedCheckpoint) -> None:
-    """Raise if a file that `fetch` writes is present and says something else than `loaded`."""
-    if (adapter_path := directory / ADAPTER_CONFIG_NAME).exists():
+    """Raise if a file says something else than `loaded`, or is not one that `fetch` writes."""
+    # Frameworks also load adapters, other weights, tokens, chat templates and code that they find.
+    names = list_file_names(loaded.run.manifest.recipe)
+    if other_paths := [path for path in directory.glob("[!.]*") if path.name not in names]:
         raise VerificationError(
-            f"{adapter_path} makes Transformers load an adapter that the run did not certify; "
-            f"delete it, or verify {WEIGHTS_NAME} alone"
+            f"the run did not certify {min(other_paths)}, and a framework may load it with the "
+            f"model; move it away, or verify {WEIGHTS_NAME} alone"
         )
     for file in loaded.run.manifest.recipe.files:
         # Frameworks substitute defaults for a missing file, so these are all required.
@@ -69,8 +70,3 @@ def verify_companion_files(directory: Path, loaded: LoadedCheckpoint) -> None:
             f"{card_path} is not the model card of {WEIGHTS_NAME}; if it was edited on purpose, "
             f"verify {WEIGHTS_NAME} alone"
         )
-
-
-def list_other_files(directory: Path, recipe: Recipe) -> list[str]:
-    names = list_file_names(recipe)
-    return sorted(path.name for path in directory.glob("[!.]*") if path.name not in names)

@@ -60,7 +60,7 @@ UPDATES_RANGE_BYTES = 4 * 1024 * 1024
 # What reading a missing or damaged file of the export raises.
 _FILE_ERRORS = (ConfigurationError, VerificationError)
 _ReadT = TypeVar("_ReadT", ObjectRead, UpdatesRead)
-_Job = Callable[[], Awaitable[None]]
+_Job = Callable[[], Awaitable[object]]
 
 
 async def export_run(
@@ -89,7 +89,7 @@ async def export_run(
     if held:
         check_succession(held.finalization, certificate.finalization)
         if index and index.content_digest == await asyncio.to_thread(hash_content, directory):
-            if held.finalization == certificate.finalization:
+            if held.finalization == certificate.finalization and not directory.has_pruned_rounds():
                 return held
             intact_round = held.finalization.round_number
     held_link = held.finalization.as_of if held else None
@@ -166,8 +166,15 @@ class _Exporter:
                 case Commit() if state.head_commit:
                     lineage.add_commit(state.head_commit)
                 case Finalize() if final_round := item.outcome.final_round:
+                    if directory.get_pruned_path(state.final_round).exists():
+                        yield partial(self._complete_pruned_round, final_round)
+                    elif state.final_round > self._intact_round:
+                        yield from (
+                            partial(self._ensure_updates_unless_pruned, final_round, index)
+                            for index in stripe_indexes
+                        )
                     if state.final_round > self._intact_round:
-                        yield from self._iterate_update_jobs(final_round)
+                        yield from self._iterate_struck_jobs(final_round)
                     report_progress(state.final_round, finalization.round_number)
                 case RecordVerdict(verdict) if verdict.reexecution and reads_weights:
                     slot = verdict.header.body.slot
@@ -192,9 +199,7 @@ class _Exporter:
                 partial(self._fetch_dataset, removed),
             )
 
-    def _iterate_update_jobs(self, final_round: FinalRound) -> Iterator[_Job]:
-        for index in range(self._manifest.recipe.stripe_count):
-            yield partial(self._ensure_updates_unless_pruned, final_round, index)
+    def _iterate_struck_jobs(self, final_round: FinalRound) -> Iterator[_Job]:
         retained = describe_bases(final_round, ()).retained
         for header in (header for item in retained for header in item.struck_headers):
             if (digest := header.update_digest) not in self._object_digests:
@@ -284,14 +289,23 @@ class _Exporter:
 
     async def _ensure_updates_unless_pruned(
         self, final_round: FinalRound, stripe_index: int
-    ) -> None:
-        """Servers may delete the updates of a round only if audits re-executed them all."""
+    ) -> bool:
+        """Return False if the servers deleted them, as they may if audits re-executed them all."""
         try:
             await self._ensure_updates(final_round.commit, stripe_index)
         except NotFoundError:
             if not all(item.is_reexecuted for item in final_round.contributions):
                 raise
             self._directory.get_pruned_path(final_round.commit.round_number).touch()
+            return False
+        return True
+
+    async def _complete_pruned_round(self, final_round: FinalRound) -> None:
+        """These servers may have the updates that those of an earlier export had deleted."""
+        for index in range(self._manifest.recipe.stripe_count):
+            if not await self._ensure_updates_unless_pruned(final_round, index):
+                return
+        self._directory.get_pruned_path(final_round.commit.round_number).unlink()
 
     async def _ensure_updates(self, commit: CommittedRound, stripe_index: int) -> None:
         path = self._directory.get_updates_path(commit.round_number, stripe_index)

@@ -128,6 +128,9 @@ class ExportDirectory:
         """Return the empty file which says that the servers have deleted a round's updates."""
         return self.root / "updates" / f"{round_number:08}.pruned"
 
+    def has_pruned_rounds(self) -> bool:
+        return any(self.root.glob("updates/*.pruned"))
+
     def get_struck_path(self, update_digest: Digest) -> Path:
         return self.root / "struck" / f"{update_digest.hex()}.bin"
 

@@ -22,7 +22,7 @@ from roundledger.verify.certificates import (
     verify_cosignatures,
     verify_inclusion_proof,
 )
-from roundledger.verify.checkpoint_directory import list_other_files, verify_companion_files
+from roundledger.verify.checkpoint_directory import verify_companion_files
 from roundledger.verify.checkpoint_files import is_checkpoint_path, load_checkpoint
 from roundledger.verify.downloads import fetch_conviction_notice, refresh_certificate
 from roundledger.verify.programs import load_verified_program
@@ -34,7 +34,6 @@ CHECK_DESCRIPTIONS = {
     "weights": "the tensors match the certified digests",
     "credit": "a majority of the replicas signed the participant's key and credit",
     "companion_files": "the model card and certificate.proof agree with the weights file",
-    "other_files": "the directory's files that `fetch` does not write",
     "inclusion": "the header is in the certified contribution set",
     "absence": "the adjacent headers of the certified contribution set exclude the host",
     "enrollment": "the signer's key redeemed an invite that the owner signed",
@@ -106,8 +105,6 @@ def _verify_checkpoint(path: Path, owner_key: PublicKey) -> Findings:
     if path.is_dir():
         verify_companion_files(path, loaded)
         findings = findings.add_check("companion_files")
-        if list_other_files(path, loaded.run.manifest.recipe):
-            findings = replace(findings, checks_not_run=(*findings.checks_not_run, "other_files"))
     return replace(findings, kind="checkpoint")
 
 

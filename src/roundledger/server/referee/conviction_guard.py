@@ -34,7 +34,7 @@ class ConvictionGuard:
         self._run = context.run
         self._problems = context.problems
         self._evaluator = evaluator
-        # `program_digest` covers four slots, so another release of a plug-in can match it.
+        # No manifest pins a plug-in's dependencies, and version 1 does not pin its release.
         self._is_release_known = is_built_in(manifest.recipe.program.name)
         self._check_lock = asyncio.Lock()
         self._check_expiry_ms = -math.inf

@@ -21,11 +21,11 @@ from roundledger.server.referee.cases import Case
 from roundledger.server.referee.confirmer import Confirmer
 from roundledger.server.referee.settings import RefereeSettings
 from roundledger.server.waiting import ChangeNotifier
+from roundledger.storage.installed_programs import verify_installed_program
 from roundledger.training.dataset import Dataset, list_chunk_indexes
 from roundledger.training.exclusions import ChunkMap
 from roundledger.training.execution import Execution, ExecutionFailedError, iterate_contribution
 from roundledger.training.registry import is_built_in
-from roundledger.training.self_test import verify_program
 from roundledger.training.weights import Weights
 
 # After a disagreement, a result needs at least this many confirmations and no further one.
@@ -79,7 +79,7 @@ class Evaluator:
 
     async def run_self_test(self) -> None:
         program_digest = self._run.manifest.program_digest
-        await asyncio.to_thread(verify_program, self.resources.program, program_digest)
+        await asyncio.to_thread(verify_installed_program, self.resources.program, program_digest)
 
     async def execute_slot(self, slot: Slot, stripe_weights: tuple[Digest, ...]) -> Execution:
         """Execute `slot` once. Only an equal result of somebody else confirms this one."""

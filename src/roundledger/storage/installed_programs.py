@@ -1,0 +1,72 @@
+"""Compares the installed program with a manifest's `program_digest`.
+
+No sample of results tells two releases of a plug-in apart. The second half of a plug-in's digest
+therefore identifies its release, and only the first half its behaviour.
+"""
+
+import sys
+from importlib.metadata import entry_points
+from pathlib import Path
+
+from roundledger.protocol.digests import DIGEST_BYTES, Digest, hash_values
+from roundledger.protocol.errors import VerificationError
+from roundledger.training.program import Program
+from roundledger.training.registry import ENTRY_POINT_GROUP, find_program_class, is_built_in
+from roundledger.training.self_test import compute_program_digest, verify_program
+
+_BEHAVIOR_BYTES = DIGEST_BYTES // 2
+
+
+def compute_installed_digest(program: Program) -> Digest:
+    """Return the value of `ManifestV2.program_digest` for the installed release of `program`."""
+    digest, name = compute_program_digest(program), program.recipe.program.name
+    if is_built_in(name):
+        return digest
+    return digest[:_BEHAVIOR_BYTES] + compute_release_digest(name)[_BEHAVIOR_BYTES:]
+
+
+def verify_behavior(program: Program, program_digest: Digest | None) -> Digest:
+    """Accept any release that passes the self-test, for a caller that signs nothing."""
+    if program_digest and not is_built_in(program.recipe.program.name):
+        program_digest = program_digest[:_BEHAVIOR_BYTES]
+    return verify_program(program, program_digest)
+
+
+def verify_installed_program(program: Program, program_digest: Digest | None) -> None:
+    """Raise `VerificationError` unless this machine may sign results of `program`."""
+    behavior_digest, name = verify_behavior(program, program_digest), program.recipe.program.name
+    # A manifest from before releases were pinned has the whole digest of the behaviour.
+    if program_digest is None or program_digest == behavior_digest:
+        return
+    if program_digest[_BEHAVIOR_BYTES:] != compute_release_digest(name)[_BEHAVIOR_BYTES:]:
+        raise VerificationError(
+            f"the installed release of program {name!r} has another version or other source "
+            "files than the run's; install the release that `init` used"
+        )
+
+
+def compute_release_digest(program_name: str) -> Digest:
+    """Hash the distribution's version and the Python files of the entry point's top package.
+
+    Compiled files differ between platforms, so only the version covers them.
+    """
+    entry_point = entry_points(group=ENTRY_POINT_GROUP)[program_name]
+    module_names = entry_point.module, find_program_class(program_name).__module__
+    sources: dict[str, bytes] = {}
+    for name in {module_name.partition(".")[0] for module_name in module_names} - {"roundledger"}:
+        sources |= _read_sources(name)
+    version = entry_point.dist.metadata.json.get("version") if entry_point.dist else None
+    return hash_values("release", version, sorted(sources.items()))
+
+
+def _read_sources(package_name: str) -> dict[str, bytes]:
+    """Return the files by their names in the package, with the line ends of any checkout alike."""
+    module = sys.modules[package_name]
+    paths = {
+        f"{package_name}/{path.relative_to(directory).as_posix()}": path
+        for directory in map(Path, getattr(module, "__path__", ()))
+        for path in directory.rglob("[!.]*.py")
+    }
+    if not paths and (module.__file__ or "").endswith(".py"):
+        paths[package_name] = Path(str(module.__file__))
+    return {name: path.read_bytes().replace(b"\r\n", b"\n") for name, path in paths.items()}
