@@ -7,8 +7,10 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from roundledger.protocol.manifest import MILLION
 from tests.simulation.archive import SYNC_DELAY_MS, cut_archive_power, stop_archive
 from tests.simulation.corruption import corrupt_cached_value, corrupt_command, corrupt_message
+from tests.simulation.faults import cut_all_power, restore_old_disks
 from tests.simulation.fleet import add_paced_fleet
 from tests.simulation.progress import add_unresponsive_keys, check_bounded_progress
 
@@ -45,8 +47,25 @@ def _add_paced_fleet_and_archive(configuration, random):
     return _add_archive(add_paced_fleet(configuration, random), random)
 
 
+def _add_retention(configuration, random):
+    """Only re-executed rounds before a final snapshot are deleted."""
+    if random.random() < 0.5:
+        configuration = _add_archive(configuration, random)
+    policy, retention_rounds = configuration.policy, random.choice([1, 1, 3])
+    snapshot_limit = "server.aggregator.store.states:SNAPSHOT_INTERVAL_ROUNDS"
+    return dataclasses.replace(
+        configuration,
+        policy=replace(policy, audit=replace(policy.audit, sample_ppm=MILLION)),
+        aggregator_settings=replace(
+            configuration.aggregator_settings, retention_rounds=retention_rounds
+        ),
+        reduced_limits=(*configuration.reduced_limits, snapshot_limit),
+    )
+
+
 FEATURES = {
-    "none": Feature(4),
+    "none": Feature(3),
+    "retention": Feature(1, (restore_old_disks, cut_all_power), _add_retention),
     "paced_fleet": Feature(1, (stop_archive, cut_archive_power), _add_paced_fleet_and_archive),
     "wrong_message": Feature(1, (corrupt_message,), _prepare_corruption),
     "wrong_cache": Feature(1, (corrupt_cached_value,), _prepare_corruption),

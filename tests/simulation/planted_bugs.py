@@ -208,3 +208,8 @@ def forget_late_headers(*_):
 def skip_the_repair_of_final_rounds(complete_round, keeper, round_number, *arguments):
     is_local = round_number in keeper._store.rounds.list_rounds()
     return complete_round(keeper, round_number, *arguments) if is_local else asyncio.sleep(0)
+
+
+@register_bug("P1", "server.aggregator.repair.pruner:Pruner.__init__")
+def delete_updates_too_early(initialize, pruner, store, states, retention_rounds):
+    initialize(pruner, store, states, retention_rounds - 1)

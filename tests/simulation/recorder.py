@@ -52,7 +52,11 @@ def check_recorded_calls(simulation):
         if isinstance(reply, Duties) and reply.assignment:
             key = call.client_name, reply.assignment.round_number
             unreliable_assignments.setdefault(key, reply.position.log_index)
-        calls.append(replace(call, reply=None, error=None) if is_unreliable else call)
+        # The history checker expects every update to be kept.
+        is_deleted = call.error and simulation.monitor.retention.may_lack_object(
+            call.decode_request()
+        )
+        calls.append(replace(call, reply=None, error=None) if is_unreliable or is_deleted else call)
 
     def follows_wrong_assignment(call):
         """A host cannot know that only the faulty node has opened the round."""

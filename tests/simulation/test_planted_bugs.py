@@ -55,6 +55,7 @@ NARROWED_SCENARIOS = {
     "keep_updates_on_tainted_bases": {"rules_name": "selective"}
     | narrow_scenario(faults.kill_referees, Straggle(550), CorruptOperation(first_round=3)),
     "wait_long_for_silent_substitutes": {"feature_name": "unresponsive_keys"},
+    "delete_updates_too_early": {"feature_name": "retention"},
     "log_unchecked_entries": {
         "feature_name": "wrong_command",
         "adjust_configuration": partial(dataclasses.replace, corruption_pattern="Commit.results"),

@@ -134,11 +134,14 @@ async def read_every_copy(simulation):
             for names, endpoint, request in requests
             for name in names
             if name in simulation.nodes
+            and not simulation.monitor.retention.may_lack_object(request)
         )
     )
 
 
 async def replay_offline(simulation):
+    if simulation.monitor.retention.may_have_deleted_fake:
+        return
     with tempfile.TemporaryDirectory() as directory:
         root = Path(directory) / "export"
         async with asyncio.timeout(PROGRESS_TIMEOUT_MS / 1000):

@@ -20,6 +20,7 @@ from tests.simulation.checkers.durability import DurabilityChecker
 from tests.simulation.checkers.ledger import LedgerChecker
 from tests.simulation.checkers.oracle import Oracle
 from tests.simulation.checkers.replies import ReplyChecker
+from tests.simulation.checkers.retention import RetentionModel
 
 # The ledger time that a leader may count before it notices a pause or a step of its clock.
 MAX_CLOCK_ERROR_MS = 250
@@ -53,6 +54,8 @@ class Monitor:
         self.durability = DurabilityChecker(cluster, self.guard_check)
         self.replies = ReplyChecker(self.timeline, oracle, self.durability)
         self.replies.eligible_indexes.update(honest_indexes)
+        retention_rounds = cluster.aggregator_settings.retention_rounds
+        self.retention = RetentionModel(retention_rounds, self.timeline, oracle, self.durability)
         # An ordered set.
         self._lineage_headers = {}
         self._outage_start_seconds = None
@@ -133,6 +136,7 @@ class Monitor:
         is_plausible = state.time_ms <= max_time_ms
         require_condition(is_plausible, "P6", "time_ms=%d exceeds %d", state.time_ms, max_time_ms)
         self._update_obligations(command)
+        self.retention.observe_entry()
         self._count_situations(command)
         for listener in list(self.entry_listeners):
             listener(command)
@@ -181,6 +185,7 @@ class Monitor:
             counts["rollback_of_four_rounds"] += head_round - state.head_round >= 4
             counts["conviction_during_rederivation"] += head_round + 1 < state.last_opened_round
         counts["base_differs_from_parent"] += latest.head.base is not latest.head.parent
+        counts["deletable_round"] = len(self.retention.deletable_rounds)
         counts["advisory"] = len(state.advisories)
         for conviction in state.convictions.values():
             counts[f"conviction_for_{conviction.offence}"] += (
