@@ -5,6 +5,7 @@ import os
 from concurrent.futures import ProcessPoolExecutor
 from functools import cache, partial
 from itertools import chain
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -14,15 +15,11 @@ from benchmarks.reporting import create_parser, print_progress, print_result
 from roundledger.network.runtime import count_usable_cores
 from roundledger.owner.settings import ScheduleSettings
 from roundledger.protocol.recipe import CodecName, CodecSpec, OptimizerSpec
-from roundledger.protocol.schedule import Schedule
 from roundledger.training.dataset import WholeDataset, load_default_text
 from roundledger.training.execution import Execution
 from roundledger.training.registry import build_recipe
 from roundledger.training.sequential import SequentialRun
 from roundledger.training.weights import Weights
-
-# The program's name, the seed, the update codec, the delta codec, the optimizer and its schedule.
-Case = tuple[str, int, CodecSpec, CodecSpec, OptimizerSpec, Schedule]
 
 VALIDATION_TOKENS = 2**19
 # 10.4 million parameters, trained on bytes.
@@ -42,19 +39,35 @@ def parse_codec(text: str) -> CodecSpec:
     return CodecSpec(CodecName(name), int(entry_count or 0), value_bits=int(bool(entry_count)))
 
 
+class Case(NamedTuple):
+    program_name: str
+    seed: int
+    update_codec: CodecSpec
+    delta_codec: CodecSpec
+    optimizer: OptimizerSpec
+    peak_rate: float
+    norm_cap: int | None
+
+
 @cache
 def load_run(case: Case) -> tuple[SequentialRun, WholeDataset]:
-    program_name, seed, update_codec, delta_codec, optimizer, schedule = case
-    if program_name == "llama":
+    if case.program_name == "llama":
         tokens = np.frombuffer(load_standard_library(), np.uint8).astype("<u2")
         dataset = WholeDataset(tokens.tobytes())
         settings = LLAMA_SETTINGS | {"training_tokens": len(tokens) - VALIDATION_TOKENS}
     else:
         dataset, settings = WholeDataset(load_default_text()), {}
-    recipe = build_recipe(program_name, settings, dataset.spec, seed, optimizer=optimizer)
-    recipe = replace(
-        recipe, update_codec=update_codec, delta_codec=delta_codec, schedules=(schedule,)
+    recipe = build_recipe(
+        case.program_name,
+        settings,
+        dataset.spec,
+        case.seed,
+        update_codec=case.update_codec,
+        delta_codec=case.delta_codec,
+        optimizer=case.optimizer,
+        norm_cap=case.norm_cap,
     )
+    recipe = replace(recipe, schedules=(ScheduleSettings(case.peak_rate).build_schedule(),))
     return SequentialRun(recipe, dataset), dataset
 
 
@@ -75,6 +88,7 @@ def main() -> None:
     parser.add_argument("--rate-shift", type=int, default=5, help="of the outer optimizer")
     parser.add_argument("--peak-rate", type=float, default=1, help="a share of 2 ** -rate_shift")
     parser.add_argument("--error-feedback", action="store_true", help="for the delta")
+    parser.add_argument("--norm-cap", type=int, help="None: the default for the update codec")
     parser.add_argument("--hosts", type=int, default=600, help="contributions per round")
     parser.add_argument("--loss", type=float, default=1.9, help="stop at this held-out loss")
     parser.add_argument("--rounds", type=int, default=300, help="or after this many rounds")
@@ -84,8 +98,10 @@ def main() -> None:
     options = parser.parse_args()
 
     optimizer = OptimizerSpec(options.rate_shift, options.error_feedback)
-    schedule, worker_count = ScheduleSettings(options.peak_rate).build_schedule(), options.workers
-    case = (options.program, options.seed, options.update, options.delta, optimizer, schedule)
+    codecs, worker_count = (options.update, options.delta), options.workers
+    case = Case(
+        options.program, options.seed, *codecs, optimizer, options.peak_rate, options.norm_cap
+    )
     os.environ["OPENBLAS_NUM_THREADS"] = os.environ["OMP_NUM_THREADS"] = "1"
     run, dataset = load_run(case)
     batches = [range(index, options.hosts, worker_count) for index in range(worker_count)]
