@@ -35,3 +35,14 @@ finality for good. Rejecting all challenges of earlier rounds would need no list
 prevent advisories. Replay does not use the list: it computes which slots read the removed chunks.
 
 Not built: restoring pruned updates by re-execution before a removal.
+
+## What a review and fault tests found
+
+A removal survived an aggregator that was down, one that had written the list of chunks but not erased them, one
+with an empty disk and the original dataset, a killed leader, a rollback and retention. These faults lay around it:
+
+| Fault | Fix |
+|---|---|
+| A conviction of an auditor after a removal made the leader request a recheck that no referee could execute. It requests a batch only when none is pending, so no later contribution was ever verified again | The leader and the referee skip such slots, and replicas refuse a removal that a pending recheck needs. Dropping rechecks in the transition would be simpler, but would change the result of stored ledgers |
+| `hand-over` read the source files again, so the successor served and trained on the excluded documents | It refuses an unchanged dataset. Inheriting the exclusions would have restored the removed bytes on the new servers |
+| The documented systemd unit made the node directory read-only, so no aggregator could erase anything. Found by reading; the unit was not run | The unit allows it, except for the keys and `node.toml` |

@@ -251,9 +251,13 @@ def test_orders_take_effect_after_the_owner_directory_is_restored(tmp_path, monk
         )
         assert "reason is not valid" in run_failing("withdraw", tmp_path, 4, "--reason", "x" * 201)
         assert run_json("amend", "timing", tmp_path)["orders"][0]["action"]["round_ms"] == 500
-        for answer, exit_status in (("n", 1), ("y", 0)):
+        for answer, command, exit_status in (
+            ("n", ("withdraw", tmp_path, "1-", "--reason", "x"), 1),
+            ("n", ("end", tmp_path), 1),
+            ("y", ("end", tmp_path), 0),
+        ):
             terminal = io.StringIO(f"{answer}\n")
             terminal.isatty = lambda: True
             monkeypatch.setattr("sys.stdin", terminal)
-            assert run_command("end", tmp_path).returncode == exit_status
+            assert run_command(*command).returncode == exit_status
         assert run_json("status", tmp_path)["last_order_number"] == 7
