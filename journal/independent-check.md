@@ -360,7 +360,7 @@ source, the checker reported 12 violations in a load test, beginning with `chall
 | 3 | 1280504 | P8: an aggregator's log index gained 2^30. It healed in 0.6 s, but hosts kept that `min_log_index` and never contributed again | No reply to a client may exceed the applied index, which a node stores apart from its state |
 | 4 | 1230605 | P8: a wrong sequence number in the leader's memory hid a follower's later replies, so it never became ready | A stored number that was never sent is replaced |
 | 5 | 1262890 | P1: aggregators deleted a final round that the archive had not synced, just after steps of their clocks | Open. The likely cause is that a step of the monotonic clock ends `archive_durability_ms`. Counting bounded steps, as ledger time does, would prevent that |
-| 6 | 2270008 | P8: a replica whose `replica_keys` became wrong just after a restart of all nodes stayed suspended | Open; the cause is not known |
+| 6 | 2270008 | P8: a replica whose `replica_keys` became wrong just after a restart of all nodes stayed suspended | [A lost cancellation](replica-wrong-values.md#the-seeds-that-the-fourth-check-left-open) |
 
 Their authors fixed 1 and 2 while the seeds ran. For 3, letting a client forget an index that every node
 refuses would also cover an error in the client's memory, but it could then accept an older state.
@@ -387,4 +387,4 @@ No other model has reviewed these four changes. A killed referee's worker also l
 Seeds 3270438 and 3340986 were a fault of the archiver: a step of the monotonic clock ended the wait for the
 archive's durability at once. It now adds up only gaps of at most 1.5 s between its polls. Both seeds pass,
 and a test pins the behaviour. The independent check was not repeated after this change, and the other
-seeds of the table remain open.
+seeds of the table were [diagnosed later](replica-wrong-values.md#the-seeds-that-the-fourth-check-left-open).

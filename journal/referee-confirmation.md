@@ -48,6 +48,23 @@ manifest holds a digest of four probe contributions instead. A release that diff
 convicted an honest host on real processes, so every plug-in is also tested against audited final contributions,
 three of them, since one could be a fake that a colluder passed. They are the only pin of a version 1 run.
 
+**Pinning the release after all.** A release that differs only in a future slot passes every sample, and the
+referee or the host that has it then convicts or is convicted. Only identity closes that, so a plug-in's manifest
+now also pins its version and Python files. The price is that a harmless release needs a successor run.
+
+| Where to store it | Outcome |
+|---|---|
+| A new manifest field | Not built: records are positional |
+| Hashed into `program_digest` | Not built: `replay` years later would need the very same files, and no message could say what differs |
+| **Half of `program_digest`** | 128 bits each suffice against mistakes. A digest that equals the whole behaviour digest is an older manifest's |
+
+Dependencies stay unpinned, because volunteers have different versions of NumPy. The check against final
+contributions remains for them, and for version 1 runs.
+
+The hash seed was pinned only by the commands, and only on POSIX. Now no volunteer runs a plug-in without a pinned
+seed. It compares a real hash with that of a child process, because `python -I` ignores the variable and a script
+can set it too late. On Windows the command runs itself as a child; a test takes that branch on Linux.
+
 ## Mistakes on the way
 
 - A referee with the wrong release first called itself unready. `up` then waited for it and never showed the cause.

@@ -46,3 +46,22 @@ loaded machine, at most once in 2 s.
 | Real processes | Empty replicas answered "not enrolled", and the volunteers left | A poll waits for its `min_log_index` first |
 | Real processes | The cause of a restart was still in the log queue at `exec` | The log is flushed |
 | A test for a mutant | A restarted follower could call a replica before it had read its anchor | It calls none until then |
+
+## The seeds that the fourth check left open
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 2270008 | The replica had found its wrong value and was exiting. A fetch of deltas failed in the same iteration as its cancellation, and Python 3.11's `TaskGroup` then raises the error and drops the cancellation. The loop that handles that error kept running, so the process neither served nor ended. SIGTERM could hang a node alike | `TaskScope` has its own implementation, in which a cancellation takes precedence. Python 3.13's rule, to raise the error and cancel again, was not copied: in 3.11, an enclosing timeout cannot withdraw that second request |
+| 3070773 | A final round was stored under the number in its commit. A wrong number replaced the record of round 1, which no restart derives again | The history counts rounds apart from the state |
+| 3280415 | A flag in the leader's state made every reveal look ineffective. It revealed a value every 2 ms until the next state check | After three reveals without a seal or finalization, the leader requests a state check. Yielding instead would cost an election whenever a version 1 run needs that many |
+| 3350692 | An audit of the auditor's choice had no retry, although the failure discards the damaged cache | It loads its inputs once more |
+| 3030000, 3030083, 3290138, 3300031 | The leader applied an `OpenRound` that every other replica rejected, and assigned it. The recorder omitted that reply, but the history checker judged the upload that followed from it | A false report. The recorder omits exactly those uploads |
+| Rare exhaustion of memory | A high bit in `final_round` or `contribution_count` sized a set in an aggregator | Each is compared with another field first |
+
+The simulator had accepted `MemoryError` as an exit on a wrong value, and now fails the seed. Random seeds rarely
+put a high bit in such a field. A search that set bit 30 or 40 once or more in each of 215 counts, round numbers
+and ids found those two. Reading every `range` over a field of the state added a deck's `card_count`, an audit's
+`replacement_count`, and the placeholders before a stored final round.
+
+A watchdog that restarts a node whose event loop stops turning was not built. A kernel that compiles at its first
+use can occupy the loop as long, and the restart would repeat that for good.

@@ -6,7 +6,7 @@ from typing import get_args, get_origin
 from msgspec import inspect
 
 from roundledger.client.invitation import Invitation, _Payload
-from roundledger.owner.signing import _Counters, _OrderFile
+from roundledger.owner.signing import _Counters, _InviteCount, _OrderFile
 from roundledger.protocol.api.ownership import InheritedInvite, InviteClaim
 from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.certificates import Cosigned
@@ -35,6 +35,7 @@ ROOTS_BY_TITLE = {
         _KeyFile,
         BeaconChain,
         _Counters,
+        _InviteCount,
         _Payload,
         Invitation,
         InheritedInvite,
