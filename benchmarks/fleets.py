@@ -58,6 +58,9 @@ class FleetBuilder:
             for extra, changes in enumerate([build_changes(self._round_count // 5), {}])
         ]
 
+    def remove_readers(self) -> None:
+        self._scenario = replace(self._scenario, readers=())
+
     def silence_auditors(self, count: int = 30) -> None:
         """The keys are consecutive, and among the fastest."""
         silence, fastest = behaviors.IgnoreAudits(first_round=FIRST_INCIDENT_ROUND), self._groups[0]
@@ -186,6 +189,7 @@ def _build_fake(round_number: int) -> behaviors.CorruptOperation:
 
 CASES: dict[str, Callable[[FleetBuilder], None]] = {
     "honest": lambda fleet: None,
+    "no-readers": FleetBuilder.remove_readers,
     "half-speed": lambda fleet: fleet.slow_down(2),
     "half-leave": lambda fleet: fleet.change_half(lambda number: {"leave_round": number}),
     "half-silent": lambda fleet: fleet.change_half(
