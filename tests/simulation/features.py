@@ -13,6 +13,7 @@ from tests.simulation.corruption import corrupt_cached_value, corrupt_command, c
 from tests.simulation.faults import cut_all_power, restore_old_disks
 from tests.simulation.fleet import add_paced_fleet
 from tests.simulation.progress import add_unresponsive_keys, check_bounded_progress
+from tests.simulation.workload import amend_timing
 
 
 class Feature(NamedTuple):
@@ -66,7 +67,9 @@ def _add_retention(configuration, random):
 FEATURES = {
     "none": Feature(3),
     "retention": Feature(1, (restore_old_disks, cut_all_power), _add_retention),
-    "paced_fleet": Feature(1, (stop_archive, cut_archive_power), _add_paced_fleet_and_archive),
+    "paced_fleet": Feature(
+        1, (stop_archive, cut_archive_power, amend_timing), _add_paced_fleet_and_archive
+    ),
     "wrong_message": Feature(1, (corrupt_message,), _prepare_corruption),
     "wrong_cache": Feature(1, (corrupt_cached_value,), _prepare_corruption),
     "wrong_command": Feature(1, (corrupt_command,), _prepare_corruption),

@@ -10,7 +10,15 @@ from msgspec import structs
 from roundledger.protocol import entries
 from roundledger.protocol.api import browsing, reads, stripes
 from roundledger.protocol.api.common import Read
-from roundledger.protocol.orders import AmendAuditPolicy, Pardon, Pause, Reinstate, Resume, Revoke
+from roundledger.protocol.orders import (
+    AmendAuditPolicy,
+    AmendTiming,
+    Pardon,
+    Pause,
+    Reinstate,
+    Resume,
+    Revoke,
+)
 from roundledger.protocol.replies import InvalidRequestError, RequestError
 from roundledger.verify.export import export_run
 from roundledger.verify.replay import replay_export
@@ -190,6 +198,16 @@ async def pardon_offender(injector):
 async def amend_audit_policy(injector):
     injector.record_fault("amendment")
     await injector.simulation.submit_order(AmendAuditPolicy(draw_audit_policy(injector.random)))
+
+
+async def amend_timing(injector):
+    """Each duration becomes one to three times that of the manifest."""
+    manifest, random = injector.simulation.run.manifest, injector.random
+    if manifest.format_version > 1:
+        durations_ms = [getattr(manifest.policy, name) for name in AmendTiming.__struct_fields__]
+        timing = AmendTiming(*(value * random.randint(1, 3) for value in durations_ms))
+        injector.record_fault("timing_amendment", timing)
+        await injector.simulation.submit_order(timing)
 
 
 async def audit_unassigned(injector):

@@ -127,7 +127,7 @@ class BeaconDraws(Draws):
         state, policy = self._timeline.states[-1], self._timeline.run.manifest.policy
         if last_sealed_round + 1 - attempt.round_number >= attempt.audit_policy.coverage_rounds:
             return True
-        is_overdue = time_ms >= state.last_deadline_ms + policy.round_ms
+        is_overdue = time_ms >= state.last_deadline_ms + state.terms.round_ms
         if state.open_attempts:
             return is_overdue
         is_oldest = attempt.round_number == state.final.round_number + 1

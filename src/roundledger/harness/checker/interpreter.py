@@ -142,7 +142,7 @@ class LedgerInterpreter:
             attempt = RoundAttempt(timeline.run, round_number, base, log_index, log_index, policy)
         else:
             attempt = timeline.attempts[round_number][-1].build_successor(log_index, base)
-        round_ms = timeline.run.manifest.policy.round_ms
+        round_ms = self._terms.round_ms
         delay_ms = self._time_ms - self._deadline_ms
         is_on_time = 0 <= 100 * delay_ms <= CADENCE_TOLERANCE_PERCENT * round_ms
         keeps_cadence = is_new and round_number > 1 and is_on_time

@@ -19,6 +19,8 @@ class RunTerms:
     replica_keys: tuple[PublicKey, ...]
     # The last one is in force.
     beacon_commitments: tuple[Digest, ...]
+    round_ms: int
+    window_ms: int
     is_paused: bool = False
     is_ended: bool = False
     # By participant index: the last round that had opened at its revocation.
@@ -29,7 +31,14 @@ class RunTerms:
 
 def build_initial_terms(manifest: Manifest) -> RunTerms:
     policy, commitments = manifest.policy, (manifest.beacon_commitment,)
-    return RunTerms(policy.audit, policy.last_round, manifest.replica_keys, commitments)
+    return RunTerms(
+        policy.audit,
+        policy.last_round,
+        manifest.replica_keys,
+        commitments,
+        policy.round_ms,
+        policy.window_ms,
+    )
 
 
 def apply_order(terms: RunTerms, order: orders.Order, last_opened_round: int) -> RunTerms | None:
@@ -55,6 +64,8 @@ def apply_order(terms: RunTerms, order: orders.Order, last_opened_round: int) ->
             return replace(terms, last_round=last_opened_round, is_ended=True)
         case orders.AmendAuditPolicy(policy):
             return replace(terms, audit_policy=policy)
+        case orders.AmendTiming(round_ms, window_ms):
+            return replace(terms, round_ms=round_ms, window_ms=window_ms)
         case orders.AmendSchedule(schedule):
             first_step = max(schedule.first_step, last_opened_round + 1)
             schedule = structs.replace(schedule, first_step=first_step)
