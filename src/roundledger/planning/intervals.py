@@ -1,10 +1,13 @@
 """The spacing of messages whose cost to the leader grows with the number of aggregators."""
 
 from roundledger.ledger.state import LedgerState
+from roundledger.protocol.manifest import Manifest, Policy
 
 BATCHING_MS_PER_AGGREGATOR = 10
 MAX_BATCHING_MS = 500
 MIN_BATCHES_PER_ROUND = 200
+# The default timeouts suit a batching interval up to this one.
+MAX_UNSCALED_BATCHING_MS = 125
 
 
 def compute_batching_ms(state: LedgerState) -> int:
@@ -12,12 +15,25 @@ def compute_batching_ms(state: LedgerState) -> int:
 
     The leader sends each entry to every aggregator. See journal/real-size.md.
     """
-    if state.policy.seal_when_complete:
+    return _compute_batching_ms(state.manifest, state.policy)
+
+
+def scale_timeout_ms(manifest: Manifest, timeout_ms: int) -> int:
+    """Lengthen a timeout or an interval, up to fourfold, for a large cluster with long rounds.
+
+    There, a busy leader pauses for longer, and a needless election costs more than a late one.
+    """
+    batching_ms = _compute_batching_ms(manifest, manifest.policy)
+    return max(timeout_ms, timeout_ms * batching_ms // MAX_UNSCALED_BATCHING_MS)
+
+
+def _compute_batching_ms(manifest: Manifest, policy: Policy) -> int:
+    if policy.seal_when_complete:
         return 0  # Any delay would lengthen the round.
     return min(
         MAX_BATCHING_MS,
-        BATCHING_MS_PER_AGGREGATOR * state.manifest.aggregator_count,
-        state.policy.round_ms // MIN_BATCHES_PER_ROUND,
+        BATCHING_MS_PER_AGGREGATOR * manifest.aggregator_count,
+        policy.round_ms // MIN_BATCHES_PER_ROUND,
     )
 
 

@@ -12,7 +12,7 @@ from roundledger.ledger.snapshots import (
 )
 from roundledger.ledger.state import create_state, decode_state
 from roundledger.ledger.transition import Outcome, apply_entry
-from roundledger.planning.intervals import compute_batching_ms
+from roundledger.planning.intervals import compute_batching_ms, scale_timeout_ms
 from roundledger.protocol.api import nodes
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.checksums import is_intact
@@ -69,7 +69,9 @@ class LedgerFollower:
         # In order of preference.
         self._replica_names = names[first_index:] + names[:first_index]
         self._penalty_end_ms = dict.fromkeys(names, 0)
-        self._poll_margin_ms = MIN_POLL_MARGIN_MS
+        self._min_margin_ms = scale_timeout_ms(context.run.manifest, MIN_POLL_MARGIN_MS)
+        self._max_staleness_ms = scale_timeout_ms(context.run.manifest, MAX_STALENESS_MS)
+        self._poll_margin_ms = self._min_margin_ms
         self._has_snapshot = False
         # Whether the latest answer to a poll came from a ledger that contains the anchor.
         self._is_anchored = False
@@ -86,7 +88,7 @@ class LedgerFollower:
         """Whether the state has lately been as new as that of a serving replica."""
         return (
             self._caught_up_ms is not None
-            and get_monotonic_ms() - self._caught_up_ms < MAX_STALENESS_MS
+            and get_monotonic_ms() - self._caught_up_ms < self._max_staleness_ms
         )
 
     async def run(self) -> None:
@@ -167,7 +169,7 @@ class LedgerFollower:
             else:
                 await asyncio.sleep(RETRY_DELAY_MS / 1000)
             return
-        self._poll_margin_ms = max(MIN_POLL_MARGIN_MS, self._poll_margin_ms * 31 // 32)
+        self._poll_margin_ms = max(self._min_margin_ms, self._poll_margin_ms * 31 // 32)
         self._replica_names.sort(key=lambda other_name: other_name != reply.leader_name)
         self._apply_reply(reply)
 

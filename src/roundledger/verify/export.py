@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import suppress
+from fnmatch import fnmatchcase
 from functools import partial
 from io import BytesIO
 from pathlib import Path
@@ -46,7 +47,7 @@ from roundledger.verify.export_directory import (
     split_update,
     sum_update_file,
 )
-from roundledger.verify.export_index import hash_content, read_index, write_index
+from roundledger.verify.export_index import hash_content, iterate_files, read_index, write_index
 from roundledger.verify.export_ledger import download_ledger, suppress_damage
 from roundledger.verify.ledger_scan import BasePath, find_base_path
 from roundledger.verify.proof_files import CertificateEvidence, write_proof_file
@@ -119,8 +120,9 @@ def _prepare_directory(root: Path, run: Run) -> ExportDirectory:
     else:
         directory = ExportDirectory(root, run)
         directory.write_manifest()
-    for path in root.glob("**/.*.bin.*.tmp"):
-        path.unlink()  # An export that was killed left it.
+    for entry in iterate_files(root):
+        if fnmatchcase(entry.name, ".*.bin.*.tmp"):
+            Path(entry).unlink()  # An export that was killed left it.
     return directory
 
 

@@ -15,6 +15,7 @@ from roundledger.harness.decisions import derive_decisions
 from roundledger.harness.loadtest import history
 from roundledger.harness.loadtest.plan import read_plan
 from roundledger.network.runtime import count_usable_cores
+from roundledger.planning.intervals import scale_timeout_ms
 from roundledger.protocol.errors import RoundledgerError
 from roundledger.protocol.manifest import verify_manifest
 from roundledger.verify.export_directory import ExportDirectory
@@ -30,11 +31,12 @@ def check_history(directory: Path) -> list[Violation]:
         export = ExportDirectory(directory / summary.export_directory, run)
         report = _replay_export(export, log)
 
+    replica_settings = read_plan(directory).scenario.run.nodes.replica
     timeline = check_ledger_and_calls(
         summary,
         derive_decisions(run, history.iterate_entries(directory)),
         partial(history.iterate_calls, directory),
-        read_plan(directory).scenario.run.nodes.replica.report_timeout_ms,
+        scale_timeout_ms(run.manifest, replica_settings.report_timeout_ms),
         log,
     )
     if export and report and _compare_replay(timeline, report, log):

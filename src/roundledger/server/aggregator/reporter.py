@@ -5,7 +5,11 @@ from collections.abc import Sequence
 from typing import NoReturn
 
 from roundledger.concurrency import get_monotonic_ms
-from roundledger.planning.intervals import compute_batching_ms, compute_remaining_ms
+from roundledger.planning.intervals import (
+    compute_batching_ms,
+    compute_remaining_ms,
+    scale_timeout_ms,
+)
 from roundledger.protocol.api.nodes import REPORT_STRIPES, AggregatorReport
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.ingest.pending import Stage
@@ -32,6 +36,9 @@ class Reporter:
         self._context = shared.context
         self._changes = shared.reportable
         self._settings = settings
+        self._interval_ms = scale_timeout_ms(
+            shared.context.run.manifest, settings.report_interval_ms
+        )
         self._ledger = shared.ledger
         self._space = shared.space
         self._members = members
@@ -90,7 +97,7 @@ class Reporter:
         if reply.leadership_id < leadership_id:
             raise UnavailableError(f"the report reached the deposed leader {reply.leader_name}")
         self._reported_status = status
-        self._next_report_ms = now_ms + self._settings.report_interval_ms
+        self._next_report_ms = now_ms + self._interval_ms
         self._space.neighbor_reservation = reply.neighbor_reservation
         if reply.split_stripes and now_ms >= self._next_recomputation_ms:
             self._next_recomputation_ms = now_ms + self._ledger.state.policy.round_ms

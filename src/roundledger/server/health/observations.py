@@ -17,7 +17,7 @@ MIN_URL_FAILURE_COUNT = 2
 LATENCY_SAMPLE_COUNT = 9
 # A node is slow if it exceeds the median node by one of these.
 MAX_EXCESS_LATENCY_MS = 75
-MAX_BENCHMARK_RATIO = 1.8
+MAX_BENCHMARK_RATIO = 1.7
 
 
 @dataclass

@@ -7,7 +7,6 @@ import time
 from collections import deque
 from collections.abc import Callable
 from contextlib import closing
-from statistics import median_low
 from typing import NoReturn
 
 from roundledger.protocol.api.common import Empty
@@ -21,6 +20,7 @@ from roundledger.storage.disk import Disk, StorageError
 PROBE_FILE_NAME = "disk-probe"
 # About 20 ms of hashing, which is long against a wait for the interpreter lock.
 BENCHMARK_BYTES = 16 * MEBIBYTE
+# The fastest sample counts, because the node's own load delays some of them.
 BENCHMARK_SAMPLE_COUNT = 5
 
 
@@ -79,7 +79,7 @@ class SelfChecks:
             start_id=self._start_id,
             unreachable_peers=context.observations.list_unreachable_nodes(),
             round_request_count=self.count_round_requests(),
-            benchmark_us=median_low(samples) if len(samples) == samples.maxlen else None,
+            benchmark_us=min(samples) if len(samples) == samples.maxlen else None,
         )
 
     async def _get_readiness(self, request: Empty) -> Health:

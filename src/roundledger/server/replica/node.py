@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Sequence
 
+from roundledger.planning.intervals import compute_batching_ms
 from roundledger.protocol.api import browsing, nodes, participation, reads
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.beacon import BeaconChain
@@ -79,7 +80,7 @@ class Replica:
             context.transport,
             self.service,
             context.random,
-            settings.log,
+            settings.scale_log_settings(run.manifest),
             applied_index=self.state.log_index,
             known_commit_index=snapshot.known_link.log_index,
         )
@@ -90,6 +91,7 @@ class Replica:
             context.transport,
             self.service,
             lambda: max(len(self.state.active_hosts), run.manifest.policy.start_host_count),
+            min_margin_ms=compute_batching_ms(self.state),
         )
         signatures = SignatureCache(run, self.state)
         cluster = self._cluster = Cluster(context, self.log, self.service)

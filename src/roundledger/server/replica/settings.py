@@ -3,9 +3,12 @@
 from typing import Annotated
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from roundledger.consensus.settings import LogSettings
+from roundledger.planning.intervals import scale_timeout_ms
 from roundledger.protocol.encoding import Positive, Unsigned
+from roundledger.protocol.manifest import Manifest
 
 
 class ReplicaSettings(Struct, frozen=True, forbid_unknown_fields=True):
@@ -25,3 +28,8 @@ class ReplicaSettings(Struct, frozen=True, forbid_unknown_fields=True):
 
     def compute_tick_interval_ms(self, round_ms: int) -> int:
         return max(self.tick_interval_ms, round_ms // 100)
+
+    def scale_log_settings(self, manifest: Manifest) -> LogSettings:
+        names = "heartbeat_interval_ms", "election_timeout_ms", "slow_disk_timeout_ms"
+        values_ms = {name: scale_timeout_ms(manifest, getattr(self.log, name)) for name in names}
+        return replace(self.log, **values_ms)

@@ -15,7 +15,7 @@ from roundledger.ledger.transition import Outcome
 from roundledger.planning.audit_planner import create_audit_planner
 from roundledger.planning.audits.base import compute_plan_interval_ms
 from roundledger.planning.audits.pacing import find_pace_blocker
-from roundledger.planning.intervals import compute_batching_ms
+from roundledger.planning.intervals import compute_batching_ms, scale_timeout_ms
 from roundledger.planning.slow_storage import SlowStorageGuard
 from roundledger.planning.substitutes import SubstitutePlanner
 from roundledger.planning.thin_rounds import ThinRoundGuard
@@ -63,7 +63,9 @@ class Planner:
     ) -> None:
         self.leadership_id = leadership_id
         self.clock = LedgerClock(state.time_ms, state.policy.round_ms)
-        self.reports = GroupReports(state.manifest, settings.report_timeout_ms)
+        self.reports = GroupReports(
+            state.manifest, scale_timeout_ms(state.manifest, settings.report_timeout_ms)
+        )
         # Why the leader withholds an entry that the ledger's own conditions allow.
         self.round_blocker: Blocker | None = None
         self.finality_blocker: Blocker | None = None

@@ -44,11 +44,13 @@ class Handover:
         transport: Transport,
         service: Service,
         count_hosts: Callable[[], int],
+        min_margin_ms: int = 0,
     ) -> None:
         self._log = log
         self._peer_names = {index: NodeRole.REPLICA.format_name(index) for index in peer_indexes}
         self._transport = transport
         self._count_hosts = count_hosts
+        self._min_margin_ms = max(LATENCY_MARGIN_MS, min_margin_ms)
         # The latest request to lead.
         self._request: endpoints.TakeOverRequest | None = None
         service.bind(endpoints.PING, self._answer_ping)
@@ -87,7 +89,7 @@ class Handover:
                 )
 
     def _get_margin_ms(self) -> int:
-        return max(LATENCY_MARGIN_MS, self._count_hosts() // HOSTS_PER_MARGIN_MS)
+        return max(self._min_margin_ms, self._count_hosts() // HOSTS_PER_MARGIN_MS)
 
     async def _compare_latencies(self) -> tuple[int, int, int]:
         """Return this replica's latency, the best of the others', and that replica's index."""
