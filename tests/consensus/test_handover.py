@@ -44,6 +44,15 @@ async def test_leader_stays_if_every_replica_is_as_distant(cluster):
 
 
 @simulate(3)
+async def test_leader_stays_if_only_bursts_of_load_delay_it(cluster):
+    leader, *_ = await cluster.wait_until_settled()
+    term = leader.log.term
+    delay_messages(cluster, lambda name: name == leader.name and cluster.loop.time() % 4 < 1.6)
+    await asyncio.sleep(60)
+    assert leader.log.is_leader and leader.log.term == term
+
+
+@simulate(3)
 async def test_handovers_become_rare_if_leading_makes_any_replica_slow(cluster):
     leader, *_ = await cluster.wait_until_settled()
     term, logs = leader.log.term, {replica.name: replica.log for replica in cluster.replicas}

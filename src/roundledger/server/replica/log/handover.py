@@ -14,6 +14,8 @@ from roundledger.server.replica.log import endpoints
 from roundledger.server.replica.log.replicated_log import ReplicatedLog
 
 PROBE_INTERVAL_MS = 500
+# Consecutive ones. A round's burst of uploads and audits delays any leader for about a second.
+MIN_SLOW_PROBE_COUNT = 3
 PING_TIMEOUT_MS = 1_000
 SAMPLE_COUNT = 11
 SAMPLE_INTERVAL_MS = 100
@@ -68,12 +70,15 @@ class Handover:
         min_tenure_ms, previous_ms = MIN_TENURE_MS // TENURE_FACTOR, PING_TIMEOUT_MS
         if self._request and self._request.term + 1 == term:
             min_tenure_ms, previous_ms = self._request.min_tenure_ms, self._request.latency_ms
+        slow_count = 0
         while log.is_leader and log.term == term:
             await asyncio.sleep(PROBE_INTERVAL_MS / 1000)
             tenure_ms, max_ms = get_monotonic_ms() - start_ms, self._get_margin_ms()
             if tenure_ms < min_tenure_ms:
                 max_ms = EARLY_MARGIN_COUNT * max_ms + int(LATENCY_FACTOR * previous_ms)
-            if await self._ping_majority() <= max_ms:
+            latency_ms = await self._ping_majority()
+            slow_count = slow_count + 1 if latency_ms > self._get_margin_ms() else 0
+            if latency_ms <= max_ms or slow_count < MIN_SLOW_PROBE_COUNT:
                 continue
             own_ms, best_ms, best_index = await self._compare_latencies()
             if own_ms > max(max_ms, LATENCY_FACTOR * best_ms + self._get_margin_ms()):
