@@ -11,6 +11,7 @@ from roundledger.ledger.audits.lifecycle import is_fully_audited
 from roundledger.ledger.audits.pool import MAX_SHARE_PERCENT, compute_cap_size, compute_fleet_size
 from roundledger.ledger.audits.state import Audit
 from roundledger.ledger.state import LedgerState
+from roundledger.planning.audits.pacing import BACKLOG_MARGIN
 from roundledger.planning.audits.weights import DUE_SHARE, Device, compute_capacities
 from roundledger.protocol.draws import (
     UNCOUNTED_KINDS,
@@ -46,8 +47,8 @@ CHECKS_PER_TIMEOUT = 8
 CONGESTED_SHARE, MIN_BUSY_SHARE = 0.75, 0.25
 # It lacks them if their capacity and the cap leave them less than this share of the audits.
 MIN_FAST_SHARE = 0.8
-# In a passing congestion, this last share of an old round's audits still times out.
-STRAGGLER_SHARE = 0.1
+# In a congested fleet, this last share of a round's audits still times out near the backlog bound.
+STRAGGLER_SHARE = 0.05
 # Every node does work for each auditor when the pool changes, so updates are spaced by its size.
 AUDITORS_PER_UPDATE_MS = 4
 
@@ -188,9 +189,9 @@ class AuditorTracker:
         return (
             audit.contribution_id in round_.audits.backlog_ids
             and len(round_.audits.backlog_ids) <= STRAGGLER_SHARE * len(round_.contributions)
-            and 2 * (state.last_opened_round - audit.round_number) >= state.policy.backlog_bound
+            and state.last_opened_round - audit.round_number
+            >= max(1, state.policy.backlog_bound - BACKLOG_MARGIN)
             and is_fully_audited(state, round_)
-            and not self._lacks_capacity
         )
 
     def _iterate_timeouts(self, time_ms: int) -> Iterator[AuditTimeout]:
