@@ -47,8 +47,9 @@ CHECKS_PER_TIMEOUT = 8
 CONGESTED_SHARE, MIN_BUSY_SHARE = 0.75, 0.25
 # It lacks them if their capacity and the cap leave them less than this share of the audits.
 MIN_FAST_SHARE = 0.8
-# In a congested fleet, this last share of a round's audits still times out near the backlog bound.
-STRAGGLER_SHARE = 0.05
+# In a passing congestion, this last share of an old round's audits still times out. In a fleet
+# that lacks capacity it is the second share, and only once the round is near the backlog bound.
+STRAGGLER_SHARE, LAST_STRAGGLER_SHARE = 0.1, 0.05
 # Every node does work for each auditor when the pool changes, so updates are spaced by its size.
 AUDITORS_PER_UPDATE_MS = 4
 
@@ -186,11 +187,14 @@ class AuditorTracker:
     def _delays_rounds(self, audit: Audit) -> bool:
         """Return whether `audit` is one of a few that are about to hold the run at its bound."""
         state, round_ = self._state, self._state.rounds[audit.round_number]
+        share, min_age = STRAGGLER_SHARE, state.policy.backlog_bound / 2
+        if self._lacks_capacity:
+            share = LAST_STRAGGLER_SHARE
+            min_age = max(min_age, state.policy.backlog_bound - BACKLOG_MARGIN)
         return (
             audit.contribution_id in round_.audits.backlog_ids
-            and len(round_.audits.backlog_ids) <= STRAGGLER_SHARE * len(round_.contributions)
-            and state.last_opened_round - audit.round_number
-            >= max(1, state.policy.backlog_bound - BACKLOG_MARGIN)
+            and len(round_.audits.backlog_ids) <= share * len(round_.contributions)
+            and state.last_opened_round - audit.round_number >= min_age
             and is_fully_audited(state, round_)
         )
 
