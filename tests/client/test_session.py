@@ -101,6 +101,19 @@ def test_long_poll_is_hedged_only_when_overdue_and_does_not_wait_again(loop, tra
     assert loop.time() == pytest.approx(2.101)
 
 
+@pytest.mark.parametrize(("latency_ms", "expected_names"), [(350, ["a"]), (SILENT_MS, ["a", "b"])])
+def test_stalled_client_awaits_its_reply_once_before_it_hedges(
+    loop, transport, session, latency_ms, expected_names
+):
+    transport.latencies_ms["a"] = latency_ms
+    process = loop.create_process("client")
+    loop.call_later(0.05, process.pause)
+    loop.call_later(0.3, process.resume)
+    loop.run_until_complete(process.create_task(session.call_replica(GET_STATUS, Read())))
+    assert transport.called_names == expected_names
+    assert loop.time() <= 0.402
+
+
 def test_hedging_stops_when_every_node_is_slow(loop, transport, session):
     transport.latencies_ms = dict.fromkeys(NAMES, 1_000)
     read_status(loop, session)

@@ -31,6 +31,8 @@ LATENCY_SAMPLE_COUNT = 7
 HEDGE_LATENCY_FACTOR = 3
 # A timer that is later than this shows that the process was paused.
 MAX_TIMER_DELAY_MS = 250
+# One that is later than this shows a busy process, which may not have read the reply yet.
+MAX_PROMPT_TIMER_DELAY_MS = 20
 # Until one attempt must have reached a live node, each gets this share of the time to the deadline.
 DEADLINE_HEDGE_FRACTION = 1 / 3
 # After an upload's last visible progress, buffers on its path may still hold this many chunks.
@@ -193,6 +195,7 @@ class _Call(Generic[RequestT, ReplyT]):
         self._hedge_ms = max(hedge_ms or 0, session.min_hedge_ms, self._slow_latency_ms)
         self._deadline_ms = deadline_ms
         self._progress_ms: int | None = None
+        self._has_awaited_unread_reply = False
         self._minority_count = max(1, (len(node_names) - 1) // 2)
         self._next_attempt_ms: float = now_ms
         # The earliest time of the next attempt at each node that has none in flight.
@@ -241,10 +244,24 @@ class _Call(Generic[RequestT, ReplyT]):
         if self._outcome.done():
             return
         self._detect_pause()
+        self._await_unread_reply()
         if self._next_attempt_ms == planned_ms:
             self._start_attempt(node_name)
         else:
             self._schedule_attempt()
+
+    def _await_unread_reply(self) -> None:
+        """Postpone a late hedge once, or every stall of this process would multiply its calls."""
+        now_ms = get_monotonic_ms()
+        delay_ms = now_ms - self._timer_due_ms
+        if (
+            delay_ms > MAX_PROMPT_TIMER_DELAY_MS
+            and self._attempts
+            and not self._has_awaited_unread_reply
+        ):
+            self._has_awaited_unread_reply = True
+            due_ms = now_ms + min(delay_ms, self._session.min_hedge_ms)
+            self._next_attempt_ms = max(self._next_attempt_ms, due_ms)
 
     def _start_attempt(self, node_name: str) -> None:
         now_ms = get_monotonic_ms()
@@ -261,6 +278,8 @@ class _Call(Generic[RequestT, ReplyT]):
         pause_count = self._session.pause_count
         try:
             reply = await self._send_request(node_name)
+        except asyncio.CancelledError:
+            return  # A cancelled task would keep the request in a reference cycle.
         except Exception as error:
             if not self._outcome.done():
                 self._finish_failed_attempt(node_name, error)

@@ -11,7 +11,9 @@ from roundledger.server.replica.peer_api import OnlineSets
 
 # Longer than the interval of liveness reports plus a client's longest backoff.
 OFFLINE_TIMEOUT_MS = 4_000
-REFRESH_INTERVAL_MS = 1_000
+MIN_REFRESH_INTERVAL_MS = 1_000
+# A refresh scans every presence.
+PRESENCES_PER_REFRESH_MS = 2
 
 
 class PresenceCollector:
@@ -29,7 +31,8 @@ class PresenceCollector:
         self._last_report_ms = now_ms
         self._seen_ms.update(dict.fromkeys(presences, now_ms))
         if now_ms >= self._refresh_due_ms:
-            self._refresh_due_ms = now_ms + REFRESH_INTERVAL_MS
+            interval_ms = len(self._seen_ms) // PRESENCES_PER_REFRESH_MS
+            self._refresh_due_ms = now_ms + max(MIN_REFRESH_INTERVAL_MS, interval_ms)
             cutoff_ms = now_ms - OFFLINE_TIMEOUT_MS
             seen = self._seen_ms = {key: ms for key, ms in self._seen_ms.items() if ms > cutoff_ms}
             self._sets = OnlineSets(
