@@ -38,8 +38,19 @@ def test_a_poll_outlasts_the_usual_commit_but_not_an_outage(opening_delays_ms, e
     assert requests[-1].wait_ms == ROUND_MS + expected_margin_ms
 
 
-def test_hedge_delay_grows_only_for_a_fleet_that_takes_longer_to_answer():
-    assert compute_min_hedge_ms(5_000, 600) == 100
-    assert compute_min_hedge_ms(5_000, 6_000) == 500
-    assert compute_min_hedge_ms(90_000, 6_000) == 1_800
-    assert compute_min_hedge_ms(5_000, 10**9) == MAX_HEDGE_MS
+@pytest.mark.parametrize(
+    ("round_ms", "start_host_count", "host_count", "expected_ms"),
+    [
+        (5_000, 1, 300, 100),
+        (5_000, 1, 6_000, 1_000),
+        (5_000, 6_000, 0, 1_000),
+        (90_000, 1, 6_000, 1_800),
+        (5_000, 1, 10**9, MAX_HEDGE_MS),
+    ],
+)
+def test_hedge_delay_grows_only_for_a_fleet_that_takes_longer_to_answer(
+    round_ms, start_host_count, host_count, expected_ms
+):
+    policy = SimpleNamespace(round_ms=round_ms, start_host_count=start_host_count)
+    manifest = SimpleNamespace(policy=policy, replica_keys=[b""] * 3)
+    assert compute_min_hedge_ms(manifest, host_count) == expected_ms

@@ -38,6 +38,7 @@ from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
+from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.orders import HandOver
 from roundledger.protocol.rpc import Transport
 from roundledger.protocol.signatures import SigningKey
@@ -49,10 +50,10 @@ from roundledger.training.registry import is_built_in
 HEDGE_ROUND_FRACTION = 1 / 50
 MIN_HEDGE_MS = 50
 MAX_HEDGE_MS = 3_000
-# Healthy nodes take this long to answer a whole fleet. Shorter hedges would multiply its requests.
-HOSTS_PER_HEDGE_MS = 12
+# A busy replica answers its share of a fleet at this rate. Earlier hedges multiply the requests.
+POLLS_PER_REPLICA_MS = 2
 # The initial hosts may all enroll at once, and each enrollment is a ledger entry.
-ENROLLMENT_HEDGE_MS_PER_HOST = 1
+ENROLLMENT_HEDGE_MS_PER_HOST = 2
 # A shorter suspicion would send the first delta read of every round to the same dead machine.
 MIN_SUSPICION_ROUNDS = 4
 # After an outage, the deadline approaches again while a host still waits for its next attempt.
@@ -66,9 +67,11 @@ class Departure(StrEnum):
     CONVICTED = "convicted"
 
 
-def compute_min_hedge_ms(round_ms: int, host_count: int) -> float:
-    hedge_ms = max(MIN_HEDGE_MS, round_ms * HEDGE_ROUND_FRACTION, host_count / HOSTS_PER_HEDGE_MS)
-    return min(MAX_HEDGE_MS, hedge_ms)
+def compute_min_hedge_ms(manifest: Manifest, host_count: int = 0) -> float:
+    policy = manifest.policy
+    poll_count = max(host_count, policy.start_host_count) / len(manifest.replica_keys)
+    hedge_ms = max(policy.round_ms * HEDGE_ROUND_FRACTION, poll_count / POLLS_PER_REPLICA_MS)
+    return min(MAX_HEDGE_MS, max(MIN_HEDGE_MS, hedge_ms))
 
 
 class Participant:
@@ -90,8 +93,7 @@ class Participant:
     ) -> None:
         manifest, index = resources.run.manifest, enrollment.invite.body.participant_index
         session = Session(transport, manifest.list_replica_names(), random, affinity=index)
-        policy = manifest.policy
-        session.min_hedge_ms = compute_min_hedge_ms(policy.round_ms, policy.start_host_count)
+        session.min_hedge_ms = compute_min_hedge_ms(manifest)
         session.suspicion_ms = max(
             session.suspicion_ms, MIN_SUSPICION_ROUNDS * manifest.policy.round_ms
         )
@@ -166,7 +168,7 @@ class Participant:
         while True:
             duties = await poller.fetch_duties(host.held_weights_digest)
             context.resources.exclusions.observe_duties(duties)
-            context.session.min_hedge_ms = compute_min_hedge_ms(round_ms, duties.host_count)
+            context.session.min_hedge_ms = compute_min_hedge_ms(self.manifest, duties.host_count)
             self._report_progress(duties)
             if duties.is_convicted:
                 await self._await_recomputations()

@@ -116,7 +116,7 @@ class HttpTransport:
         reply = self._run_exchange(exchange, base_url, route, request, endpoint.reply_type)
         try:
             # Drained bytes would bypass a download limit.
-            if base_url.startswith("https") and self._download_limit is None:
+            if self._download_limit is None:
                 return await self._drain_if_cancelled(exchange, asyncio.create_task(reply))
             return await reply
         except http_client.EXCHANGE_ERRORS as error:
