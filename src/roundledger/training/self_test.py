@@ -127,8 +127,8 @@ def verify_program(program: Program, program_digest: Digest | None) -> Digest:
     machine's whole digest.
     """
     recipe = program.recipe
+    program.run_self_test()  # First, because it reports a missing dependency.
     run_self_test(recipe.program.name)
-    program.run_self_test()
     for name in sorted({recipe.update_codec.name, recipe.delta_codec.name}):
         if compute_codec_digest(*_CODEC_SPECS[name]).hex() != _CODEC_KNOWN_ANSWERS[name]:
             raise VerificationError(f"this machine fails the self-test of the {name} codec")

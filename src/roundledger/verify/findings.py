@@ -33,7 +33,7 @@ CHECK_DESCRIPTIONS = {
     "cosignatures": "a majority of the replicas certified the round as final",
     "weights": "the tensors match the certified digests",
     "credit": "a majority of the replicas signed the participant's key and credit",
-    "companion_files": "the model card and certificate.proof agree with the weights file",
+    "companion_files": "every other file of the directory agrees with the weights file",
     "inclusion": "the header is in the certified contribution set",
     "absence": "the adjacent headers of the certified contribution set exclude the host",
     "enrollment": "the signer's key redeemed an invite that the owner signed",

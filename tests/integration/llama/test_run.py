@@ -40,6 +40,14 @@ def test_verifying_a_checkpoint_imports_neither_pytorch_nor_the_program(finished
     subprocess.run([sys.executable, "-c", code, *arguments], check=True)
 
 
+def test_verifying_a_proof_without_pytorch_names_the_extra(finished_run):
+    path, _, owner_key = finished_run
+    code = "import sys; sys.modules['torch'] = None; from roundledger.cli.main import main; main()"
+    command = [sys.executable, "-c", code, "verify", path / "proof", "--owner-key", owner_key]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.stderr.startswith("error: program 'llama' needs torch here")
+
+
 @pytest.mark.parametrize("name", ["config.json", "tokenizer.json", "tokenizer_config.json"])
 def test_verify_checks_each_file_that_transformers_loads(finished_run, tmp_path, name):
     path, _, owner_key = finished_run
