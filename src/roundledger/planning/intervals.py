@@ -1,4 +1,4 @@
-"""The spacing of messages whose cost to the leader grows with the number of aggregators."""
+"""The spacing of messages whose cost to the leader grows with the cluster or the fleet."""
 
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.manifest import Manifest, Policy
@@ -6,6 +6,9 @@ from roundledger.protocol.manifest import Manifest, Policy
 BATCHING_MS_PER_AGGREGATOR = 10
 MAX_BATCHING_MS = 500
 MIN_BATCHES_PER_ROUND = 200
+# Each node does some work for every host at a draw, and is busy enough without small entries.
+HOSTS_PER_BATCHING_MS = 24
+MIN_FLEET_BATCHES_PER_ROUND = 20
 # The default timeouts suit a batching interval up to this one.
 MAX_UNSCALED_BATCHING_MS = 125
 
@@ -15,26 +18,29 @@ def compute_batching_ms(state: LedgerState) -> int:
 
     The leader sends each entry to every aggregator. See journal/real-size.md.
     """
-    return _compute_batching_ms(state.manifest, state.policy)
+    return _compute_batching_ms(state.manifest, state.policy, len(state.active_hosts))
 
 
 def scale_timeout_ms(manifest: Manifest, timeout_ms: int) -> int:
-    """Lengthen a timeout or an interval, up to fourfold, for a large cluster with long rounds.
+    """Lengthen a timeout or an interval, up to fourfold, for a large cluster or fleet.
 
     There, a busy leader pauses for longer, and a needless election costs more than a late one.
     """
-    batching_ms = _compute_batching_ms(manifest, manifest.policy)
+    batching_ms = _compute_batching_ms(manifest, manifest.policy, manifest.policy.start_host_count)
     return max(timeout_ms, timeout_ms * batching_ms // MAX_UNSCALED_BATCHING_MS)
 
 
-def _compute_batching_ms(manifest: Manifest, policy: Policy) -> int:
+def _compute_batching_ms(manifest: Manifest, policy: Policy, host_count: int) -> int:
     if policy.seal_when_complete:
         return 0  # Any delay would lengthen the round.
-    return min(
-        MAX_BATCHING_MS,
+    cluster_ms = min(
         BATCHING_MS_PER_AGGREGATOR * manifest.aggregator_count,
         policy.round_ms // MIN_BATCHES_PER_ROUND,
     )
+    fleet_ms = min(
+        host_count // HOSTS_PER_BATCHING_MS, policy.round_ms // MIN_FLEET_BATCHES_PER_ROUND
+    )
+    return min(MAX_BATCHING_MS, max(cluster_ms, fleet_ms))
 
 
 def compute_remaining_ms(state: LedgerState) -> int:

@@ -4,6 +4,7 @@ See journal/audits-at-acceptance.md for the attack that each rule prevents.
 """
 
 from collections.abc import Iterable, Mapping
+from itertools import repeat
 
 from msgspec import msgpack
 
@@ -49,20 +50,26 @@ def compute_shares(
     cap_size: int,
 ) -> dict[ParticipantIndex, int]:
     """Divide `TOTAL_SHARE` by weight. What exceeds the cap goes to the others, weighted or not."""
-    ranking = sorted(((weights.get(index, 0), index) for index in auditor_indexes), reverse=True)
+    # Two stable sorts of integers are faster than one of pairs.
+    ranking = sorted(auditor_indexes, reverse=True)
     if not ranking:
         return {}
+    weights = dict(zip(ranking, map(weights.get, ranking, repeat(0)), strict=True))
+    ranking.sort(key=weights.__getitem__, reverse=True)
     max_share = TOTAL_SHARE * MAX_SHARE_PERCENT // (100 * cap_size)
     max_share = max(max_share, TOTAL_SHARE // len(ranking))
-    remaining_share, remaining_weight = TOTAL_SHARE, sum(weight for weight, _ in ranking)
+    remaining_share, remaining_weight = TOTAL_SHARE, sum(weights.values())
     shares = {}
-    for rank, (weight, index) in enumerate(ranking):
+    for rank, index in enumerate(ranking):
         if remaining_weight:
-            share = min(max_share, remaining_share * weight // remaining_weight)
+            weight = weights[index]
+            share = remaining_share * weight // remaining_weight
+            remaining_weight -= weight
         else:
-            share = min(max_share, remaining_share // (len(ranking) - rank))
+            share = remaining_share // (len(ranking) - rank)
+        if share > max_share:
+            share = max_share
         remaining_share -= share
-        remaining_weight -= weight
         if share:
             shares[index] = share
     return shares

@@ -24,7 +24,7 @@ MIN_BATCHING_HOST_COUNT = 100
 # The interval of a large fleet is the longest of these three.
 BATCH_INTERVAL_MS = 50
 BATCHES_PER_ROUND = 400
-HOSTS_PER_DELAY_MS = 50
+HOSTS_PER_DELAY_MS = 24
 
 
 def _compute_max_delay_ms(state: LedgerState) -> int:

@@ -30,7 +30,7 @@ VERDICT_DELAY = 0.25
 MIN_GAIN = 0.12
 PLANNING_INTERVAL = 0.025
 # A plan looks at every auditor, so a larger fleet gets fewer plans.
-AUDITORS_PER_PLANNING_MS = 12
+AUDITORS_PER_PLANNING_MS = 6
 MAX_DUPLICATE_COUNT = 3
 # In round lengths: the assumed wait for the answer of an auditor that is overdue.
 OVERDUE_ANSWER_DELAY = 0.7

@@ -25,8 +25,8 @@ MAX_QUEUE_BYTES = 512 * MEBIBYTE
 MAX_QUEUE_COUNT = 16_384
 # A batch takes about ten iterations of two busy event loops, during which the next ones must leave.
 MAX_CONCURRENT_BATCHES = 4
-HOSTS_PER_SPACING_MS = 400
-MAX_SPACING_MS = 15
+HOSTS_PER_SPACING_MS = 200
+MAX_SPACING_MS = 30
 
 
 def compute_spacing_ms(state: LedgerState) -> int:
