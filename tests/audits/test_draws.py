@@ -362,3 +362,16 @@ def test_slow_host_that_is_slower_than_its_best_case_does_not_lapse(elapsed_roun
     script.run_planner()
     script.advance_time(elapsed_rounds * ROUND_MS)
     assert (1 in script.state.audits.pool.lapsed) == has_lapsed
+
+
+def test_the_last_audit_times_out_near_the_bound_in_a_fleet_that_lacks_capacity(monkeypatch):
+    monkeypatch.setattr(AuditorTracker, "_is_congested", lambda _: True)
+    monkeypatch.setattr("roundledger.planning.audits.auditors.MIN_FAST_SHARE", 100)
+    script = AuditScript(20, 4)
+    script.run_rounds()
+    held_id = script.get_contribution(1, 0).contribution_id
+    while not (replacements := script.list_draws(DrawKind.REPLACEMENT)):
+        script.run_rounds()
+        script.answer_audits(lambda _, task: task.contribution_id != held_id)
+    assert [draw.contribution_id for draw in replacements] == [held_id]
+    assert script.state.last_opened_round == script.state.policy.backlog_bound - 1

@@ -7,6 +7,7 @@ from roundledger.planning.audits.answer_times import AnswerPredictor
 from roundledger.planning.audits.weights import Device
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.draws import DrawKind
+from tests.audits.script import AuditScript
 from tests.audits.test_guards import accept_round, apply_draw
 from tests.ledger.script import ROUND_MS
 
@@ -73,3 +74,15 @@ def test_an_answer_is_predicted_from_the_shortest_queue(is_host, elapsed_rounds,
     assign_audit(script, 1, 2, SECOND, DrawKind.DUPLICATE)
     actual = predict_answers(script, elapsed_rounds, Device(0.2, is_host))
     assert actual == pytest.approx(expected, abs=0.01)
+
+
+def test_an_audit_gets_a_duplicate_only_once_its_auditor_is_overdue():
+    script = AuditScript(20, 3, best_effort=True)
+    script.run_rounds()
+    script.answer_audits()
+    script.time_ms = script.open_round().opened_ms + ROUND_MS // 2
+    script.accept_hosts([0])
+    script.run_planner()
+    assert not script.list_draws(DrawKind.DUPLICATE)
+    script.advance_time(ROUND_MS // 4)
+    assert len(script.list_draws(DrawKind.DUPLICATE)) == 1

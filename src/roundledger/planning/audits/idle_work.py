@@ -28,6 +28,8 @@ from roundledger.protocol.identifiers import (
 # In round lengths: the time from a challenge to its verdict, and the least gain of a duplicate.
 VERDICT_DELAY = 0.25
 MIN_GAIN = 0.12
+# A duplicate delays its auditor's next audits, so it must also gain this share of its own time.
+MIN_GAIN_FACTOR = 0.7
 PLANNING_INTERVAL = 0.025
 # A plan looks at every auditor, so a larger fleet gets fewer plans.
 AUDITORS_PER_PLANNING_MS = 6
@@ -181,7 +183,9 @@ class IdleWork:
 
         # By round number. These hosts can start such an audit at once.
         candidates: dict[int, list[ParticipantIndex]] = {}
-        ranking = sorted((-compute_gain_ms(key, fast[0]), key) for key in self._unanswered)
+        # An audit that is drawn in this entry has no assignment yet, and is not overdue.
+        assigned_ids = (key for key in self._unanswered if state.audits.pending[key].assignments)
+        ranking = sorted((-compute_gain_ms(key, fast[0]), key) for key in assigned_ids)
         for _, key in takewhile(lambda pair: -pair[0] >= MIN_GAIN * round_ms, ranking):
             item = self._unanswered[key]
             header = item.contribution.signed_header.body
@@ -190,8 +194,10 @@ class IdleWork:
                 candidates[number] = [index for index in fast if not self._has_slot(index, round_)]
             if not (indexes := candidates[number]) or item.duplicate_count == MAX_DUPLICATE_COUNT:
                 continue
-            gain_ms = compute_gain_ms(key, indexes[0])
-            if gain_ms < MIN_GAIN * round_ms or not state.find_contribution(header):
+            min_gain = max(MIN_GAIN, MIN_GAIN_FACTOR * self._devices[indexes[0]].duty)
+            if compute_gain_ms(
+                key, indexes[0]
+            ) < min_gain * round_ms or not state.find_contribution(header):
                 continue
             if draw := self._take_auditor(item.contribution, DrawKind.DUPLICATE, indexes):
                 for others in (available, fast, *candidates.values()):
