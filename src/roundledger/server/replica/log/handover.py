@@ -23,7 +23,7 @@ SAMPLE_INTERVAL_MS = 100
 LATENCY_FACTOR = 1.5
 LATENCY_MARGIN_MS = 40
 # The margin grows with the fleet, which occupies any leader more than its followers.
-HOSTS_PER_MARGIN_MS = 40
+HOSTS_PER_MARGIN_MS = 15
 # Load makes any leader slow. A handover that soon leads to another has gained nothing, so the
 # next tenure is this many times longer.
 TENURE_FACTOR = 4
@@ -94,7 +94,7 @@ class Handover:
                 )
 
     def _get_margin_ms(self) -> int:
-        return max(self._min_margin_ms, self._count_hosts() // HOSTS_PER_MARGIN_MS)
+        return self._min_margin_ms + self._count_hosts() // HOSTS_PER_MARGIN_MS
 
     async def _compare_latencies(self) -> tuple[int, int, int]:
         """Return this replica's latency, the best of the others', and that replica's index."""
