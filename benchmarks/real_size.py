@@ -10,6 +10,7 @@ Without a step, everything runs on this machine. On separate machines, whose clo
 
 import argparse
 import asyncio
+import math
 import sys
 import tempfile
 from contextlib import suppress
@@ -74,6 +75,8 @@ def parse_options() -> argparse.Namespace:
     options.host_processes = options.host_processes or max(
         1, min(count_usable_cores() // CORES_PER_HOST_PROCESS, choose_process_count(options.hosts))
     )
+    if math.gcd(options.host_processes, options.share[1]) > 1:
+        parser.error(f"--host-processes {options.host_processes} must be coprime to COUNT")
     return options
 
 

@@ -1,4 +1,4 @@
-"""Times `roundledger export` of a long run twice, and the hashing of its files."""
+"""Times `roundledger export` of a long run twice, its imports, and the hashing of its files."""
 
 import asyncio
 import subprocess
@@ -9,7 +9,7 @@ from tempfile import TemporaryDirectory
 
 from blake3 import blake3
 
-from benchmarks.reporting import create_parser, print_result
+from benchmarks.reporting import create_parser, measure_seconds, print_result
 from roundledger.owner.directory import RunDirectory
 from tests.cluster.support import start_test_run
 from tests.support.commands import start_cluster
@@ -31,6 +31,8 @@ def measure_exports(run_path: Path, export_path: Path) -> dict[str, float]:
             start_seconds = time.perf_counter()
             subprocess.run(command, check=True, stdout=sys.stderr)
             report[name] = time.perf_counter() - start_seconds
+    imports = [sys.executable, "-c", "import roundledger.cli.main, roundledger.verify.export"]
+    report["import_seconds"] = measure_seconds(lambda: subprocess.run(imports, check=True))
     start_seconds = time.perf_counter()
     paths = list(filter(Path.is_file, export_path.rglob("*")))
     for path in paths:

@@ -1,11 +1,14 @@
 """A fleet process that appends the `SlotTimes` of its hosts to a file of JSON lines."""
 
+import ctypes
+import platform
 import sys
 import time
 from pathlib import Path
 from random import Random
 
 import msgspec
+import numpy as np
 import uvloop
 
 from benchmarks.large_run.records import SlotTimes
@@ -18,12 +21,31 @@ from roundledger.harness.fleet_worker import FleetWorker, serve_fleet
 from roundledger.harness.scripted import HarnessEvent, ParticipantSpec, ScriptedParticipant
 from roundledger.protocol.api.stripes import GET_DELTA
 from roundledger.protocol.contributions import Slot
+from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport
+from roundledger.training.layout import get_delta_bytes
+from roundledger.training.memory import allocate_array
 
 # With this argument, the process computes the initial weights first, as `roundledger join` does.
 INITIAL_WEIGHTS_OPTION = "--initial-weights"
 # With this one, each host's slots and audits share one device of the host's speed.
 MIXED_FLEET_OPTION = "--mixed-fleet"
+# See mallopt(3).
+_MALLOC_LIMITS = {-1: 2**31 - 1, -3: 32 * 1024**2}  # M_TRIM_THRESHOLD and M_MMAP_THRESHOLD.
+
+
+def map_round_memory(recipe: Recipe, host_count: int) -> None:
+    """Map the next weights and every host's delta before the run, and keep them mapped.
+
+    A virtual machine can back fresh pages at only 150 MB/s. Separate hosts would each take those
+    page faults for one delta, but this process takes them for all of its hosts on one event loop.
+    """
+    if platform.libc_ver()[0] == "glibc":
+        for parameter, value in _MALLOC_LIMITS.items():
+            ctypes.CDLL(None).mallopt(parameter, value)
+    indexes = range(recipe.stripe_count)
+    blocks: list[object] = [b"x" * get_delta_bytes(recipe, i) for i in [*indexes] * host_count]
+    blocks += [allocate_array(len(recipe.get_stripe_range(i)), np.int32) for i in indexes]
 
 
 class SlotTimer:
@@ -75,8 +97,10 @@ class PacedParticipant(ScriptedParticipant):
 class TimingWorker(FleetWorker):
     async def execute_command(self, command: WorkerCommand) -> None:
         if command.specs and INITIAL_WEIGHTS_OPTION in sys.argv:
-            stripe_indexes = range(self._resources.program.recipe.stripe_count)
+            recipe = self._resources.program.recipe
+            stripe_indexes = range(recipe.stripe_count)
             await run_concurrently(map(self._resources.compute_initial_stripe, stripe_indexes))
+            map_round_memory(recipe, len(command.specs))
         await super().execute_command(command)
 
     def create_participant(
