@@ -21,6 +21,7 @@ from roundledger.harness.loadtest.scenario import (
 )
 from roundledger.owner.settings import TrainingSettings
 from roundledger.protocol.encoding import convert_to_json
+from roundledger.protocol.manifest import Rederivation
 
 # Weights of auditors have settled by then.
 FIRST_INCIDENT_ROUND = 5
@@ -60,6 +61,9 @@ class FleetBuilder:
 
     def remove_readers(self) -> None:
         self._scenario = replace(self._scenario, readers=())
+
+    def recompute_fully(self) -> None:
+        self._rounds = replace(self._rounds, rederivation=Rederivation.FULL)
 
     def silence_auditors(self, count: int = 30) -> None:
         """The keys are consecutive, and among the fastest."""
@@ -202,6 +206,7 @@ CASES: dict[str, Callable[[FleetBuilder], None]] = {
     "burst": lambda fleet: fleet.use_one_speed(0.4, compute_spread=0),
     "two-speeds": FleetBuilder.use_two_speeds,
     "lost-replies": lambda fleet: fleet.change_groups(lost_reply_rate=0.05),
+    "full-rederivation": FleetBuilder.recompute_fully,
     "long-window": lambda fleet: fleet.lengthen_window(14),
     "history-bound": lambda fleet: fleet.lengthen_window(15),
     "accidents": FleetBuilder.add_accidents,

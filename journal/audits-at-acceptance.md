@@ -101,3 +101,49 @@ audit too, which gave 6.2.
 of a core, checking the draws 0.04 to 0.06, and the transition 0.10 to 0.15. That excludes signatures and the network.
 Draws, passes and duties touch only what changed. Finding idle auditors and refreshing the shares still scan the pool,
 so their intervals grow with its size.
+
+## Duplicates that ran last
+
+The production nodes and clients ran in the simulator with 200 of `fleet.toml`'s hosts and 2 to 6 ms per message, for 12 to 20
+rounds and one seed (script not kept). "Loss" is as above; equal variants differ by about 0.015.
+
+Listing the costliest slots showed two or three duplicates each, none of which ended in time. A duplicate ranked below
+every first audit and below its auditor's next slot, so the audits that were already costing time waited for those that had slack.
+The leader also never revised an estimate when an auditor's queue changed.
+
+| Variant | Loss | Duplicates per 185 slots |
+|---|---|---|
+| Before | 0.234 | 110 |
+| Tasks in order of round and assignment; answers predicted from the queues at every plan (chosen) | 0.156 | 74 |
+| Also: an audit that has a duplicate goes last in its drawn auditor's queue | 0.178 | 79 |
+| Also: wake an auditor whose duplicate has lost | 0.178 | 86 |
+| Also: duplicates for auditors that have deferred counted audits | 0.153 | 84 |
+| Also: the slot yields for as long as it has slack; never | 0.173; 0.202 | 86; 95 |
+| Also: weights by the idle time in the first three quarters of a round | 0.153 | 77 |
+| Also: no spare audits | 0.128 | 78 |
+
+The rows after the second were not all measured on the same base, whose loss was 0.156 to 0.178; only the last gains clearly.
+A spare delays the next audit by half a step, but spares are what catches colluders, so they stay. Duplicates for auditors with
+deferred work doubled the timeouts under attack.
+
+When all hosts take 0.4 of a round, the new order first raised the loss from 0.80 to 0.99, because a duplicate with a small gain now
+delays a first audit. Requiring a gain of 0.7 times the duplicate's own time gave 0.73. With 1.2 times it gave 0.77,
+but 0.208 instead of 0.172 in the mixed fleet.
+
+## Fleets that lack capacity
+
+| Change, in the simulator | Fleet | Before | After |
+|---|---|---|---|
+| The silence timeout assumes 1.25 times a key's best time | All at 0.75; replacements per round; 26 rounds | 25 | 5 |
+| | The same; goodput | 0.620 | 0.643 (0.603 with 1.5 times) |
+| A round's last audits time out two rounds before the backlog bound | All at 0.75; 44 rounds, two seeds; the last 3% | 0.607, 0.611 | 0.621, 0.628 |
+| | The same with the last 8% | | 0.625, 0.617 |
+| | 30% at 0.19 and 70% at 0.68; 40 rounds; the last 5% (chosen) | 0.883 | 0.939 |
+| | Half stop auditing; 40 rounds; the last 5% | 0.809 | 0.823 |
+
+A slow host's idle time is a small difference, so an error of 12% in its duty halved the time that it was allowed. Each false lapse
+then drew three replacements for its whole queue. Without lapses, the busy devices still idled for a fifth of the time,
+because every opening waited for the slowest audit of the oldest round.
+
+The two-speed fleet is limited by the cap. Its fast keys may hold only 68% of the cards, and the rest is slightly more
+than the slow keys can run in their idle time. Much of what had been charged to its convictions was this pace.

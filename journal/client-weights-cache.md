@@ -47,6 +47,15 @@ four more. Two sources now fill the cache before any download:
   volunteer's SSD. A stripe is written once the deltas since its saved version reach an eighth of its
   size, which is every 31 rounds (150 GB a day) and bounds a restart at 0.6 GB, or 49 s.
 
-## Limits
+## After a rollback
 
-Deltas of one stripe are fetched one after another; only stripes and ranges run in parallel.
+A selective rollback replaces the last four or five commits, so every host needs new weights at once. Each read the
+incidents, then the rounds, and then four int8 deltas in sequence or a snapshot in 25 ranges, three at a time: 6 to 11 round trips
+and up to 27 requests. With 600 hosts in 4 s rounds on 12 busy cores, the median host had its weights after 0.15 to 0.28 round
+lengths, and each rollback lost up to 49 due slots.
+
+A host knows the abandoned commits from its assignments, so it now reads the incidents only if the rounds give no path.
+Up to five deltas are fetched in parallel. A running host's link carries a delta per round, so its snapshot ranges are as large
+as one. That gave 0.08 to 0.10 and at most 12 lost slots; the changes were not measured separately.
+
+Attaching the new commits to the duties would save one more round trip, but at 48 stripes and 16 rounds it adds 100 kB to a poll.

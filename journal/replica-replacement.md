@@ -26,6 +26,12 @@ mostly the two to three seconds of detection, in a run of only 28 rounds.
 A first comparison on eight-core machines showed nothing: 0.84 to 0.92 with handovers, and 0.81 to 0.91
 without. Rounds were slow there outside the faults too.
 
+That margin was still too small. In `fleet.toml` on 12 busy cores, ledger time stopped for a third of a second about ten times
+in 100 rounds. We suspected the garbage collector, but no loop stalled for over 100 ms: the leader was handing over. One slow
+probe and the second of samples after it fit inside a round's burst of uploads. Three slow probes in a row left 3 handovers
+in 26 rounds, at 52 to 71 ms. The margin is therefore now 40 ms plus 1 ms per 15 hosts. `slow-leader.toml` then
+handed over exactly twice, and scored 0.979.
+
 ## An empty replica
 
 After 9,000 rounds, a wiped machine needed 145 s to count again, because its replica copied and applied

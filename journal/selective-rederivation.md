@@ -20,6 +20,23 @@ A base is set when all earlier rounds are committed, so it summed exactly the co
 `accept_index < base.log_index < strike_index`. Digests cannot serve here: a header with a true update
 and a false trace is struck, its slot is filled again, and the same digest returns.
 
+## Cost and loss of both rules
+
+`python -m experiments.rederivation_loss` trains the decoder with 32 hosts. One is convicted after round 43, when rounds
+37 to 43 are not final. Its update of round 40 was negated at the norm cap. Held-out losses are means of five seeds,
+with the range of the differences from `"full"`.
+
+| Rule | Recomputed rounds | Loss after round 43 | After round 60 |
+|---|---|---|---|
+| `"full"` | 6 | 2.016 | 1.855 |
+| `"selective"` | 3 | 2.020 (0.000 to +0.015) | 1.852 (-0.011 to +0.005) |
+| `"selective"`, if the key only accused falsely | 0 | 2.027 (+0.007 to +0.015) | 1.857 (-0.004 to +0.009) |
+| Only subtract the fake | 0 | 2.084 (+0.058 to +0.082) | 1.853 (-0.008 to +0.002) |
+
+Kept updates rest on a slightly different base, which costs about 0.01 at first and nothing measurable 17 rounds later.
+Subtraction recovers too, so the loss alone would not justify any recomputation. Its lineage, however, still holds
+what the fake influenced.
+
 ## Choices that the specification did not make
 
 - **An untainted round reopens in the conviction's own entry.** At first the specification voided it and

@@ -35,3 +35,27 @@ finish sooner then joins it.
 The durations are in the leader's memory and not in the ledger state, because replay should not depend
 on a heuristic. A new leader falls back to `substitute_timeout_seconds` until it has seen a host's slot.
 The ledger keeps only the time of each appointment.
+
+## Restarted rounds
+
+A round that restarts before its seal keeps the hosts that it had accepted, and they got substitutes from its opening as in
+a recomputed round. It cannot seal before its deadline, so that gained nothing. It also cost twice: the fastest keys
+substituted instead of auditing, and when one of them was convicted later, its slots had to be filled again before
+that rollback could commit, 0.2 round lengths late. Substitutes now start two of their timeouts before the deadline,
+and only for slots that are overdue or expected after it.
+
+With 200 hosts and six hostile keys in the simulator, one seed, substituted slots fell from 64 to 7, and the loss per key from 0.63
+to 0.51. Starting 1.5 timeouts before the deadline gave 0.45, which is within the noise of six convictions.
+
+## More hedging did not pay
+
+Nine recomputed rounds per run under a 5% sample, in the simulator, in round lengths:
+
+| Hedged share of the roster | May a hedge be a substitute's second slot? | Mean of each seed |
+|---|---|---|
+| 5% (kept) | No | 0.78, 0.81 |
+| 5% | Yes | 0.80, 0.78 |
+| 10% | Yes | 0.77, 0.78 |
+| 20% | Yes | 0.75 |
+
+A second slot costs two audits, which outweighs 0.03.
