@@ -157,7 +157,9 @@ class Director:
             self._active_fault_count += 1
         await asyncio.sleep(fault.duration_seconds)
         if node_faults and fault.kind in (FaultKind.SLOW_CPU, FaultKind.SLOW_NETWORK):
-            record = structs.replace(record, slow_node_names=await node_faults.list_slow_nodes())
+            record = structs.replace(
+                record, status_problems=await node_faults.list_status_problems()
+            )
         if undo:
             undo()
         if fault.kind in ORDER_KINDS:

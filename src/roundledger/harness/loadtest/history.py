@@ -88,8 +88,8 @@ class FaultRecord(Struct, frozen=True):
     start_seconds: float
     # None if the fault was never undone.
     end_seconds: float | None
-    # For a fault that slows nodes: those that status called slow just before it was undone.
-    slow_node_names: tuple[str, ...] = ()
+    # For a fault that slows nodes: what status reported just before it was undone.
+    status_problems: tuple[str, ...] = ()
 
 
 class Summary(Struct, frozen=True):

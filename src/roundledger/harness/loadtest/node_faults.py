@@ -93,19 +93,19 @@ class NodeFaults:
         table = build_target_table(list(self.cluster.nodes), leader_index)
         return list(dict.fromkeys(name for target in targets for name in table[target]))
 
-    async def list_slow_nodes(self) -> tuple[str, ...]:
-        """Return the nodes that the status of a majority of the replicas calls slow."""
+    async def list_status_problems(self) -> tuple[str, ...]:
+        """Return "NODE: CODE" for each problem that a majority of the replicas reports."""
         replica_names = NodeRole.REPLICA.select_names(self.cluster.nodes)
         counts: Counter[str] = Counter()
 
-        async def count_slow_nodes(replica_name: str) -> None:
+        async def count_problems(replica_name: str) -> None:
             with suppress(RequestError):
                 for node in (await self.cluster.fetch_status(replica_name)).nodes:
-                    counts[node.node_name] += any(item.code == "slow" for item in node.problems)
+                    counts.update({f"{node.node_name}: {item.code}" for item in node.problems})
 
-        await run_concurrently(map(count_slow_nodes, replica_names))
+        await run_concurrently(map(count_problems, replica_names))
         majority = compute_majority(len(replica_names))
-        return tuple(sorted(name for name, count in counts.items() if count >= majority))
+        return tuple(sorted(text for text, count in counts.items() if count >= majority))
 
     async def copy_disks(self, names: Sequence[str], copy_directory: Path) -> None:
         for name in names:

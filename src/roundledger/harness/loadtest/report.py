@@ -43,7 +43,7 @@ class FaultReport(Struct, frozen=True):
     kind: str
     targets: tuple[str, ...]
     next_commit_seconds: float | None
-    slow_node_names: tuple[str, ...]
+    status_problems: tuple[str, ...]
 
 
 class SteadyState(Struct, frozen=True):
@@ -255,4 +255,4 @@ def _list_rollbacks(observed: Observations, commits: Sequence[TimedEvent]) -> li
 
 def _describe_fault(fault: FaultRecord, commits: Sequence[TimedEvent]) -> FaultReport:
     delay_seconds = _measure_delay(fault.start_seconds, commits)
-    return FaultReport(fault.kind, fault.target_names, delay_seconds, fault.slow_node_names)
+    return FaultReport(fault.kind, fault.target_names, delay_seconds, fault.status_problems)
