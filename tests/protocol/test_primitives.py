@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from roundledger.protocol.beacon import SEGMENT_LENGTH, build_beacon_chain, hash_beacon_value
 from roundledger.protocol.contributions import Slot
-from roundledger.protocol.digests import hash_values
+from roundledger.protocol.digests import create_hasher, hash_bytes, hash_values
 from roundledger.protocol.encoding import decode_canonical, encode
 from roundledger.protocol.enrollment import Redemption, build_enrollment, verify_enrollment
 from roundledger.protocol.entries import Entry
@@ -118,3 +118,9 @@ def test_any_changed_byte_invalidates_a_manifest(keyed_run):
                 verify_manifest(
                     decode_canonical(changed, SignedManifest), keyed_run.owner_key.public_key
                 )
+
+
+@pytest.mark.parametrize("byte_count", [0, 1_003, 128 * 1024, 128 * 1024 + 1])
+def test_digest_of_a_buffer_equals_its_incremental_digest(byte_count):
+    data = memoryview(bytes(range(251)) * 600)[:byte_count]
+    assert hash_bytes("object", data) == create_hasher("object").update(data).digest()

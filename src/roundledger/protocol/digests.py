@@ -9,6 +9,8 @@ from blake3 import blake3
 from roundledger.protocol.encoding import Buffer, encode
 
 DIGEST_BYTES = 32
+# BLAKE3 needs a whole input to fill its SIMD lanes from the start, which is worth a short copy.
+_MAX_JOINED_BYTES = 128 * 1024
 Digest = Annotated[bytes, msgspec.Meta(min_length=DIGEST_BYTES, max_length=DIGEST_BYTES)]
 
 
@@ -24,6 +26,8 @@ def create_hasher(domain: str) -> blake3:
 
 
 def hash_bytes(domain: str, data: Buffer) -> Digest:
+    if len(data) <= _MAX_JOINED_BYTES:
+        return blake3(b"".join((get_domain_prefix(domain), data))).digest()
     return create_hasher(domain).update(data).digest()
 
 

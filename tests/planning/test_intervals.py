@@ -1,0 +1,30 @@
+"""How the spacing of entries, and the timeouts, follow the size of the fleet."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from roundledger.planning.intervals import compute_batching_ms, scale_timeout_ms
+
+
+def build_state(host_count, round_ms, seal_when_complete=False):
+    policy = SimpleNamespace(
+        round_ms=round_ms, start_host_count=host_count, seal_when_complete=seal_when_complete
+    )
+    manifest = SimpleNamespace(policy=policy, aggregator_count=3)
+    return SimpleNamespace(manifest=manifest, policy=policy, active_hosts=range(host_count))
+
+
+@pytest.mark.parametrize(
+    ("state", "expected_batching_ms", "expected_timeout_ms"),
+    [
+        (build_state(600, 5_000), 25, 250),
+        (build_state(6_000, 5_000), 250, 500),
+        (build_state(6_000, 1_000), 50, 250),
+        (build_state(60_000, 90_000), 500, 1_000),
+        (build_state(6_000, 5_000, seal_when_complete=True), 0, 250),
+    ],
+)
+def test_intervals_grow_with_the_fleet(state, expected_batching_ms, expected_timeout_ms):
+    assert compute_batching_ms(state) == expected_batching_ms
+    assert scale_timeout_ms(state.manifest, 250) == expected_timeout_ms
