@@ -143,6 +143,8 @@ class ComputeEngine:
 
     def reschedule_jobs(self) -> None:
         """Start the most urgent jobs, and interrupt those that they displace."""
+        if not (self._waiting_tasks or self._running_tasks):
+            return
         self._waiting_tasks = [task for task in self._waiting_tasks if not task.result.done()]
         selected_tasks = self._select_tasks()
         for task in self._running_tasks:
@@ -160,10 +162,14 @@ class ComputeEngine:
     def _may_begin_step(self, task: _Task) -> bool:
         if task.result.done():
             return False
-        if not self._reservation or task.job.purpose is Purpose.SLOT:
+        if (start_time := self._get_reserved_time(task)) is None:
             return True
-        end_time = asyncio.get_running_loop().time() + self.estimate_speed().step_seconds
-        return end_time <= self._reservation[0]
+        return asyncio.get_running_loop().time() + self.estimate_speed().step_seconds <= start_time
+
+    def _get_reserved_time(self, task: _Task) -> float | None:
+        """Return the start of the reservation, unless there is none or `task` may use it."""
+        is_excluded = task.job.purpose is not Purpose.SLOT
+        return self._reservation[0] if self._reservation and is_excluded else None
 
     async def _run_task(self, task: _Task) -> None:
         """Hold the device until `task` is finished, cancelled or displaced."""
@@ -184,7 +190,8 @@ class ComputeEngine:
     async def _advance_task(self, task: _Task) -> None:
         loop = asyncio.get_running_loop()
         start_time = loop.time()
-        stops_after_step = bool(task.paced_seconds or self._duty_cycle < 1 or self._reservation)
+        is_paced = bool(task.paced_seconds) or self._duty_cycle < 1
+        stops_after_step = is_paced or self._get_reserved_time(task) is not None
         outcome = await self._run_on_thread(partial(task.run_steps, stops_after_step))
         if task.paced_seconds:
             # Relative to the whole job, so that late timers do not add up.
