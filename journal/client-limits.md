@@ -66,3 +66,33 @@ not found.
 Readers that never read left megabytes each in the kernel's buffers, which no limit counted: 1,500 of them were
 served at once, and one round got 54 of 120 contributions. With at most 256 KiB unsent per connection, they fill
 their address's download share at 336. Three of four such phases then lost nothing; the other ran at that high load.
+
+## One key that floods
+
+One key kept 120 requests of 256 copies of an old pass in flight. Each was cheap, but the leader reached a majority
+in about 50 ms instead of 4, and so handed over, again and again. Fairness by address does not help when the
+fleet shares an address, and a lone address may use all idle time.
+
+| Option | Verdict |
+|---|---|
+| A rate for all of a key's requests | Not built: rounds that seal when complete have no lower bound on their length, so no rate fits |
+| Refuse requests without effect beyond a rate | Not built: the cost is spent once the lack of effect is known, and a refusal invites the next request sooner |
+| One budget per key | Not built: headers and passes are public, so anybody could exhaust it and delay the key's retries |
+| **Delay those replies, by address and key** | No reply changes, so no client or checker had to |
+
+`python -m benchmarks.fleets --synthetic --case resent-passes --rounds 20` on one 8-core virtual machine, alternating:
+
+| Seed | Limit | Goodput | Leader changes | Turnaround p50, p99 in s |
+|---|---|---|---|---|
+| 1 | Off | 0.987 | 3 | 0.30, 0.62 |
+| 1 | On | 0.995 | 1 | 0.16, 0.42 |
+| 2 | Off | 0.990 | 3 | 0.21, 0.56 |
+| 2 | On | 0.998 | 0 | 0.11, 0.39 |
+| 3 | On | 0.999 | 0 | 0.11, 0.39 |
+| 1, without the key | On | 0.997 | 0 | 0.10, 0.38 |
+
+The log of the one remaining change was not kept, so its cause is unknown. The case `silent-auditors` scored 0.998
+in 40 rounds there. Release 0.1.0 had scored 0.47 and 0.71 on these two workloads, under another harness.
+
+A client that replays the statements of many keys has as many budgets. It needs no key for that, and only the limits
+by address bound it.

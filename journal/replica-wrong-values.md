@@ -36,6 +36,16 @@ about 0.1 s more per round, of which the 600 signatures should be a third. The l
 and the check of the commit are on the critical path. Hashing a state of 0.8 MB took 7 to 14 ms on a
 loaded machine, at most once in 2 s.
 
+Those runs differ by 7 ms from seal to commit, but noise is as large. Timing each call of a check in the nodes, in
+23 rounds of 600 hosts on 12 cores of a busy machine, gave these ms of CPU per round:
+
+| | Leader: median, worst | Another replica | An aggregator |
+|---|---|---|---|
+| From the last but one `Accept` to the seal | 3.1, 27.5 | 0.5 | 0.1 |
+| From the seal to the commit | 1.3, 7.1 | 0.6 | 0.15 |
+
+The median round took 540 ms. The leader's part stays on the critical path, because a logged entry cannot be voided.
+
 ## What the first version missed
 
 | Found by | Fault | Fix |
