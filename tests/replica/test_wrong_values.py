@@ -19,6 +19,7 @@ from roundledger.server.replica.leader.entry_checks import EntryChecker
 from roundledger.server.replica.leader.pending_headers import PendingHeaders
 from roundledger.server.replica.leader.planner import Planner
 from roundledger.server.replica.leader.reports import GroupReports
+from roundledger.server.replica.presence import PresenceTable
 from roundledger.server.replica.settings import ReplicaSettings
 from roundledger.server.replica.state.snapshots import load_snapshot
 from tests.replica.cluster import ReplicaCluster, flip_bit, simulate
@@ -270,3 +271,10 @@ async def test_leader_with_a_wrong_state_does_not_use_up_the_beacon(cluster):
     await wait_until(lambda: cluster.exit_errors)
     reveal_count = sum(isinstance(item, entries.RevealBeacon) for item in commands)
     assert list(cluster.exit_errors) == [name] and reveal_count == MAX_UNCHECKED_REVEALS
+
+
+def test_wrong_bound_of_the_online_participants_is_not_decoded():
+    table, sets = PresenceTable(), peer_api.OnlineSets((0, 2), (0, 1))
+    table.update_sets(sets, 0)
+    table.update_sets(replace(sets, participants=(0, 2**20)), 0)
+    assert (table.is_known, table.online_indexes) == (False, {0, 1})

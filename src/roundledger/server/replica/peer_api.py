@@ -20,7 +20,7 @@ class LivenessReport(CheckedMessage, frozen=True):
     node_names: tuple[str, ...]
 
 
-class OnlineSets(Message, frozen=True):
+class OnlineSets(CheckedMessage, frozen=True):
     """Sets of participant indexes, as the starts and stops of their ranges."""
 
     participants: tuple[int, ...]

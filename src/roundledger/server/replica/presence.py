@@ -4,6 +4,7 @@ from collections.abc import Iterable
 from typing import cast
 
 from roundledger.protocol.api.participation import Presence
+from roundledger.protocol.checksums import is_intact
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
@@ -53,8 +54,9 @@ class PresenceTable:
         self._departure_ms: dict[int, int] = {}
 
     def update_sets(self, sets: OnlineSets | None, now_ms: int) -> None:
-        self.is_known = sets is not None
-        if sets is not None and sets != self._sets:
+        # One wrong bound would be decoded as billions of indexes.
+        self.is_known = sets is not None and is_intact(sets)
+        if sets is not None and self.is_known and sets != self._sets:
             online_indexes = _decode_ranges(sets.participants)
             for index in self.online_indexes - online_indexes:
                 self._departure_ms[index] = now_ms - OFFLINE_TIMEOUT_MS
