@@ -26,7 +26,7 @@ sparse updates take 5 to 8 s of each core's 90 s round.
 - **Failed: one fused Elias-Fano loop**, which walked the set bits of 64-bit words and loaded each
   field separately. Validation took 6.7 and 5.8 ns per entry, against 5.7 and 4.0 for the branch-free
   bitmap scan with a separate vectorized pass, which stays.
-- **Remaining gap.** A sparse add costs 7 to 9 ns per entry; a blocked scatter of unpacked entries
+- **Remaining gap**, since [halved](real-size.md#decoding). A sparse add cost 7 to 9 ns per entry; a blocked scatter of unpacked entries
   costs 2.8. Most of the difference is unpacking. Generating a sparse payload costs about 40 times
   its hash, so a load generator should reuse payloads where it can.
 - **Lazy compilation.** `jit` imports Numba at a kernel's first call (0.4 s, 90 MB), so replicas can
