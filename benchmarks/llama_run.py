@@ -145,6 +145,8 @@ def compute_transformers_loss(source: Path | str, owner: Owner) -> float:
     dataset = ShardedDataset(owner.directory.shards_path, recipe.dataset, recipe.shards)
     data = dataset.read_ranges(program.get_held_out_ranges())
     windows = torch.from_numpy(parse_windows(program.dimensions, data)).long().split(1)
+    # On a busy machine, one spinning thread per core makes this take a hundred times as long.
+    torch.set_num_threads(1)
     AutoTokenizer.from_pretrained(source)
     model = AutoModelForCausalLM.from_pretrained(source).float()
     with torch.inference_mode():

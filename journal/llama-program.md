@@ -50,9 +50,35 @@ The tokenizer and the configuration are the dataset's last bytes, so serving, mi
 A first ten-round run on a build without `RecordLateLoss` never logged its last loss: the round was final before
 the referee had evaluated it.
 
+### Repair
+
+Aggregators first only reported a damaged chunk, and only when a client asked for it.
+
+| Option | Why not |
+|---|---|
+| Replace a whole file, as `export` does | One chunk that nobody has blocks the other 16,383, and a rename leaves the hard links damaged |
+| Repair only on a read | A pass over 10 TB takes months, so all copies can decay unnoticed |
+| **Scrub, and overwrite single records** | Chosen. A record carries its proof, so a torn write is only more damage |
+
+A repair and a takedown both write in place, so they share a lock, and the repair checks the removed chunks again
+inside it. Two aggregators that lack the same chunk would wake each other with every request, so a shard whose
+repair failed waits for the scrubber's interval.
+
+## Other head widths
+
+Heads were 64 wide, which excluded Llama 2 and every Llama 3 above 1B. The arithmetic needed only the width from
+the tensors' shapes, and `1 / sqrt(width)`, which is exactly the earlier 1/8 at 64. A new program version would have
+needed both versions installed. Instead a recipe omits the two new settings at their defaults: the recipe, the graph and the
+program's digest of a run with heads of 64 are unchanged. Widths such as 80 or 96 would need masks in four Triton kernels.
+
+I expected that to be all, but `init` still refused Llama 3.2 3B and 3.1 8B: the proof of `gather_rows` had 5.2 MB.
+The embedding is cut from the flat weights in tiles of 32 x 8 at those widths, so a column strip has 4,008
+tiles. One more `copy` to tiles of 128 x 2 solves it, and is added only where `init` refused the graph before.
+Attention at a width of 128 and 4,096 positions still exceeds the limit, and is refused.
+
 ## The GPU
 
-No GPU was available. Without one, these checks passed:
+No GPU was available, then or in a later series of requests. Without one, these checks passed:
 
 | Check | Result |
 |---|---|
