@@ -86,3 +86,24 @@ def test_an_audit_gets_a_duplicate_only_once_its_auditor_is_overdue():
     assert not script.list_draws(DrawKind.DUPLICATE)
     script.advance_time(ROUND_MS // 4)
     assert len(script.list_draws(DrawKind.DUPLICATE)) == 1
+
+
+@pytest.mark.parametrize(
+    ("open_round", "audited_round", "is_repeat_first"),
+    [(4, 4, False), (5, 4, False), (5, 5, True), (6, 2, True)],
+)
+def test_a_repeat_yields_to_three_later_rounds_until_finality_waits_for_it(
+    open_round, audited_round, is_repeat_first
+):
+    script, _ = accept_round(1, 3)
+    script.reveal_beacon = lambda: None  # It would run the planner.
+    old_id = assign_audit(script, 1, 0, FIRST)
+    assign_audit(script, 1, 0, SECOND, DrawKind.DUPLICATE)
+    script.pass_audit(script.get_audit(1, 0), SECOND)
+    script.close_round()
+    script.run_rounds(open_round - 1)
+    new_id = assign_audit(script, audited_round, 0, FIRST)
+    assert (list_task_ids(script, FIRST) == [old_id, new_id]) == is_repeat_first
+    predictor = AnswerPredictor(script.state, lambda index: Device(100, is_host=False))
+    answer_ms = predictor.predict_answers([new_id], script.time_ms)[new_id]
+    assert round(answer_ms / (100 * ROUND_MS)) == 1 + is_repeat_first

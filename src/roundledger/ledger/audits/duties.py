@@ -18,8 +18,10 @@ from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
 
-# A repeat follows first audits and duplicates until its round is this old.
+# A repeat follows all first audits and duplicates until its round is this old.
 DEFERRED_ROUND_COUNT = 3
+# From this age on, finality waits for it, so it precedes the first audits of later rounds.
+OVERDUE_ROUND_COUNT = 5
 _UNCOUNTED_REASONS = {
     DrawKind.DUPLICATE: AuditReason.DUPLICATE,
     DrawKind.SPARE: AuditReason.BEST_EFFORT,
@@ -32,6 +34,12 @@ def is_urgent(state: LedgerState, audit: Audit) -> bool:
         audit.reason.is_first_audit
         and not state.get_audited_contribution(audit).audits.uncounted_indexes
     )
+
+
+def rank_repeat(state: LedgerState, round_number: int) -> float:
+    """Return the position of a repeat of `round_number` among the rounds of first audits."""
+    is_overdue = round_number + OVERDUE_ROUND_COUNT <= state.last_opened_round
+    return round_number if is_overdue else round_number + DEFERRED_ROUND_COUNT + 0.5
 
 
 def _build_tasks(
@@ -49,14 +57,14 @@ def _build_tasks(
         stripe_weights = state.get_stripe_weights(audit.signed_header.body)
         return AuditTask(audit.contribution_id, reason, audit.signed_header, stripe_weights)
 
-    def get_priority(task: AuditTask) -> tuple[int, int]:
+    def get_priority(task: AuditTask) -> tuple[int, float]:
         reason, round_number = task.reason, task.header.body.slot.round_number
         if reason is AuditReason.DUPLICATE:
             reason = AuditReason.SAMPLE  # The sort is stable, so a later draw cannot displace it.
         elif reason is AuditReason.REPEAT and state.audits.draws_at_acceptance:
             if round_number + DEFERRED_ROUND_COUNT > state.last_opened_round:
                 return AUDIT_PRIORITIES[AuditReason.DUPLICATE], state.last_opened_round + 1
-            reason = AuditReason.SAMPLE
+            return AUDIT_PRIORITIES[AuditReason.SAMPLE], rank_repeat(state, round_number)
         return AUDIT_PRIORITIES[reason], round_number
 
     return tuple(sorted(map(build_task, audits), key=get_priority))
