@@ -28,7 +28,7 @@ def test_a_large_fleet_delays_only_partial_batches(host_count, expected_sizes):
             for _ in range(7):
                 relay.replicate(RelayedUpdate(None), outcomes.append)
                 await asyncio.sleep(0.001)
-            await asyncio.sleep(0.01)
+            await asyncio.sleep(0.025)
 
     with closing(SimulatedLoop()) as loop:
         loop.run_until_complete(run_scenario())
