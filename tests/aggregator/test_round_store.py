@@ -1,4 +1,6 @@
 import asyncio
+import gc
+import weakref
 
 from roundledger.protocol.contributions import Slot
 from roundledger.server.aggregator.store.records import build_object
@@ -44,3 +46,17 @@ async def test_retired_round_leaves_no_payload_in_memory():
     assert store.is_cached(update.label.identity.body.update_digest)
     await store.retire(1)
     assert not store.is_cached(update.label.identity.body.update_digest)
+
+
+@run_simulated
+async def test_index_of_a_retired_round_is_freed_without_a_garbage_collection():
+    store = create_store(MemoryDisk())
+    await store.store([build_update(0)])
+    index = weakref.ref(store._files[1])
+    gc.disable()
+    try:
+        await store.retire(1)
+        await asyncio.sleep(1)
+        assert index() is None
+    finally:
+        gc.enable()

@@ -47,6 +47,10 @@ class _RoundFile:
         self.held_seal_index: int | None = None
         self._on_stored = on_stored
 
+    def close(self) -> None:
+        self.segment.close()
+        del self.writer  # Its reference cycle would keep the index until a collection.
+
     def add_record(self, label: Label, extent: Extent) -> None:
         self.extents[label.digest] = extent
         if not isinstance(label.identity, bytes):
@@ -246,7 +250,7 @@ class RoundStore:
         # A payload that was never summed keeps the buffer of its whole relay batch alive.
         self.release_payloads(round_number)
         if file := self._files.pop(round_number, None):
-            file.segment.close()
+            file.close()
 
     def _close_files(self) -> None:
         for round_number in self.list_rounds():
@@ -266,7 +270,7 @@ class RoundStore:
                     if not isinstance(label.identity, bytes):
                         headers.append(label.identity)
         except StorageError:
-            file.segment.close()
+            file.close()
             raise
         return file
 
