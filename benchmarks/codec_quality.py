@@ -13,6 +13,8 @@ from roundledger.network.runtime import count_usable_cores
 from roundledger.protocol.recipe import (
     LARGE_MODEL_CODEC,
     LARGE_MODEL_OPTIMIZER,
+    LARGE_MODEL_UPDATE_CODEC,
+    SPREAD_NORM_CAP,
     CodecName,
     CodecSpec,
     OptimizerSpec,
@@ -29,10 +31,12 @@ class Pairing(NamedTuple):
     update_codec: CodecSpec
     delta_codec: CodecSpec
     optimizer: OptimizerSpec
+    # None: the program's.
+    norm_cap: int | None = None
 
 
 # Each pairing has the rate that was best for it with 32 hosts, 100 rounds and seed 100.
-# The last two have the default rate of their delta codec.
+# The last two have the default rate of their delta codec, and the default norm cap.
 PAIRINGS = {
     "int8/int8": Pairing(INT8, INT8, OptimizerSpec(7)),
     "ternary/ternary": Pairing(TERNARY, TERNARY, OptimizerSpec(7)),
@@ -41,8 +45,12 @@ PAIRINGS = {
     "top_k/ternary": Pairing(TOP_K, TERNARY, OptimizerSpec(6)),
     "top_k/top_k+feedback": Pairing(TOP_K, TOP_K, OptimizerSpec(7, error_feedback=True)),
     "top_k/top_k": Pairing(TOP_K, TOP_K, LARGE_MODEL_OPTIMIZER),
-    "balanced/top_k": Pairing(CodecSpec(CodecName.BALANCED, 57, 1), TOP_K, LARGE_MODEL_OPTIMIZER),
-    "sampled/top_k": Pairing(CodecSpec(CodecName.SAMPLED, 57, 1), TOP_K, LARGE_MODEL_OPTIMIZER),
+    "balanced/top_k": Pairing(
+        LARGE_MODEL_UPDATE_CODEC, TOP_K, LARGE_MODEL_OPTIMIZER, SPREAD_NORM_CAP
+    ),
+    "sampled/top_k": Pairing(
+        CodecSpec(CodecName.SAMPLED, 57, 1), TOP_K, LARGE_MODEL_OPTIMIZER, SPREAD_NORM_CAP
+    ),
 }
 
 

@@ -31,7 +31,7 @@ def main() -> None:
 
     parameter_count, pairing = options.parameters, PAIRINGS[options.pairing]
     settings = {"parameter_count": parameter_count}
-    recipe = build_recipe("synthetic", settings, norm_cap=NORM_CAP, **pairing._asdict())
+    recipe = build_recipe("synthetic", settings, **pairing._replace(norm_cap=NORM_CAP)._asdict())
     codec = create_codec(recipe.update_codec)
     values = np.random.default_rng(0).normal(0, 100, parameter_count).astype(np.int32)
     host_indexes = range(options.batch_size)

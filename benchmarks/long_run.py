@@ -6,9 +6,9 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from benchmarks.codec_quality import PAIRINGS
 from benchmarks.float_decoder import compute_total_loss
 from benchmarks.reporting import create_parser, print_progress, print_result
-from roundledger.protocol.recipe import LARGE_MODEL_CODEC, LARGE_MODEL_OPTIMIZER, CodecName
 from roundledger.protocol.schedule import Schedule
 from roundledger.training.dataset import WholeDataset, load_default_text
 from roundledger.training.decoder.operations import ONE
@@ -38,8 +38,7 @@ def compute_float_loss(run: SequentialRun, dataset: WholeDataset) -> float:
 def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--corpus", choices=CORPORA, default="library", help="the training text")
-    parser.add_argument("--top-k", action="store_true", help="use the codecs of large models")
-    parser.add_argument("--selection", type=CodecName, default="top_k", help="of --top-k updates")
+    parser.add_argument("--pairing", choices=PAIRINGS, default="int8/int8", help="codecs")
     parser.add_argument("--no-decay", action="store_true", help="train as version 1 manifests do")
     parser.add_argument("--shard-count", type=int, default=1, help="slices of the text")
     parser.add_argument("--hosts", type=int, default=5, help="contributions per round")
@@ -47,11 +46,8 @@ def main() -> None:
     options = parser.parse_args()
 
     dataset = WholeDataset(CORPORA[options.corpus]())
-    recipe = build_recipe("decoder", {"shard_count": options.shard_count}, dataset.text)
-    if options.top_k:
-        codec, optimizer = LARGE_MODEL_CODEC, LARGE_MODEL_OPTIMIZER
-        update_codec = replace(codec, name=options.selection)
-        recipe = replace(recipe, update_codec=update_codec, delta_codec=codec, optimizer=optimizer)
+    settings, pairing = {"shard_count": options.shard_count}, PAIRINGS[options.pairing]
+    recipe = build_recipe("decoder", settings, dataset.text, **pairing._asdict())
     if options.no_decay:
         recipe = replace(recipe, weight_decay_ppm=0, schedules=(Schedule(),))
     run = SequentialRun(recipe, dataset)

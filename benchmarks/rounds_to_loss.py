@@ -14,7 +14,7 @@ from benchmarks.long_run import load_standard_library
 from benchmarks.reporting import create_parser, print_progress, print_result
 from roundledger.network.runtime import count_usable_cores
 from roundledger.owner.settings import ScheduleSettings
-from roundledger.protocol.recipe import CodecName, CodecSpec, OptimizerSpec
+from roundledger.protocol.recipe import SPREAD_NORM_CAP, CodecName, CodecSpec, OptimizerSpec
 from roundledger.training.dataset import WholeDataset, load_default_text
 from roundledger.training.execution import Execution
 from roundledger.training.registry import build_recipe
@@ -65,7 +65,7 @@ def load_run(case: Case) -> tuple[SequentialRun, WholeDataset]:
         update_codec=case.update_codec,
         delta_codec=case.delta_codec,
         optimizer=case.optimizer,
-        norm_cap=case.norm_cap,
+        norm_cap=case.norm_cap or (SPREAD_NORM_CAP if case.update_codec.name.is_spread else None),
     )
     recipe = replace(recipe, schedules=(ScheduleSettings(case.peak_rate).build_schedule(),))
     return SequentialRun(recipe, dataset), dataset

@@ -58,7 +58,7 @@ def forge_payload(
             decoded = codec.decode(codec.encode(noise.astype(np.int32), None), len(values))
             values = noise * np.linalg.norm(values) / np.linalg.norm(decoded)
     else:
-        values = values * {"zero": 0, "sign_flipped": -1, "doubled": 2}[kind]
+        values = values * {"zero": 0, "sign_flipped": -1, "doubled": 2, "halved": 0.5}[kind]
     return codec.encode(values.astype(np.int32), recipe.norm_cap)
 
 
@@ -78,14 +78,16 @@ def iterate_trials(
             continue
         previous_statistics = compute_statistics(run, previous_payloads)
         yield "honest", [], compute_statistics(run, payloads), previous_statistics
-        for kind in (*FAKE_KINDS, "mixed", "noisy_copy"):
+        for kind in (*FAKE_KINDS, "mixed", "noisy_copy", "halved"):
             cheaters, victims = generator.choice(host_count, (2, fake_count), replace=False)
             forged = list(payloads)
             for host_index, victim_index in zip(cheaters, victims, strict=True):
                 forged[host_index] = forge_payload(
                     kind, host_index, recipe, payloads, previous_payloads, victim_index, generator
                 )
-            yield kind, cheaters.tolist(), compute_statistics(run, forged), previous_statistics
+            # The norm cap can turn a doubled update back into the honest one.
+            fakes = [index for index in cheaters.tolist() if forged[index] != payloads[index]]
+            yield kind, fakes, compute_statistics(run, forged), previous_statistics
 
 
 def main() -> None:
@@ -104,16 +106,16 @@ def main() -> None:
         trials = iterate_trials(run, pool, options.hosts, options.rounds, options.fakes)
         for kind, cheaters, statistics, previous_statistics in trials:
             selected = select_outliers(statistics, previous_statistics, OUTLIER_COUNT)
-            if cheaters:
+            if kind != "honest":
                 fake_counts[kind] += len(cheaters)
                 detected_counts[kind] += len(set(cheaters) & set(selected))
             else:
                 honest_selection_sizes.append(len(selected))
     result = {
         "detection_rates": {
-            kind: detected_counts[kind] / fake_counts[kind] for kind in fake_counts
+            kind: detected_counts[kind] / count for kind, count in fake_counts.items() if count
         },
-        "fakes_per_kind": fake_counts["mixed"],
+        "fakes_per_kind": dict(fake_counts),
         "hosts_selected_per_honest_round": float(np.mean(honest_selection_sizes)),
         "pairing": options.pairing,
         "host_count": options.hosts,

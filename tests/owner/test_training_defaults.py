@@ -7,22 +7,24 @@ from roundledger.owner.settings import CodecSettings, RunSettings, TrainingSetti
 from roundledger.protocol.recipe import (
     LARGE_MODEL_CODEC,
     LARGE_MODEL_OPTIMIZER,
+    LARGE_MODEL_UPDATE_CODEC,
+    CodecName,
     CodecSpec,
     OptimizerSpec,
 )
 from roundledger.storage.settings_files import read_settings
 
-INT8, TOP_K = CodecSpec(), LARGE_MODEL_CODEC
+INT8, TOP_K, BALANCED = CodecSpec(), LARGE_MODEL_CODEC, LARGE_MODEL_UPDATE_CODEC
 
 
 @pytest.mark.parametrize(
     ("parameter_count", "overrides", "expected"),
     [
         (20_000_000, {}, (INT8, INT8, OptimizerSpec(7))),
-        (20_000_001, {}, (TOP_K, TOP_K, LARGE_MODEL_OPTIMIZER)),
-        (10**9, {"delta_codec": CodecSettings()}, (TOP_K, INT8, OptimizerSpec(7))),
-        (10**9, {"rate_shift": 0}, (TOP_K, TOP_K, OptimizerSpec(0))),
-        (10**9, {"error_feedback": True}, (TOP_K, TOP_K, OptimizerSpec(7, True))),
+        (20_000_001, {}, (BALANCED, TOP_K, LARGE_MODEL_OPTIMIZER)),
+        (10**9, {"delta_codec": CodecSettings()}, (BALANCED, INT8, OptimizerSpec(7))),
+        (10**9, {"rate_shift": 0}, (BALANCED, TOP_K, OptimizerSpec(0))),
+        (10**9, {"error_feedback": True}, (BALANCED, TOP_K, OptimizerSpec(7, True))),
     ],
 )
 def test_defaults_follow_the_parameter_count(tmp_path, parameter_count, overrides, expected):
@@ -32,3 +34,13 @@ def test_defaults_follow_the_parameter_count(tmp_path, parameter_count, override
     path.write_text(format_run_file(RunSettings(training=training)))
     recipe = read_settings(path, RunSettings).training.build_recipe()
     assert (recipe.update_codec, recipe.delta_codec, recipe.optimizer) == expected
+
+
+@pytest.mark.parametrize(
+    ("name", "norm_cap", "expected"),
+    [("balanced", None, 32), ("sampled", None, 32), ("top_k", None, 256), ("balanced", 100, 100)],
+)
+def test_the_default_norm_cap_follows_the_update_codec(name, norm_cap, expected):
+    codec = CodecSettings(CodecName(name), entries_per_chunk=57, value_bits=1)
+    training = TrainingSettings("synthetic", norm_cap=norm_cap, update_codec=codec)
+    assert training.build_recipe().norm_cap == expected

@@ -13,8 +13,10 @@ EXECUTOR, CHALLENGER = 0, 1
 
 
 class GameFixture:
-    def __init__(self, program_name, settings, policy=None, stripe_count=1):
-        recipe = build_recipe(program_name, settings, TEST_TEXT, stripe_count=stripe_count)
+    def __init__(self, program_name, settings, policy=None, stripe_count=1, **recipe_fields):
+        recipe = build_recipe(
+            program_name, settings, TEST_TEXT, stripe_count=stripe_count, **recipe_fields
+        )
         self.keyed_run = build_test_run(policy, recipe=recipe)
         self.run = self.keyed_run.run
         self.program = load_program(recipe)

@@ -21,6 +21,8 @@ from roundledger.protocol.recipe import (
     LARGE_MODEL_CODEC,
     LARGE_MODEL_OPTIMIZER,
     LARGE_MODEL_PARAMETERS,
+    LARGE_MODEL_UPDATE_CODEC,
+    SPREAD_NORM_CAP,
     CodecName,
     CodecSpec,
     DatasetSpec,
@@ -114,7 +116,8 @@ class TrainingSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # The number of parameter ranges that are stored and summed separately.
     # A [model] gets at least one for every 2 ** 25 parameters.
     stripe_count: Positive = 1
-    # The largest root mean square of a chunk of an update, in Q16. Default: the program's.
+    # The largest root mean square of a chunk of an update, in Q16.
+    # Default: 32 for balanced and sampled updates, otherwise the program's.
     norm_cap: Positive | None = None
     # The outer optimizer's learning rate is 2 ** -rate_shift.
     # Default: 5 for top_k deltas without error_feedback, otherwise 7.
@@ -128,15 +131,16 @@ class TrainingSettings(Struct, frozen=True, forbid_unknown_fields=True):
     schedule: ScheduleSettings = ScheduleSettings()
     # The program's own settings.
     program_settings: dict[Label, Unsigned] = field(default_factory=dict)
-    # How hosts encode their updates. Default: int8, or above 20 million parameters top_k with
+    # How hosts encode their updates. Default: int8, or above 20 million parameters balanced with
     # entries_per_chunk = 57 and value_bits = 1.
     update_codec: CodecSettings | None = None
-    # How aggregators encode the change of the weights that hosts download. The same default.
+    # How aggregators encode the change of the weights that hosts download. Default: int8, or above
+    # 20 million parameters top_k with entries_per_chunk = 57 and value_bits = 1.
     delta_codec: CodecSettings | None = None
 
     def __post_init__(self) -> None:
         self._build_optimizer_spec(CodecSpec())
-        if (codec := self.delta_codec) and codec.name in (CodecName.BALANCED, CodecName.SAMPLED):
+        if (codec := self.delta_codec) and codec.name.is_spread:
             raise ValueError(f"delta_codec cannot be {codec.name}, which is for updates only")
 
     def build_recipe(self, text: bytes | DatasetSpec | None = None) -> RecipeV2:
@@ -148,13 +152,17 @@ class TrainingSettings(Struct, frozen=True, forbid_unknown_fields=True):
             stripe_count=self.stripe_count,
             norm_cap=self.norm_cap,
         )
-        is_large = recipe.parameter_count > LARGE_MODEL_PARAMETERS
-        default_codec = LARGE_MODEL_CODEC if is_large else CodecSpec()
-        delta_codec = self.delta_codec.build_spec() if self.delta_codec else default_codec
+        update_codec = delta_codec = CodecSpec()
+        if recipe.parameter_count > LARGE_MODEL_PARAMETERS:
+            update_codec, delta_codec = LARGE_MODEL_UPDATE_CODEC, LARGE_MODEL_CODEC
+        update_codec = self.update_codec.build_spec() if self.update_codec else update_codec
+        delta_codec = self.delta_codec.build_spec() if self.delta_codec else delta_codec
+        default_cap = SPREAD_NORM_CAP if update_codec.name.is_spread else recipe.norm_cap
         return replace(
             recipe,
-            update_codec=self.update_codec.build_spec() if self.update_codec else default_codec,
+            update_codec=update_codec,
             delta_codec=delta_codec,
+            norm_cap=self.norm_cap or default_cap,
             optimizer=self._build_optimizer_spec(delta_codec),
             weight_decay_ppm=round(self.weight_decay * MILLION),
             schedules=(self.schedule.build_schedule(),),

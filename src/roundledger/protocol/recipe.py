@@ -71,15 +71,18 @@ class CodecName(StrEnum):
     INT8 = "int8"
     TERNARY = "ternary"
     TOP_K = "top_k"
-    # For updates: with 600 hosts, about half the rounds of top_k in the same bytes. They are not
-    # the default because the screens then miss doubled updates; use balanced when every
-    # contribution is audited. See journal/update-selection.md.
+    # For updates: with 600 hosts, about half the rounds of top_k in the same bytes. The second is
+    # not the default, because it learned less on a Llama. See journal/update-selection.md.
     BALANCED = "balanced"
     SAMPLED = "sampled"
 
     @property
     def is_sparse(self) -> bool:
         return self not in (CodecName.INT8, CodecName.TERNARY)
+
+    @property
+    def is_spread(self) -> bool:
+        return self in (CodecName.BALANCED, CodecName.SAMPLED)
 
 
 class CodecSpec(Record, frozen=True):
@@ -117,10 +120,14 @@ class OptimizerSpec(Record, frozen=True):
             raise ValueError(f"rate_shift={self.rate_shift} is not in 0..{MAX_RATE_SHIFT}")
 
 
-# Above this parameter count, an int8 payload exceeds 20 MB and the next two are the defaults.
+# Above this parameter count, an int8 payload exceeds 20 MB, and sparse codecs are the defaults.
 LARGE_MODEL_PARAMETERS = 20_000_000
-# For updates and deltas of models whose dense payloads are too large: 19.6 MB per 1.2e9 parameters.
+# For their deltas and for their updates. Both take 19.6 MB per 1.2e9 parameters.
 LARGE_MODEL_CODEC = CodecSpec(CodecName.TOP_K, entries_per_chunk=57, value_bits=1)
+LARGE_MODEL_UPDATE_CODEC = CodecSpec(CodecName.BALANCED, entries_per_chunk=57, value_bits=1)
+# The default norm cap of spread updates. It clips honest chunks on purpose, so that no fake can be
+# larger, and a parameter that few hosts move stays below Adam's epsilon.
+SPREAD_NORM_CAP = 32
 # A sparse delta moves few weights per round, so its best learning rate is higher.
 LARGE_MODEL_OPTIMIZER = OptimizerSpec(rate_shift=5)
 # See journal/weight-decay.md for both.

@@ -10,6 +10,7 @@ from roundledger.protocol.api import disputes
 from roundledger.protocol.encoding import decode_canonical, encode
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.evidence import MAX_WITNESS_BYTES
+from roundledger.protocol.recipe import LARGE_MODEL_UPDATE_CODEC, SPREAD_NORM_CAP
 from roundledger.training import step_trace
 from roundledger.training.hash_tree import list_descendants
 from roundledger.training.tiles import TileWitness, ValueTree, estimate_proof_bytes
@@ -57,6 +58,16 @@ def test_a_fault_in_each_kind_of_operation_convicts_only_its_party(fixture):
         name = fixture.program.graph.get_operation(*position).name
         assert (proof.operation_name, proof.party_index) == (name, liar)
         verify_proof(fixture, proof)
+
+
+@pytest.mark.parametrize("liar", [EXECUTOR, CHALLENGER])
+def test_a_wrong_byte_of_a_balanced_update_has_a_tile_proof(liar):
+    codec_fields = {"update_codec": LARGE_MODEL_UPDATE_CODEC, "norm_cap": SPREAD_NORM_CAP}
+    fixture = GameFixture("llama", SETTINGS, stripe_count=2, **codec_fields)
+    # The kind of the operation update/1.
+    (proof,) = play_game(*create_game(fixture, "1", liar)).fraud_proofs
+    assert (proof.operation_name, proof.party_index) == ("update/1", liar)
+    verify_proof(fixture, proof)
 
 
 def test_parties_that_keep_no_values_descend_through_several_exchanges(fixture, monkeypatch):
