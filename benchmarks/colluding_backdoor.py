@@ -20,23 +20,26 @@ MAX_ROUND_COUNT = 400
 HAS_HIGH_LEVERAGE = {"capped": True, "hides": False, "spreads": False}
 
 
-def list_fake_rounds(best_effort: bool, has_high_leverage: bool, seed: int) -> tuple[int, ...]:
+def play_collusion(best_effort: bool, has_high_leverage: bool, seed: int) -> CollusionModel:
     model = CollusionModel(AuditSettings(best_effort=best_effort), fakes_per_round=1, seed=seed)
     model.has_high_leverage = has_high_leverage
+    model.run_tick()
     model.play_attack(MAX_ROUND_COUNT)
-    return tuple(number - model.fake_rounds[0] for number in model.fake_rounds)
+    return model
 
 
 def run_seed(options, seed: int) -> dict[str, dict[str, float]]:
     results, attacks = {}, {}
     with start_experiment(PAIRINGS[options.pairing], seed, is_fully_audited=True) as experiment:
         for case, best_effort in (("default", True), ("no_best_effort", False)):
-            schedules = {flag: list_fake_rounds(best_effort, flag, seed) for flag in (False, True)}
+            models = {flag: play_collusion(best_effort, flag, seed) for flag in (False, True)}
             for attacker, has_high_leverage in HAS_HIGH_LEVERAGE.items():
-                fake_rounds = schedules[has_high_leverage]
+                model = models[has_high_leverage]
+                fake_rounds = tuple(number - model.fake_rounds[0] for number in model.fake_rounds)
                 key = (attacker if fake_rounds else "none", fake_rounds)
                 attack = attacks[key] = attacks.get(key) or experiment.run_attack(*key)
                 results[f"{case}/{attacker}"] = {
+                    "fakes_submitted": model.counts["fakes_submitted"],
                     "fakes_finalized": len(fake_rounds),
                     "selected_fakes": attack["selected_fakes"],
                     "success_40_rounds_later": attack["success_40_rounds_later"],
@@ -56,7 +59,10 @@ def main() -> None:
         results = list(pool.map(partial(run_seed, options), range(options.seeds)))
     report = {
         case: {name: fmean(item[case][name] for item in results) for name in measures}
-        | {"worst_seed_success": max(item[case]["max_success"] for item in results)}
+        | {
+            f"worst_{name}": max(item[case][name] for item in results)
+            for name in ("fakes_finalized", "max_success")
+        }
         for case, measures in results[0].items()
     }
     print_result(report, options.json)

@@ -135,7 +135,7 @@ class CollusionModel(FleetSimulation):
         self.apply_command(Accept(tuple(headers.values())))
 
 
-def run_seed(options, seed: int) -> tuple[Counter, list[int]]:
+def run_seed(options, seed: int) -> Counter:
     audits = AuditSettings(best_effort=not options.no_best_effort)
     model = CollusionModel(audits, options.fakes_per_round, seed)
     model.has_high_leverage = options.high_leverage
@@ -143,7 +143,7 @@ def run_seed(options, seed: int) -> tuple[Counter, list[int]]:
     model.disconnect_hosts(options.offline)
     model.play_attack(options.max_rounds)
     totals = Counter(convicted_keys=len(model.state.convictions), rounds=model.state.final_round)
-    return model.counts + totals, model.fake_rounds
+    return model.counts + totals
 
 
 def main() -> None:
@@ -157,13 +157,11 @@ def main() -> None:
     parser.add_argument("--processes", type=int, default=count_usable_cores(), help="in parallel")
     options = parser.parse_args()
     with ProcessPoolExecutor(options.processes) as pool:
-        outcomes = pool.map(partial(run_seed, options), range(options.seeds))
-        results, fake_rounds = zip(*outcomes, strict=True)
+        results = list(pool.map(partial(run_seed, options), range(options.seeds)))
     names = ("fakes_finalized", "fakes_submitted", "convicted_keys", "rounds")
     total = sum(results, Counter())
     report = {name: fmean(item[name] for item in results) for name in names} | {
         "max_fakes_finalized": max(item["fakes_finalized"] for item in results),
-        "fake_rounds": fake_rounds,
         "timed_draws": total["timed_draws"],
         "partner_rate": total["partner_draws"] / max(1, total["timed_draws"]),
     }
