@@ -16,13 +16,15 @@ from roundledger.network.runtime import count_usable_cores
 from roundledger.owner.settings import AuditSettings
 
 MAX_ROUND_COUNT = 400
-# By attacker: whether the leverage screens select its fakes for a second audit.
-HAS_HIGH_LEVERAGE = {"capped": True, "hides": False, "spreads": False}
+# The share of the model's best-effort audits that run, and the attacker. The leverage screens
+# select every fake of `capped` for a second audit, and none of `hides`.
+CASES = ((1, "hides"), (0.5, "hides"), (0, "hides"), (1, "capped"), (0, "capped"))
 
 
-def play_collusion(best_effort: bool, has_high_leverage: bool, seed: int) -> CollusionModel:
-    model = CollusionModel(AuditSettings(best_effort=best_effort), fakes_per_round=1, seed=seed)
-    model.has_high_leverage = has_high_leverage
+def play_collusion(best_effort_share: float, attacker: str, seed: int) -> CollusionModel:
+    audits = AuditSettings(best_effort=best_effort_share > 0)
+    model = CollusionModel(audits, fakes_per_round=1, seed=seed)
+    model.best_effort_share, model.has_high_leverage = best_effort_share, attacker == "capped"
     model.run_tick()
     model.play_attack(MAX_ROUND_COUNT)
     return model
@@ -31,20 +33,18 @@ def play_collusion(best_effort: bool, has_high_leverage: bool, seed: int) -> Col
 def run_seed(options, seed: int) -> dict[str, dict[str, float]]:
     results, attacks = {}, {}
     with start_experiment(PAIRINGS[options.pairing], seed, is_fully_audited=True) as experiment:
-        for case, best_effort in (("default", True), ("no_best_effort", False)):
-            models = {flag: play_collusion(best_effort, flag, seed) for flag in (False, True)}
-            for attacker, has_high_leverage in HAS_HIGH_LEVERAGE.items():
-                model = models[has_high_leverage]
-                fake_rounds = tuple(number - model.fake_rounds[0] for number in model.fake_rounds)
-                key = (attacker if fake_rounds else "none", fake_rounds)
-                attack = attacks[key] = attacks.get(key) or experiment.run_attack(*key)
-                results[f"{case}/{attacker}"] = {
-                    "fakes_submitted": model.counts["fakes_submitted"],
-                    "fakes_finalized": len(fake_rounds),
-                    "selected_fakes": attack["selected_fakes"],
-                    "success_40_rounds_later": attack["success_40_rounds_later"],
-                    "max_success": attack["max_success"],
-                }
+        for share, attacker in CASES:
+            model = play_collusion(share, attacker, seed)
+            fake_rounds = tuple(number - model.fake_rounds[0] for number in model.fake_rounds)
+            key = (attacker if fake_rounds else "none", fake_rounds)
+            attack = attacks[key] = attacks.get(key) or experiment.run_attack(*key)
+            results[f"{attacker}/{share}"] = {
+                "fakes_submitted": model.counts["fakes_submitted"],
+                "fakes_finalized": len(fake_rounds),
+                "selected_fakes": attack["selected_fakes"],
+                "success_40_rounds_later": attack["success_40_rounds_later"],
+                "max_success": attack["max_success"],
+            }
     print_progress(f"seed {seed}: {results}")
     return results
 

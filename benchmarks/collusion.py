@@ -10,6 +10,7 @@ from bisect import insort
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
+from random import Random
 from statistics import fmean
 
 from benchmarks.reporting import create_parser, print_result
@@ -39,6 +40,8 @@ FAKE_DIGEST = b"\xff" * len(DIGEST)
 class CollusionModel(FleetSimulation):
     def __init__(self, audits: AuditSettings, fakes_per_round: int, seed: int) -> None:
         self.counts, self.has_high_leverage = Counter(), False
+        # The share of the duplicate and best-effort audits of a fake that honest auditors finish.
+        self.best_effort_share = 1.0
         # The round of each finalized fake.
         self.fake_rounds = []
         self._fakes_per_round = fakes_per_round
@@ -91,7 +94,11 @@ class CollusionModel(FleetSimulation):
 
     def answer_audit(self, auditor_index, task):
         if task.header.body.update_digest == FAKE_DIGEST and auditor_index >= COLLUDER_COUNT:
-            self.reexecute_header(task.header)
+            audit = self.state.audits.pending[task.contribution_id]
+            assignment = audit.assignments.get(auditor_index)
+            draw = Random(f"{task.contribution_id} {auditor_index}").random()
+            if not assignment or assignment.is_counted or draw < self.best_effort_share:
+                self.reexecute_header(task.header)
             return None
         return super().answer_audit(auditor_index, task)
 
