@@ -3,10 +3,11 @@
 from typing import NamedTuple
 
 from roundledger.ledger.admission import is_eligible
-from roundledger.ledger.state import LedgerState, Round
+from roundledger.ledger.state import Contribution, LedgerState, Round
 from roundledger.protocol.api.participation import DisputeTask
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
+from roundledger.protocol.history import Finding
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
@@ -63,11 +64,30 @@ def find_open_slots(
 
 
 def list_struck_checks(state: LedgerState) -> list[StruckCheck]:
-    """Return the struck contributions that the referee has yet to re-execute, oldest first."""
+    """Return the struck contributions that the referee has yet to re-execute.
+
+    Hosts recompute in vain until an executor's oldest fake is found. It most likely follows the
+    executor's latest pass, and cannot follow a known fake. Otherwise the oldest comes first.
+    """
+    struck = [item for round_ in state.rounds.values() for item in round_.struck.values()]
+    # Both by executor index.
+    last_passed_rounds: dict[ParticipantIndex, int] = {}
+    first_fake_rounds: dict[ParticipantIndex, int] = {}
+    for item in struck:
+        index, round_number = item.header.executor_index, item.header.slot.round_number
+        if item.finding is Finding.FALSE:
+            first_fake_rounds.setdefault(index, round_number)
+        elif item.is_reexecuted and index not in first_fake_rounds:
+            last_passed_rounds[index] = round_number
+
+    def rank_contribution(item: Contribution) -> tuple[bool, bool]:
+        index, round_number = item.header.executor_index, item.header.slot.round_number
+        follows_fake = round_number > first_fake_rounds.get(index, round_number)
+        return follows_fake, round_number < last_passed_rounds.get(index, 0)
+
     return [
         StruckCheck(item.signed_header, state.get_stripe_weights(item.header), item.is_reexecuted)
-        for round_ in state.rounds.values()
-        for item in round_.struck.values()
+        for item in sorted(struck, key=rank_contribution)
         if item.finding is None
     ]
 
