@@ -207,6 +207,21 @@ def test_consecutive_silent_auditors_lapse_until_they_answer_their_one_probe():
     assert set(script.state.audits.pool.ready) == set(script.auditors)
 
 
+def test_lapsed_auditor_that_may_audit_nothing_in_the_newest_round_gets_an_older_probe():
+    script, auditor = AuditScript(1, 0), 5
+    script.enroll(auditor, is_host=True, is_auditor=True)
+    script.connect_auditors([auditor])
+    script.run_rounds(hosts=[0])
+    script.advance_time(20 * ROUND_MS)
+    script.run_rounds(hosts=[0])
+    script.run_rounds(hosts=[auditor])
+    script.reexecute_header(script.get_header(1, 0))
+    script.advance_time(250)
+    assert not script.state.audits.pool.ready
+    [task] = group_audit_tasks(script.state)[auditor]
+    assert task.header == script.get_header(2, 0)
+
+
 def test_a_duplicate_can_be_convicted_for_its_pass_but_verifies_nothing():
     script = AuditScript(20, 3, best_effort=True)
     script.run_rounds()

@@ -234,9 +234,14 @@ class IdleWork:
         if not indexes or (round_ := next(rounds, None)) is None:
             return
         contributions = list(round_.contributions.values())
+        # A key may be barred from the whole newest round, and be the only one for an older audit.
+        waiting = [
+            state.get_audited_contribution(state.audits.pending[key])
+            for key in islice(state.audits.unassigned_ids, MAX_TRIAL_COUNT)
+        ]
         for index in indexes:
-            for trial in range(MAX_TRIAL_COUNT):
-                contribution = contributions[(index + trial) % len(contributions)]
+            offsets = range(index, index + MAX_TRIAL_COUNT)
+            for contribution in [contributions[i % len(contributions)] for i in offsets] + waiting:
                 if not pool.lapsed[index] and can_assign(
                     state, contribution, DrawKind.SPARE, index
                 ):
