@@ -24,6 +24,8 @@ probe counts only while no host or auditor reaches the node either.
 Latency misses a machine that is throttled in short slices, so each node also times 16 MiB of BLAKE2b every
 5 s. SHA-256 would have called every processor without its instructions slow. The thresholds, 75 ms and 1.8
 times the median node, are chosen and not tuned.
+With the median of five such timings, a machine at half speed went unnamed in one of two runs on busy cores, whose
+load delays the healthy nodes' samples too. The fastest of five, with a threshold of 1.7, named it in two of two.
 
 ## Calls that block
 

@@ -47,3 +47,20 @@ segment of about 8 MB, and final rounds are fetched one at a time. Nothing waits
 |---|---|
 | Requests that had arrived before the snapshot waited for the log, and then answered from the empty state. The simulator found it | The parts of the empty state keep a log that never runs |
 | The record of round 1 marked the end of the copy, but any read of round 1 stored it | A marker file |
+
+## Any machine, and a tenure that kept a sick leader
+
+`benchmarks.slow_machine` replaced `scenarios/slow-leader.toml`, which slowed only the leader's replica. Its
+first run with a leader 50 times slower scored 0.927 in 22 rounds, with one round of 10.3 s; a repeat lost only
+0.6 s. The first run's logs were not kept. The other runs' logs showed a likely cause: on eight busy cores, healthy
+leaders at 44 to 62 ms handed over two or three times a minute, so a tenure of 20 or 80 s was often in force.
+
+| Option | Verdict |
+|---|---|
+| A larger margin | Misses a machine that is only twice as slow |
+| Followers depose a slow leader | Not built: one follower with a bad link could depose a healthy one |
+| One early handover per replica and half hour | Not built: load would use it up |
+| Within the tenure, hand over if far slower than the predecessor was (chosen) | Load makes successive leaders equally slow, so the bar rises with each handover |
+
+Afterwards no round of the nine runs in `docs/performance.md` took over 4.9 s. The roofline is no loss at all for
+a follower, and for the leader the 1.5 to 2.5 s of detection at reduced speed; the runs lost 0.6 to 1.1 s.

@@ -24,3 +24,12 @@ the state. With an 8 MB state, 0.25 s rounds and 400 kB/s, the member was ready 
 A new member's only snapshot is of a non-final round. When a rollback abandoned it, the peers were still
 rebuilding, the one attempt to copy failed, and the member replayed the run from round 1. It now replays one round
 at a time, and tries the copy again after each.
+
+## A seal that waited in every round
+
+The guard added up every moment of the round in which any aggregator had a slow write, and waited that long
+for any upload that still made progress. On saturated two-core servers, slow writes in mid-round therefore
+bought the hosts that were late anyway 7 to 9 s in each of three rounds. Each upload now earns only the slow
+time since its own first stripe, including a slow period that was under way then. The same workload then
+sealed every round at its deadline, and left out two or three hosts that were not due. That run also had the
+faster decoder and the pacer, so there may have been fewer slow writes too.
