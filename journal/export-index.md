@@ -43,3 +43,11 @@ To save time, all forks of the mutation runner first shared one finished export.
 last 88 mutants, whatever they changed, so the shared files had evidently been altered. Those results were
 discarded, and each fork got a copy. The rerun found that nothing tested the signature of a logged challenge.
 Check which test kills a mutant, not only that one does.
+
+## The rest of a repeated export
+
+A profile showed two costs: `pathlib`, a 256 kB buffer and a thread switch for each of 2,400 small files, and 0.6 s of
+imports. `hash_content` now walks with `os.scandir` and uses threads only for large files. Its digest is unchanged.
+In three alternating runs on a shared machine it took 0.071, 0.071 and 0.072 s, against 0.47, 0.44 and 0.32 s. That is
+below the 0.09 s of a plain loop over the files. The whole command took 0.73, 0.65 and 0.66 s, and its imports alone
+0.63, 0.89 and 0.63 s. They do not grow with the run, and aiohttp and NumPy are about half of them, so they stay.

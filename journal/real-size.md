@@ -136,3 +136,68 @@ quarter-size run showed no such loss, with twelve aggregators instead of 48 and 
 Nearly all of it fell in the first 60 s of each round, when the machines were saturated. The likeliest cause is the
 leader's clock, which dropped whatever exceeded 200 ms between two readings. That limit is now a fiftieth of a round
 if that is longer. The run has not been repeated, so expired reports or a lost quorum remain possible causes.
+
+## Why ledger time fell behind
+
+That guess was wrong, or at least incomplete. With the longer step, two scaled-down runs still lost time, for two
+other reasons. The leader now logs for how long its clock stood still, and why.
+
+**The same bytes per core**: 150 million parameters on three two-core servers. Ledger time kept up, but rounds took
+99 to 101 s, because [the seal waited](slow-aggregators.md#a-seal-that-waited-in-every-round) for late hosts.
+
+**The same number of nodes**: 48 aggregators and five replicas with a model of 6 million parameters, on one eight-core
+machine. The leader needs 0.35 to 0.45 cores for that many nodes, and got 0.1 to 0.25 during the uploads. It then lost
+its quorum, and elections and handovers followed each other for 20 to 25 s of each round. The full run's leader shared two
+saturated cores, so this is its likeliest cause. Four servers with twelve aggregators could not show it.
+
+| Change | Own gain, in one run each |
+|---|---|
+| Acceptances, draws, passes and reports are batched by the number of aggregators. Adoption waits for an upload's other stripes; before, all three members reported each header | Not separated. With it, the 48 aggregators' rounds still took 120 and 114 s, with 23 leaders in four rounds |
+| Heartbeat, election and report timeouts and the handover's margin grow with that interval | 100 s for round 2, and 6 leaders in two rounds |
+| The seal's wait, the faster decoder and the pacer, together | The three servers' rounds took 90 s instead of 99 to 101 s |
+| One optimizer step at a time on two cores; screens, snapshots and scrubbing wait for derivations and delta reads; sums and snapshots bypass the page cache | Four rounds summed again in 25 s instead of 28 s, and the next commit took 1.7 s instead of 3.9 s |
+| Snapshots and screens select their state after the pacer's wait. A mistake of the previous row: they kept a stale one in memory, and left 0.4 of 8 GB free | At least 2.2 GB free in a quarter-size run that summed three rounds again |
+| A capped link moves chunks of 20 ms instead of 16 kB, and a fleet process applies each stripe as it arrives | None that showed: 4.5 s for the median host before and after |
+
+### Decoding
+
+Three alternating runs on a shared machine, in ms per payload of 25 million parameters:
+
+| | Before | After |
+|---|---|---|
+| Validating | 1.68, 1.30, 1.19 | 0.82, 0.78, 0.59 |
+| Adding, in batches of 15 | 2.53, 2.19, 1.93 | 1.84, 1.87, 1.34 |
+| Screening | 4.26, 4.24, 3.11 | 4.21, 3.54, 2.59 |
+
+Reading the bitmap by table and the fields by word gained nothing by itself, and neither did inlining. Numba counted
+references to each record's array with atomic instructions, which cost more than the decoding. `jit_inline` omits them.
+
+### The slow first turnaround
+
+It was the benchmark's. These virtual machines back a fresh page at about 150 MB/s, and return freed pages to their
+host within seconds. One event loop took those faults for the deltas of all its hosts, and spent 80% of its time in
+the kernel. Each fleet process now maps that memory before the run. The median of round 1 was 11.8 s at a quarter of
+the size without that, and 4.9 s in the full run with it.
+
+A tail of 8 to 20 s in the smallest run was an artefact too: 1,200 transfers shared each tunnel, and two of the three
+servers counted 25,000 retransmission timeouts. At full size, a tunnel carries about a dozen. Pacing the replies was
+therefore not built.
+
+### The second full run
+
+At commit 4f047ed, with every default: goodput 0.992, and ledger time at 99.7% of real time. One handover cost about 2 s.
+
+| Row | Roofline | Measured | Bottleneck |
+|---|---|---|---|
+| Goodput | 0.999: the last commit's 0.5 s in 540 s | 0.992 | Of the 4.4 s lost, 1.9 s are that commit, and the rest stopped clocks at the start and at the handover |
+| Seal to commit | Six steps of 0.17 s on two cores: 0.5 s | 1.5 to 3.5 s | Saturated machines with a replica |
+| Turnaround | That, and 1.6 s for the delta at 100 Mbit/s: 2.1 s | Medians of 4.9 to 9.2 s | A server sends its 490 MB in about 4 s, with both cores busy, mostly in the kernel and the tunnel |
+| Summing four rounds again | 24 steps and 1.2 GB of stored sums: 3 s | 36 s, which delayed nothing | The open round's uploads already took three quarters of those machines |
+
+The conviction came 47 s into its round, so by extrapolation one that comes 15 s later would delay the next round by about 10 s.
+
+The five replicas were on the first five machines, and groups are consecutive too. Two groups thus had only the
+busiest machines, which used 1.4 to 1.6 cores against 0.8 to 1.4, and were still reading and computing when the slow
+rounds sealed. Spreading the replicas, so that no group has two of them, is the next thing to try. It is not built,
+because no further run could have measured it. Neither is letting aggregators follow the ledger at the followers,
+which would take the 48 polls off the leader.

@@ -29,7 +29,7 @@ at a time, and tries the copy again after each.
 
 The guard added up every moment of the round in which any aggregator had a slow write, and waited that long
 for any upload that still made progress. On saturated two-core servers, slow writes in mid-round therefore
-bought the hosts that were late anyway 7 to 9 s in each of three rounds. Each upload now earns only the slow
+bought the hosts that were late anyway 8.5 to 9.2 s in each of three rounds. Each upload now earns only the slow
 time since its own first stripe, including a slow period that was under way then. The same workload then
-sealed every round at its deadline, and left out two or three hosts that were not due. That run also had the
+sealed every round at its deadline, and left out two or three late hosts. That run also had the
 faster decoder and the pacer, so there may have been fewer slow writes too.
