@@ -62,5 +62,5 @@ leaders at 44 to 62 ms handed over two or three times a minute, so a tenure of 2
 | One early handover per replica and half hour | Not built: load would use it up |
 | Within the tenure, hand over if far slower than the predecessor was (chosen) | Load makes successive leaders equally slow, so the bar rises with each handover |
 
-Afterwards no round of the ten runs in `docs/performance.md` took over 4.9 s. The roofline is no loss at all for
+Afterwards no round of ten runs with a slow or distant machine took over 4.9 s. The roofline is no loss at all for
 a follower, and for the leader the 1.5 to 2.5 s of detection at reduced speed; the runs lost 0.6 to 1.1 s.
