@@ -12,8 +12,8 @@ from benchmarks.reporting import create_parser, print_result
 from roundledger.network.runtime import count_usable_cores
 from roundledger.protocol.recipe import (
     LARGE_MODEL_CODEC,
-    LARGE_MODEL_OPTIMIZER,
     LARGE_MODEL_UPDATE_CODEC,
+    SPARSE_DECODER_OPTIMIZER,
     SPREAD_NORM_CAP,
     CodecName,
     CodecSpec,
@@ -44,12 +44,12 @@ PAIRINGS = {
     "top_k/int8": Pairing(TOP_K, INT8, OptimizerSpec(6)),
     "top_k/ternary": Pairing(TOP_K, TERNARY, OptimizerSpec(6)),
     "top_k/top_k+feedback": Pairing(TOP_K, TOP_K, OptimizerSpec(7, error_feedback=True)),
-    "top_k/top_k": Pairing(TOP_K, TOP_K, LARGE_MODEL_OPTIMIZER),
+    "top_k/top_k": Pairing(TOP_K, TOP_K, SPARSE_DECODER_OPTIMIZER),
     "balanced/top_k": Pairing(
-        LARGE_MODEL_UPDATE_CODEC, TOP_K, LARGE_MODEL_OPTIMIZER, SPREAD_NORM_CAP
+        LARGE_MODEL_UPDATE_CODEC, TOP_K, SPARSE_DECODER_OPTIMIZER, SPREAD_NORM_CAP
     ),
     "sampled/top_k": Pairing(
-        CodecSpec(CodecName.SAMPLED, 57, 1), TOP_K, LARGE_MODEL_OPTIMIZER, SPREAD_NORM_CAP
+        CodecSpec(CodecName.SAMPLED, 57, 1), TOP_K, SPARSE_DECODER_OPTIMIZER, SPREAD_NORM_CAP
     ),
 }
 

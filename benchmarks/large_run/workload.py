@@ -22,7 +22,7 @@ from roundledger.owner.settings import (
 )
 from roundledger.owner.signing import Owner
 from roundledger.protocol.manifest import Rederivation
-from roundledger.protocol.recipe import LARGE_MODEL_CODEC, LARGE_MODEL_OPTIMIZER
+from roundledger.protocol.recipe import LARGE_MODEL_CODEC
 from roundledger.protocol.rpc import NodeRole
 from roundledger.server.aggregator.settings import ArchiveSettings
 from roundledger.storage.local_files import read_record_file, write_record_file
@@ -92,7 +92,6 @@ def create_large_run(path: Path, options: argparse.Namespace) -> Owner:
             program_settings={"parameter_count": options.parameters},
             update_codec=codec,
             delta_codec=codec,
-            **asdict(LARGE_MODEL_OPTIMIZER),
         ),
         rounds=_build_round_settings(options),
         # Coverage keeps up with the window, because every non-final round stays on the disks.

@@ -6,7 +6,6 @@ from roundledger.owner.creation import format_run_file
 from roundledger.owner.settings import CodecSettings, RunSettings, TrainingSettings
 from roundledger.protocol.recipe import (
     LARGE_MODEL_CODEC,
-    LARGE_MODEL_OPTIMIZER,
     LARGE_MODEL_UPDATE_CODEC,
     CodecName,
     CodecSpec,
@@ -21,7 +20,7 @@ INT8, TOP_K, BALANCED = CodecSpec(), LARGE_MODEL_CODEC, LARGE_MODEL_UPDATE_CODEC
     ("parameter_count", "overrides", "expected"),
     [
         (20_000_000, {}, (INT8, INT8, OptimizerSpec(7))),
-        (20_000_001, {}, (BALANCED, TOP_K, LARGE_MODEL_OPTIMIZER)),
+        (20_000_001, {}, (BALANCED, TOP_K, OptimizerSpec(7))),
         (10**9, {"delta_codec": CodecSettings()}, (BALANCED, INT8, OptimizerSpec(7))),
         (10**9, {"rate_shift": 0}, (BALANCED, TOP_K, OptimizerSpec(0))),
         (10**9, {"error_feedback": True}, (BALANCED, TOP_K, OptimizerSpec(7, True))),
@@ -44,3 +43,12 @@ def test_the_default_norm_cap_follows_the_update_codec(name, norm_cap, expected)
     codec = CodecSettings(CodecName(name), entries_per_chunk=57, value_bits=1)
     training = TrainingSettings("synthetic", norm_cap=norm_cap, update_codec=codec)
     assert training.build_recipe().norm_cap == expected
+
+
+@pytest.mark.parametrize(
+    ("error_feedback", "expected"), [(False, OptimizerSpec(5)), (True, OptimizerSpec(7, True))]
+)
+def test_the_decoder_has_a_higher_rate_with_sparse_deltas(error_feedback, expected):
+    codec = CodecSettings(CodecName.TOP_K, entries_per_chunk=57, value_bits=1)
+    training = TrainingSettings(delta_codec=codec, error_feedback=error_feedback)
+    assert training.build_recipe().optimizer == expected

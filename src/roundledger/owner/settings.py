@@ -19,9 +19,9 @@ from roundledger.protocol.recipe import (
     DEFAULT_DECAY_START,
     DEFAULT_WEIGHT_DECAY_PPM,
     LARGE_MODEL_CODEC,
-    LARGE_MODEL_OPTIMIZER,
     LARGE_MODEL_PARAMETERS,
     LARGE_MODEL_UPDATE_CODEC,
+    SPARSE_DECODER_OPTIMIZER,
     SPREAD_NORM_CAP,
     CodecName,
     CodecSpec,
@@ -120,10 +120,10 @@ class TrainingSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # Default: 32 for balanced and sampled updates, otherwise the program's.
     norm_cap: Positive | None = None
     # The outer optimizer's learning rate is 2 ** -rate_shift.
-    # Default: 5 for top_k deltas without error_feedback, otherwise 7.
+    # Default: 7, or 5 for the decoder with top_k deltas and no error_feedback.
     rate_shift: Unsigned | None = None
     # Carry what the delta codec drops into the next delta, for 2 more bytes per parameter.
-    # With top_k deltas, rate_shift = 5 trains better without it; use it only with a lower rate.
+    # With top_k deltas, the decoder trains better without it, at a higher rate.
     error_feedback: bool = _OPTIMIZER.error_feedback
     # Each round shrinks every weight by this share times the learning rate. With 0, weights grow
     # until the model saturates, which takes the decoder about 3,000 rounds.
@@ -171,8 +171,8 @@ class TrainingSettings(Struct, frozen=True, forbid_unknown_fields=True):
     def _build_optimizer_spec(self, delta_codec: CodecSpec) -> OptimizerSpec:
         if self.rate_shift is not None:
             return OptimizerSpec(self.rate_shift, self.error_feedback)
-        if delta_codec.name.is_sparse and not self.error_feedback:
-            return LARGE_MODEL_OPTIMIZER
+        if self.program == "decoder" and delta_codec.name.is_sparse and not self.error_feedback:
+            return SPARSE_DECODER_OPTIMIZER
         return OptimizerSpec(error_feedback=self.error_feedback)
 
 

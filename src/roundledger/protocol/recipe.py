@@ -128,8 +128,9 @@ LARGE_MODEL_UPDATE_CODEC = CodecSpec(CodecName.BALANCED, entries_per_chunk=57, v
 # The default norm cap of spread updates. It clips honest chunks on purpose, so that no fake can be
 # larger, and a parameter that few hosts move stays below Adam's epsilon.
 SPREAD_NORM_CAP = 32
-# A sparse delta moves few weights per round, so its best learning rate is higher.
-LARGE_MODEL_OPTIMIZER = OptimizerSpec(rate_shift=5)
+# A sparse delta moves few weights per round, so the decoder's best learning rate is higher. A wider
+# model learns far less at this rate than at the usual one. See journal/update-selection.md.
+SPARSE_DECODER_OPTIMIZER = OptimizerSpec(rate_shift=5)
 # See journal/weight-decay.md for both.
 DEFAULT_WEIGHT_DECAY_PPM = 100_000
 DEFAULT_DECAY_START = 1000
