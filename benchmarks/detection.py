@@ -1,4 +1,4 @@
-"""Count the cheaters that capped, honest auditors catch, on real processes and the real decoder.
+"""Count the cheaters that capped, honest auditors catch in a sampled run on real processes.
 
 Each round, ten more hosts cheat once, between one honest round before and one after. When they are
 through, some of the regular hosts start to cheat in every round, inconspicuously.
@@ -19,10 +19,17 @@ from roundledger.harness.fleet import choose_process_count
 from roundledger.harness.observer import LedgerObserver
 from roundledger.ledger.transition import Outcome
 from roundledger.network.runtime import count_usable_cores
-from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
+from roundledger.owner.settings import (
+    AuditSettings,
+    ClusterSettings,
+    RoundSettings,
+    RunSettings,
+    TrainingSettings,
+)
 from roundledger.protocol import entries
 from roundledger.protocol.manifest import Policy
 
+AUDIT_RATE = 0.05
 FAKES_PER_ROUND = 10
 DROPOUT_RATE = 0.08
 MAX_PROCESS_COUNT = 12
@@ -148,6 +155,7 @@ async def measure_detection(options: argparse.Namespace) -> dict[str, object]:
             last_round=last_start + (Policy().history_bound if options.persistent else 1),
             start_host_count=host_count,
         ),
+        audits=AuditSettings(audit_rate=AUDIT_RATE),
         cluster=ClusterSettings(beacon_length=BEACON_LENGTH),
     )
     regular_behaviors = (behaviors.SkipRounds(DROPOUT_RATE),)
