@@ -1,6 +1,7 @@
 """One wrong value in one member's memory, a bad sector, and a ledger that started again."""
 
 import asyncio
+import fnmatch
 
 import pytest
 from msgspec.structs import replace
@@ -10,6 +11,7 @@ from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.derive import deriver
 from roundledger.server.aggregator.endpoints import FetchReply, RelayRequest
 from roundledger.storage.disk import DamagedRecordError
+from roundledger.storage.snapshot import replace_segment
 from roundledger.training.aggregation import StripeSum
 from tests.aggregator.cluster import Cluster, ScriptedReplica, create_archive, run_simulated
 from tests.simulation import disk
@@ -154,6 +156,22 @@ async def test_a_cached_state_with_a_wrong_round_number_is_replaced(wrong_round)
     cached[0] = cached[0]._replace(commit=replace(cached[0].commit, round_number=wrong_round))
     await cluster.run_rounds(2, is_finalized=True)
     await cluster.fill_round()
+    await cluster.close_round(vote_count=3)
+
+
+@pytest.mark.parametrize(
+    "name", ["headers.segment", "spool.segment", "participant-keys", "stripe-0/*.uploads"]
+)
+@run_simulated
+async def test_a_record_with_a_checksum_but_an_impossible_value_blocks_no_start(name):
+    cluster = await Cluster().start()
+    await cluster.fill_round()
+    member_disk = cluster.disks[0]
+    names = fnmatch.filter(member_disk.copy_image(), name) if "*" in name else [name]
+    with replace_segment(member_disk, names[0]) as segment:
+        segment.append([encode([0])])
+    cluster.restart_nodes()
+    await cluster.wait_until_ready()
     await cluster.close_round(vote_count=3)
 
 

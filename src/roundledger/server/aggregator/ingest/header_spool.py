@@ -8,7 +8,7 @@ import asyncio
 from contextlib import suppress
 
 from roundledger.protocol.contributions import Header, SignedHeader
-from roundledger.protocol.encoding import Record, decode, encode
+from roundledger.protocol.encoding import Record, encode
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.identifiers import (
     ParticipantField,
@@ -22,6 +22,7 @@ from roundledger.server.aggregator.ingest.equivocation import (
 )
 from roundledger.server.aggregator.ledger_view import LedgerView
 from roundledger.server.aggregator.store.header_log import HeaderLog, KeptHeader
+from roundledger.server.aggregator.store.records import decode_stored
 from roundledger.server.aggregator.tasks import ChangeSignal
 from roundledger.storage.disk import DamagedRecordError, Disk
 from roundledger.storage.snapshot import read_snapshot, write_snapshot
@@ -57,7 +58,7 @@ class HeaderSpool:
             self._headers.setdefault(header.executor_index, {})[header] = kept.header
         with suppress(DamagedRecordError):
             payload = await asyncio.to_thread(read_snapshot, self._disk, KEYS_FILE_NAME)
-            self._keys = dict(decode(payload, _StoredKeys).keys)
+            self._keys = dict(decode_stored(payload, _StoredKeys).keys)
         self._is_recovered = True
 
     async def keep_header(self, signed: SignedHeader) -> None:

@@ -5,10 +5,11 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from roundledger.protocol.contributions import SignedHeader
-from roundledger.protocol.encoding import Record, decode, encode
+from roundledger.protocol.encoding import Record, encode
+from roundledger.server.aggregator.store.records import decode_stored
 from roundledger.server.aggregator.tasks import convert_storage_errors
 from roundledger.server.waiting import Batcher
-from roundledger.storage.disk import Disk, MissingFileError
+from roundledger.storage.disk import DamagedRecordError, Disk, MissingFileError
 from roundledger.storage.segment import SegmentFile
 from roundledger.storage.snapshot import replace_segment
 
@@ -38,10 +39,12 @@ class HeaderLog:
 
     async def recover(self) -> list[KeptHeader]:
         def read_file() -> list[KeptHeader]:
+            headers = []
             with suppress(MissingFileError), SegmentFile(self._disk, self._file_name) as segment:
-                payloads = [record.payload for record in segment.scan()]
-                return [decode(payload, KeptHeader) for payload in payloads if payload]
-            return []
+                for record in segment.scan():
+                    with suppress(DamagedRecordError):
+                        headers.append(decode_stored(record.payload or b"", KeptHeader))
+            return headers
 
         return await asyncio.to_thread(read_file)
 

@@ -11,7 +11,7 @@ from pathlib import PurePosixPath
 from weakref import WeakValueDictionary
 
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.encoding import Record, decode, encode
+from roundledger.protocol.encoding import Record, encode
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.aggregator.store.archived_rounds import ArchivedRounds
 from roundledger.server.aggregator.store.final_index import (
@@ -20,7 +20,7 @@ from roundledger.server.aggregator.store.final_index import (
     Location,
     RoundResult,
 )
-from roundledger.server.aggregator.store.records import parse_record, read_records
+from roundledger.server.aggregator.store.records import decode_stored, parse_record, read_records
 from roundledger.server.aggregator.store.verified import matches_digest
 from roundledger.storage.disk import DamagedRecordError, Disk, StorageError
 from roundledger.storage.framing import HEADER_BYTES
@@ -65,18 +65,22 @@ class HistoryStore:
 
     async def read_index(self, round_number: int) -> FinalIndex:
         with self._report_damage(round_number):
-            return decode(await asyncio.to_thread(self._read_result, round_number, 0), FinalIndex)
+            return decode_stored(
+                await asyncio.to_thread(self._read_result, round_number, 0), FinalIndex
+            )
 
     async def find_index(self, round_number: int) -> FinalIndex | None:
         """Like `read_index`, but a missing or damaged file is not reported."""
         with suppress(DamagedRecordError):
-            return decode(await asyncio.to_thread(self._read_result, round_number, 0), FinalIndex)
+            return decode_stored(
+                await asyncio.to_thread(self._read_result, round_number, 0), FinalIndex
+            )
         return None
 
     async def read_deltas(self, round_number: int) -> dict[Digest, bytes]:
         with self._report_damage(round_number):
             record = await asyncio.to_thread(self._read_result, round_number, 1)
-            deltas = dict(decode(record, _Deltas).items)
+            deltas = dict(decode_stored(record, _Deltas).items)
             for digest, delta in deltas.items():
                 if not await matches_digest(delta, digest):
                     raise DamagedRecordError(f"delta {digest.hex()} was stored with wrong bytes")

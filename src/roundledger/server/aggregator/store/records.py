@@ -1,14 +1,17 @@
 """The records of updates and deltas: a two-byte label size, a label and the object's bytes."""
 
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Buffer, Record, decode, encode
+from roundledger.protocol.errors import DecodingError
+from roundledger.storage.disk import DamagedRecordError
 from roundledger.storage.framing import HEADER_BYTES, compute_checksum
 from roundledger.storage.segment import SegmentFile
 
+ValueT = TypeVar("ValueT")
 _LABEL_SIZE_BYTES = 2
 # With its size: a signed header of at most 199 bytes, and the proof of one of 2**24 stripes.
 _MAX_LABEL_BYTES = 1024
@@ -55,6 +58,14 @@ def build_object(
     encoded_label = encode(label)
     prefix = len(encoded_label).to_bytes(_LABEL_SIZE_BYTES, "little") + encoded_label
     return StoredObject(round_number, label, prefix, data, compute_checksum((prefix, data)))
+
+
+def decode_stored(payload: Buffer, value_type: type[ValueT]) -> ValueT:
+    """A value that was out of range in memory is stored with a valid checksum, and is damage."""
+    try:
+        return decode(payload, value_type)
+    except DecodingError as error:
+        raise DamagedRecordError(str(error)) from error
 
 
 def parse_record(record: Buffer) -> tuple[Label, memoryview]:

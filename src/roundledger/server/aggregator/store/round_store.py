@@ -7,13 +7,14 @@ import asyncio
 import re
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterable, Sequence
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from functools import partial
 from itertools import islice
 
 from roundledger.protocol.contributions import Header, SignedHeader
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Buffer
+from roundledger.protocol.errors import DecodingError
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.store.group_commit import GroupCommit
 from roundledger.server.aggregator.store.records import (
@@ -264,8 +265,8 @@ class RoundStore:
         )
         try:
             for record in file.segment.recover() if file.segment.get_size() else ():
-                if record.payload is not None:
-                    label, data = parse_record(record.payload)
+                with suppress(DecodingError):  # Such a record is repaired like a missing one.
+                    label, data = parse_record(record.payload or b"")
                     file.add_record(label, Extent(record.offset, len(data)))
                     if not isinstance(label.identity, bytes):
                         headers.append(label.identity)

@@ -10,11 +10,12 @@ from contextlib import suppress
 from typing import NamedTuple
 
 from roundledger.protocol.digests import hash_object
-from roundledger.protocol.encoding import decode, encode
+from roundledger.protocol.encoding import encode
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.replies import NotFoundError
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.sizes import SNAPSHOT_COUNT
+from roundledger.server.aggregator.store.records import decode_stored
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.store.sums import SumStore
 from roundledger.server.aggregator.stripe import StripeCommit
@@ -227,7 +228,7 @@ class StateStore:
             match [record.payload for record in segment.scan()]:
                 case [bytes(commit), bytes(weights), bytes(optimizer)]:
                     state = StripeState.from_buffers(weights, optimizer)
-                    held = HeldState(decode(commit, StripeCommit), state)
+                    held = HeldState(decode_stored(commit, StripeCommit), state)
                     if held.matches_commit():
                         return held
         raise DamagedRecordError(f"{segment.name} is damaged")

@@ -9,7 +9,8 @@ from typing import NamedTuple
 import numpy as np
 
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.encoding import Record, decode, encode
+from roundledger.protocol.encoding import Record, encode
+from roundledger.server.aggregator.store.records import decode_stored
 from roundledger.server.aggregator.store.space import SpaceUse
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.stripe import StripeCommit
@@ -115,7 +116,7 @@ class SumStore:
         with SegmentFile(self._store.disk, name, is_cached=False) as segment:
             match [record.payload for record in segment.scan()]:
                 case [bytes(encoded_label), bytes(totals)]:
-                    label = decode(encoded_label, _SumLabel)
+                    label = decode_stored(encoded_label, _SumLabel)
                     stripe_sum = StripeSum(stripe.recipe, stripe.index)
                     _restore_totals(stripe_sum, totals, label.commit.update_count)
                     expected_digest = label.commit.result.aggregate
