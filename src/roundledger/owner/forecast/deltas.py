@@ -8,7 +8,7 @@ from roundledger.training.codecs import create_codec
 
 # By entries_per_chunk: the decoder's rounds to a loss of 1.90 with balanced updates of 600 hosts.
 # See journal/update-selection.md.
-_MEASURED_ROUNDS = {57: 78, 138: 55, 360: 42}
+_MEASURED_ROUNDS = {57: 68, 138: 53, 360: 39}
 
 
 class DeltaRecommendation(Struct, frozen=True):
