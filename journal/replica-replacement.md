@@ -49,7 +49,7 @@ segment of about 8 MB, and final rounds are fetched one at a time. Nothing waits
 | The record of round 1 marked the end of the copy, but any read of round 1 stored it | A marker file |
 
 That benchmark's digests are random, so it cannot run an aggregator. In `benchmarks.endurance` with 60 hosts, a wiped
-replica and aggregator were both ready after 2.4 s near round 170 and 2.0 s near round 9,170. The roofline is a
+replica and aggregator were both ready after 2.4 s at round 167 and 2.0 s at round 9,201. The roofline is a
 process's start and one copy of the head state, and neither grows with the history. 600 hosts were not run.
 
 ## Any machine, and a tenure that kept a sick leader
