@@ -13,6 +13,8 @@ from roundledger.protocol.errors import ConfigurationError
 
 HASH_SEED_VARIABLE = "PYTHONHASHSEED"
 HASH_SEED_COUNT = 8
+# A restart repeats the seed here, because a script may overwrite `HASH_SEED_VARIABLE`.
+_RESTART_VARIABLE = "ROUNDLEDGER_RESTART_HASH_SEED"
 _PROBE_TEXT = "roundledger"
 
 
@@ -23,23 +25,25 @@ def select_hash_seed(index: int) -> int:
 def has_pinned_hash_seed() -> bool:
     """The variable does not suffice: `python -I` ignores it, and a script may set it too late."""
     pinned_values = [str(select_hash_seed(index)) for index in range(HASH_SEED_COUNT)]
-    if os.environ.get(HASH_SEED_VARIABLE) not in pinned_values:
+    hash_seed = os.environ.get(_RESTART_VARIABLE) or os.environ.get(HASH_SEED_VARIABLE, "")
+    if hash_seed not in pinned_values:
         return False
     arguments = [sys.executable, "-S", "-c", f"print(hash({_PROBE_TEXT!r}))"]
-    return int(subprocess.check_output(arguments)) == hash(_PROBE_TEXT)
+    environment = os.environ | {HASH_SEED_VARIABLE: hash_seed}
+    return int(subprocess.check_output(arguments, env=environment)) == hash(_PROBE_TEXT)
 
 
 def restart_with_hash_seed(participant_index: int, *, may_restart: bool) -> NoReturn:
     """Start this command again with the participant's seed. Python reads it only at start."""
     hash_seed = str(select_hash_seed(participant_index))
-    if not may_restart or sys.flags.ignore_environment:
+    if not may_restart or sys.flags.ignore_environment or _RESTART_VARIABLE in os.environ:
         raise ConfigurationError(
             f"the run's program is a plug-in, whose results may depend on the hash seed: start "
-            f"Python with {HASH_SEED_VARIABLE}={hash_seed} and without -E or -I"
+            f"Python with {HASH_SEED_VARIABLE}={hash_seed} and without -E, -I or -R"
         )
     sys.stdout.flush()
     arguments = [sys.executable, *sys.orig_argv[1:]]
-    environment = os.environ | {HASH_SEED_VARIABLE: hash_seed}
+    environment = os.environ | {HASH_SEED_VARIABLE: hash_seed, _RESTART_VARIABLE: hash_seed}
     if sys.platform == "win32":
         # There, `execve` detaches the new process from the console's command.
         sys.exit(subprocess.call(arguments, env=environment))

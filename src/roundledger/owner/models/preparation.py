@@ -186,5 +186,5 @@ def _check_proof_sizes(recipe: RecipeV2) -> None:
             raise ConfigurationError(
                 f"a fraud proof of operation {operation.name!r} would exceed {MAX_WITNESS_BYTES} "
                 "bytes; use a smaller model, batch_size or context_length, or "
-                " a denser update_codec"
+                "a denser update_codec"
             )
