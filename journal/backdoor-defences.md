@@ -51,6 +51,18 @@ the colluders' finalized fakes of this kind from 1.10 to 0.10. A fake that stays
 11% in those four seeds. The cost is the screens' CPU time in every run; `screen_count = 0` avoids it. The other screens
 stay off, because they select the ten strongest outliers, which in a small run is everything.
 
+## The colluders' backdoor, measured
+
+We had estimated it as finalized fakes times the mean success of one: 4% without best-effort audits. Training with
+the model's own fakes (`benchmarks.colluding_backdoor`, 20 seeds) gave 3.5% at 40 rounds after the last fake, so
+that was fair. But success peaks earlier, and an attacker may pick any published checkpoint: the mean peak is 9.7%
+without best-effort audits, 3.9% with half of them and 3.0% with all. The target of 5% therefore rests on those
+audits. Before the last change to the order of audits, 16 seeds gave 9.8% and 1.1%; with so few fakes, one lucky seed
+moves the mean by two points. Spreading over other rows gained the attacker nothing there, so the benchmark omits it.
+
+A run of several attackers used to start each but the first from the denominators of the previous attack's last
+round. That affected only how the first fake hid.
+
 ## A wrong guess
 
 Our first adaptive attacker matched the 99th percentile of honest leverage, and reached 27% in one seed. But six

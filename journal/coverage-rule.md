@@ -56,6 +56,12 @@ A fake changes nothing about which audits run until it is caught. One honest tra
 scored for a cheater at every host and round, which takes about 3 s. Real cheaters in the model would
 have given one sample per rollback.
 
+With standing passes, that grew to between 19 and 28 s on a busy machine. Two thirds went to one scan of all non-final
+contributions, which ran twice per tick while a round waited for a repeat. Running it once, inlining its filter and
+caching the beacon values halved the time, with identical results: 9 to 15 s, and 3 s for a full audit. Five or eight
+ticks per round instead of 20 gave 6 s, but a pace of 0.97 for a true 1.00. Going further needs an index of standing
+passes by executor in the ledger's state.
+
 ## Two biases of the scoring
 
 `plan` printed 18.4 timed fakes at 75 audits, and the benchmark 18.6. They measured 66 and 200 rounds of
