@@ -12,6 +12,7 @@ from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.orders import AmendTiming
 from roundledger.server.config import MANIFEST_FILE
+from roundledger.training.registry import find_program_class
 
 _AMENDABLE_FIELDS = ("audit", *AmendTiming.__struct_fields__)
 
@@ -29,8 +30,10 @@ def _iterate_fixed_values(
         yield "program", training.program, recipe.program.name
     if settings.model is None or training.stripe_count > 1:
         yield "stripe_count", training.stripe_count, recipe.stripe_count
+    known = find_program_class(recipe.program.name).SETTINGS
+    omitted = {name: item.default for name, item in known.items() if item.is_optional}
     for name, value in training.program_settings.items():
-        yield name, value, recipe.program.settings.get(name)
+        yield name, value, recipe.program.settings.get(name, omitted.get(name))
     for name in ("update_codec", "delta_codec"):
         if codec := getattr(training, name):
             yield name, codec.build_spec(), getattr(recipe, name)

@@ -52,7 +52,8 @@ def build_successor_settings(owner: Owner) -> RunSettings:
         paths = map(resolve_name, [names] if isinstance(names, str) else names)
         training = replace(training, text_file=tuple(paths))
     if model := settings.model:
-        training = replace(settings.training, seed=training.seed)
+        # `init` derives the other program settings from the model and the data again.
+        training = replace(training, program_settings=settings.training.program_settings)
         model = replace(
             model,
             source=resolve_name(model.source),
