@@ -29,6 +29,10 @@ never decide alone. With random seeds, a value that only a rare seed gives convi
 Volunteers of a plug-in therefore use one of eight seeds, by participant index, and the referee tries all eight.
 One seed for everybody would hide the defect from audits until `replay --reexecute` failed on a final round.
 
+The first restart for that seed trusted `PYTHONHASHSEED` afterwards. A script that assigns the variable itself, or
+`python -R`, then restarted without end. Refusing both would have been simpler, but training scripts commonly assign it.
+The restart now repeats the seed in a variable of its own, and a second restart is refused.
+
 A restarted host could sign a second value of a random slot, which is an equivocation. It now stores each header
 before it signs, at one file sync per slot, for plug-ins only. Two machines with one key share no such file.
 Sparing them would need the referee's trials before every equivocation, also for bases that never existed.

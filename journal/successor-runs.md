@@ -43,6 +43,12 @@ rounds, was 30 s.
 Volunteers download the initial weights although they hold them less one delta. At 1.2 billion parameters
 and 100 Mbit/s that is 6 minutes, more than the target of two rounds. Reusing them is open.
 
+## The successor's settings
+
+A Llama run's successor took its training settings from the old `run.toml`, which omits defaults. When the default codec,
+norm cap and rate changed, it would have inherited the optimizer state under other values, without notice. Like any
+other successor, it now takes them from the signed manifest.
+
 ## Backup
 
 A live backup of several disks has no common moment, and aggregators that are ahead of every replica refuse
