@@ -38,7 +38,7 @@ its chunks.
 
 At first neither was the default. The scale of both preserves the chunk's sum of magnitudes, so that the fleet's mean
 stays above the outer optimizer's epsilon. The screens then selected 1.8% of doubled updates, against 99.9% with
-`top_k`. The cause is harmless: 16 to 19 of the decoder's 23 nonzero chunks were already at the norm cap, so the
+`top_k`. The cause is harmless: 17 to 20 of the decoder's 23 nonzero chunks were already at the norm cap, so the
 doubled update was clipped back. With `top_k`, honest chunks are at 0.1 to 0.4 of the cap.
 
 ## From 0.52 to 0.45
