@@ -25,3 +25,18 @@ cores and 4.3 s on 32, so subtracting the saved 0.6 to 1.4 s estimates its gain 
 is an estimate, not a measurement of an integrated aggregator, and it leaves out each process's own copy
 of the ledger. Memory triples, and equivocation checks, repair and the limits per address would have to
 span processes. It therefore remains an experiment.
+
+## A bound from whole rounds
+
+Two independent clusters of 3,000 hosts that run at once divide every server in two, replicas included, and
+need no coordination. No aggregator with two ingest processes can gain more. `round_overhead` on 12 cores
+under `chrt -r 1`, with six host processes in all, medians of four rounds in one run:
+
+| | Round, s | One aggregator's event loop, s | Servers' memory, MB |
+|---|---|---|---|
+| One cluster of 6,000 hosts | 2.48 | 1.67 | 2,335 |
+| Two clusters of 3,000 | 1.75, 1.81 | 0.81, 0.82 | 4,149 |
+
+The bound is 1.4 times, and more processes would gain little: the round's 20 CPU seconds take 1.7 s on these
+cores. On 32 idle cores the bound would be higher. That was not measured, and the integrated aggregator was
+not built.

@@ -5,6 +5,7 @@
 Audits at acceptance, the checks against wrong values and aiohttp's client arrived together. The
 targets were a leader under half a core with 6,000 fully audited hosts, and rounds 4 and 10 times as
 fast as Flower's. **None is reached, and rounds remain 1.8 times as long as those of release 0.1.0.**
+[Later work](fleet-overload.md) found why the full scenario did not complete.
 
 | CPU seconds per round of `round_overhead --hosts 6000`, medians | Release 0.1.0 | Before this work | Row 7 below |
 |---|---|---|---|
