@@ -20,8 +20,8 @@ CPU time. Counting each process's requests, connections, collections and stalls 
 All runs shared a 32-core virtual machine with a load average of 40 to 100. A priority of `nice -19` was not
 enough there: an aggregator's event loop waited in the run queue for 21% of the time. Saturated processes
 then show 0.6 to 0.7 cores, which looks like headroom, and 32 cores did no better than 12. Only `chrt -r 1`
-removed that wait. The runs without it remain useful as a test of overload. Even with it, a signature check
-took about twice its time on an idle machine, and equal runs differ by 10%.
+removed that wait. The runs without it remain useful as a test of overload. Even with it, the machine's
+speed changes within minutes, and equal runs differ by 10% or more.
 
 ## Each change
 
@@ -37,7 +37,7 @@ to the one above. Changes that share a row were not timed separately.
 | The same code on 32 cores under `chrt` | 0.994 | 11 slots | 1,300 to 2,600 |
 
 The fourth row's own gain in goodput is not resolved. Its counts are: 6,000 enrollments took 6,000 requests
-instead of 18,755, and a load generator's garbage fell from up to 480,000 objects in 10 s to at most 240,000.
+instead of 18,755, and the load generators' garbage fell from up to 480,000 objects in 10 s to at most 240,000.
 The whole scenario, overloaded on 12 cores with the third row's code, completed with a goodput of 0.71 and a
 backlog of at most five rounds. So overload now delays rounds.
 
