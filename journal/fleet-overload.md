@@ -55,10 +55,33 @@ price is about 0.2 s more from an upload to its audit, and an election timeout o
 
 | Smaller change | Own gain |
 |---|---|
-| A final round's index no longer lies in a reference cycle | An aggregator grew by about 8 MB per round until a collection, which stalled it for up to 1 s |
+| A final round's index no longer lies in a reference cycle | An aggregator's longest collection in the whole scenario fell from 1,021 to 144 ms. We expected it to stop the growth of memory too, which it only reduced |
 | Buffers up to 128 KiB are hashed in one call, with their domain prefix | 19 instead of 26 µs for 100 KB, 8 instead of 16 µs for 20 KB |
 | A reservation no longer stops a host's own slot after each step | One return to the event loop per execution instead of five. Rounds of 600 hosts took 0.29 and 0.36 s with this and the row above, and 0.35 and 0.37 s without: within the noise |
 | `compute_shares` sorts integers | 2.1 instead of 3.1 ms for 6,000 auditors |
+
+## Results
+
+The whole scenario on 32 cores under `chrt`. The first run preceded the first three smaller changes and skipped
+the checker. The convictions explain more than the difference in goodput.
+
+| Run | Goodput | Rounds lost per conviction | Leader, cores | Servers' memory by quarter, MB |
+|---|---|---|---|---|
+| `e77f998` | 0.948 | 0.24, 0.97 | 0.81 | 2,334, 2,673, 3,018, 3,274 |
+| `5df3345` | 0.943 | 0.67, 0.86 | 0.78 | 2,359, 2,649, 2,938, 3,063 |
+
+Memory grew while caches of final rounds and signatures filled, and after the failover, when hosts had
+connections to more nodes. That explanation was not tested. In the last 30 s it grew by 7 MB. Whether it stays
+flat needs a longer run.
+
+`round_overhead` on 12 cores under `chrt`, each pair adjacent in time:
+
+| Hosts | Before (`cf1218b`), s | After, s | Failed requests before | After |
+|---|---|---|---|---|
+| 600 | 0.44, 0.45, 0.40 | 0.44, 0.40, 0.38 | 0 | 0 |
+| 6,000 | 3.08, 3.64, 3.33 | 2.47, 3.18, 2.66 | 3,436 to 6,050 | 0 |
+
+The machine was busier for most of these than for the comparison with Flower in the documentation.
 
 ## What remains
 
