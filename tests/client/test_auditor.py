@@ -5,6 +5,7 @@ from dataclasses import replace
 from itertools import pairwise
 
 import pytest
+from msgspec import structs
 
 from roundledger.client.context import ParticipantContext, ParticipantSettings
 from roundledger.client.events import (
@@ -13,7 +14,7 @@ from roundledger.client.events import (
     RequestFailed,
 )
 from roundledger.harness.behaviors import CorruptOperation, PassFakes
-from roundledger.harness.behaviors.base import Behavior, RunnerWrapper
+from roundledger.harness.behaviors.base import Behavior, RunnerWrapper, TransportWrapper
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.history import Offence
@@ -260,3 +261,36 @@ def test_audit_of_choice_loads_damaged_inputs_again(damaged_part):
         assert await auditor.participant.audit_contribution(3, 0)
 
     cluster.loop.run(run_scenario())
+
+
+class _WrongHeaderTransport(TransportWrapper):
+    has_edited = False
+
+    def edit_message(self, message):
+        if self.has_edited or not getattr(message, "audits", None):
+            return message
+        self.has_edited, task = True, message.audits[0]
+        body = structs.replace(task.header.body, update_digest=bytes(32))
+        task = structs.replace(task, header=structs.replace(task.header, body=body))
+        return structs.replace(message, audits=(task,))
+
+
+class ReceiveWrongHeader(Behavior, frozen=True, tag="receive_wrong_header"):
+    def install_wrappers(self, context):
+        context.transport = _WrongHeaderTransport(context)
+
+
+def test_auditor_starts_again_when_a_wrong_header_is_corrected():
+    cluster = create_cluster(last_round=1, start_host_count=1, policy_type=PolicyV2)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        cluster.start_participant(
+            100, is_host=False, is_auditor=True, behaviors=[ReceiveWrongHeader()]
+        )
+        await cluster.wait_for_state(lambda state: state.active_auditors)
+        cluster.start_participant(0)
+        return await wait_for_completion(cluster)
+
+    assert not cluster.loop.run(run_scenario()).convictions
+    assert cluster.list_events(RequestFailed, 100) and cluster.list_events(AuditPassed, 100)

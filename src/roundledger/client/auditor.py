@@ -149,7 +149,12 @@ class Auditor:
     def update_duties(self, duties: Duties) -> None:
         withdrawn_audits, self._audits = self._audits, {}
         for task in duties.audits:
-            audit = withdrawn_audits.pop(task.contribution_id, None) or _Audit(task)
+            # A replica with a wrong value may have sent another header, and no answer to it counts.
+            audit = withdrawn_audits.get(task.contribution_id)
+            if audit and audit.task.header == task.header:
+                del withdrawn_audits[task.contribution_id]
+            else:
+                audit = _Audit(task)
             audit.task, audit.listed_index = task, duties.position.log_index
             audit.listed_event.set()
             self._audits[task.contribution_id] = audit
