@@ -143,6 +143,18 @@ class Host:
         emit_event(SlotEnded(job.slot, outcome))
         if self._duties and self._duties.position.epoch != job.epoch:
             self._reconcile_jobs(self._duties)
+        if outcome not in (SlotOutcome.ACCEPTED, SlotOutcome.SUPERSEDED):
+            self._scope.create_task(self._repeat_refused_job(job))
+
+    async def _repeat_refused_job(self, job: _Job) -> None:
+        """Upload again if the duties still list the slot after one round length.
+
+        The refusal may have come from a wrong value in one aggregator, and the round may need
+        this slot for its seal.
+        """
+        await asyncio.sleep(self._context.resources.round_ms / 1000)
+        if self._jobs.get(job.slot) is job:
+            job.task = self._scope.create_task(self._run_job(job))
 
     async def _fill_slot(self, job: _Job) -> SlotOutcome:
         context = self._context
