@@ -75,3 +75,30 @@ and ids found those two. Reading every `range` over a field of the state added a
 
 A watchdog that restarts a node whose event loop stops turning was not built. A kernel that compiles at its first
 use can occupy the loop as long, and the restart would repeat that for good.
+
+## Three attempts at 10,000 clean seeds
+
+All had the history checker. Each failure has a deterministic test.
+
+| Commit | Seeds that ended | Failure | Cause | Fix |
+|---|---|---|---|---|
+| 494d0b6 | 4,500 | 7201611, `wrong_message`: a replica exhausted its memory | The leader's view lists the online participants as ranges, and had no checksum because it decides nothing | The ranges have one |
+| 1fa11e7 | 4,000 and two unfinished batches | 8201525, `wrong_message`: finality stalled | Not the wrong value. The only auditor had lapsed, and its operator ran every host of the last round, from which alone probes were taken | A probe can also be an audit that waits for an auditor |
+| | | 8002434, `wrong_cache`: an aggregator never started again | It had stored a header with round 0 under a valid checksum, and the record did not decode | Such a record counts as damaged |
+| 01360a7 | 10,000 | 9002864, `wrong_cache`: finality stalled | A replica sent the only auditor a wrong header. The auditor repeated its refused challenge after the duties had corrected it | Another header restarts the audit |
+
+None of the four gave a wrong answer. The last attempt had seeds 9,000,000 to 9,004,999 of `wrong_cache`, 9,100,000
+to 9,100,999 of `wrong_command` and 9,200,000 to 9,203,999 of `wrong_message`, and took about 7 CPU-hours. It was
+not repeated after the last two fixes.
+
+Two relatives were seen by reading, and no seed has shown them. A host keeps its first assignment of a slot, so
+wrong digests in it cost that slot. An aggregator forwards its unsettled headers in batches, so one that its peers
+cannot decode could hold back the others until it restarts.
+
+## The reproductions of release 0.1.0
+
+The scripts that had shown that release's faults ran again on commit d9d5d8e or a little later, with renamed
+imports and the old defaults spelled out. All showed the right behaviour. On real processes they cover six flipped
+bits in aggregators and replicas, damage to an old entry on every replica in turn, empty replicas, a hung disk, slow
+DNS, a replacement on a slow link, stale and forked mirrors, and three mistakes of a plug-in. The default decoder's
+loss fell to 1.546 in 4,500 rounds. One script first passed for the wrong reason: its forged files no longer decoded.
