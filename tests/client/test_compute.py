@@ -7,7 +7,7 @@ import weakref
 
 import pytest
 
-from roundledger.client.compute import ComputeEngine, ComputeJob, Purpose
+from roundledger.client.compute import ComputeEngine, ComputeJob, Purpose, Speed
 from roundledger.protocol.contributions import Slot
 from roundledger.training.execution import Progress
 from tests.simulation.loop import SimulatedLoop
@@ -179,3 +179,35 @@ def test_job_that_is_cancelled_while_it_waits_frees_its_computation():
     _, reference = device.run(device.run_job(Purpose.SLOT), cancel_waiting_job())
     gc.collect()
     assert reference() is None
+
+
+@pytest.mark.parametrize("cause", ["cancellation", "reservation"])
+def test_only_audit_on_a_thread_stops_after_its_present_step(cause):
+    engine, step_indexes = ComputeEngine(), []
+    has_started, may_continue = threading.Event(), threading.Event()
+
+    def iterate_steps():
+        for step_index in range(5):
+            step_indexes.append(step_index)
+            has_started.set()
+            may_continue.wait()
+            yield Progress(1 / 5, lambda: None)
+
+    async def interrupt_audit():
+        now = asyncio.get_running_loop().time()
+        job = ComputeJob(Purpose.AUDIT, Slot(1, bytes(32), 0))
+        if cause == "reservation":
+            engine.reserve_device(now + 1_000, now + 10_000)
+        audit = asyncio.create_task(engine.run_computation(job, iterate_steps()))
+        await asyncio.to_thread(has_started.wait)
+        [device_task] = engine._running_tasks.values()
+        if cause == "reservation":
+            engine.estimate_speed = lambda: Speed(10_000, 2_000)
+        else:
+            audit.cancel()
+            await asyncio.wait([audit])
+        may_continue.set()
+        await device_task
+
+    asyncio.run(interrupt_audit())
+    assert step_indexes == [0]

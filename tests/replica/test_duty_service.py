@@ -14,6 +14,7 @@ from roundledger.protocol.digests import hash_object
 from roundledger.protocol.orders import AmendTiming, ExcludeData, HandOver, Pause, Revoke
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.takedowns import ChunkRange
+from roundledger.server.key_limits import BURST_REQUEST_COUNT
 from roundledger.server.replica.api.attached_deltas import AttachedDeltas
 from roundledger.server.replica.api.duties import MAX_POLLS_PER_PARTICIPANT, DutyService
 from roundledger.server.replica.api.duty_versions import DutyVersions
@@ -60,6 +61,24 @@ async def test_replica_that_is_behind_answers_no_poll():
     for index in (0, 1):
         with pytest.raises(UnavailableError, match="behind"):
             await replica.poll_duties(index, min_log_index=10**6)
+
+
+@run_simulated
+async def test_replica_that_stopped_serving_answers_no_parked_or_delayed_poll():
+    replica = DutyReplica()
+    poll = await replica.park_poll()
+    replica.wait_for_index.side_effect = UnavailableError("no quorum")
+    replica.open_round()
+    with pytest.raises(UnavailableError, match="no quorum"):
+        await poll
+    replica.wait_for_index.side_effect = None
+    for _ in range(BURST_REQUEST_COUNT + 10):
+        await replica.poll_duties()
+    poll = asyncio.create_task(replica.poll_duties())
+    await asyncio.sleep(0.001)
+    replica.wait_for_index.side_effect = UnavailableError("no quorum")
+    with pytest.raises(UnavailableError, match="no quorum"):
+        await poll
 
 
 @run_simulated
