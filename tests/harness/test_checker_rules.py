@@ -256,3 +256,17 @@ def test_advisory_settles_a_challenge_after_the_executors_pardon():
     checker._check_challenge(second.challenge.body, script.state.log_index)
     with pytest.raises(ViolationError, match="not logged"):
         checker._check_challenge(second.challenge.body, open_index)
+
+
+def test_false_pass_discredits_earlier_passes_only_from_its_conviction_on():
+    script = AuditScript(3, 3)
+    script.run_rounds()
+    script.settle_rounds()
+    timeline, log_index = build_timeline(script), script.state.log_index
+    accepted = timeline.attempts[1][-1].slots[0]
+    for auditor_index in accepted.auditors:
+        # A conviction for another offence, a pardon, and a conviction for a pass.
+        timeline.conviction_indexes[auditor_index] = [log_index + 1, log_index + 2, log_index + 3]
+        timeline.false_pass_convictions.add((auditor_index, log_index + 3))
+    assert timeline.is_still_verified(accepted, log_index + 2)
+    assert not timeline.is_still_verified(accepted, log_index + 3)

@@ -61,8 +61,8 @@ class Timeline:
         self.invite_keys: dict[int, PublicKey] = {}
         # By participant index: the log indexes of its convictions and pardons, which alternate.
         self.conviction_indexes: dict[int, list[int]] = {}
-        # The participants that were convicted for a pass.
-        self.false_passers: set[int] = set()
+        # (participant index, log index) of each conviction for a pass.
+        self.false_pass_convictions: set[tuple[int, int]] = set()
         # The headers that a referee has re-executed.
         self.judged_headers: set[Header] = set()
         self.rollbacks: list[Rollback] = []
@@ -147,7 +147,11 @@ class Timeline:
         if not auditors or not all(map(is_suspect, auditors)):
             return accepted.is_reexecuted
         is_executor_convicted = is_suspect(header.executor_index)
-        return not (is_executor_convicted or auditors <= self.false_passers)
+        open_index = self.attempts[header.slot.round_number][0].open_index
+        false_passers = {
+            key for key, index in self.false_pass_convictions if open_index < index <= log_index
+        }
+        return not (is_executor_convicted or auditors <= false_passers)
 
     def find_pardon_index(self, participant_index: int) -> int:
         """Return the log index of the key's latest pardon, or 0."""

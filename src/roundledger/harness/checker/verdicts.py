@@ -114,7 +114,9 @@ class VerdictRules:
             if is_proved_false(verdict):
                 passers = {auditor for _, auditor in accepted.passes if auditor is not None}
                 disproved |= passers
-                self._timeline.false_passers |= (passers & offenders) - signers
+                self._timeline.false_pass_convictions.update(
+                    (index, log_index) for index in (passers & offenders) - signers
+                )
                 if not is_final or accepted.removal_index == NEVER:
                     required |= accepted.auditors
             else:
