@@ -6,6 +6,7 @@ import fnmatch
 import pytest
 from msgspec.structs import replace
 
+from roundledger.protocol.api.reads import RoundReply
 from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.derive import deriver
@@ -231,3 +232,24 @@ async def test_no_client_receives_a_wrong_log_index():
     cluster.nodes[0].state.log_index += 2**30
     with pytest.raises(UnavailableError, match="has not applied log_index"):
         await cluster.send_upload(0, cluster.build_uploads(0)[0])
+
+
+@pytest.mark.parametrize("has_other_commit", [False, True])
+@run_simulated
+async def test_a_replica_with_a_wrong_final_round_does_not_fill_the_cache(has_other_commit):
+    cluster = await Cluster().start()
+    await cluster.run_rounds(1, is_finalized=True)
+    await cluster.wait_for_history()
+    ledger = cluster.nodes[0].members[0].uploads._ledger
+    expected = await ledger.fetch_round(1)
+
+    def remove_contribution(reply):
+        commit = replace(reply.summary.commit, contribution_count=len(reply.headers) - 1)
+        summary = replace(reply.summary, commit=commit) if has_other_commit else reply.summary
+        return replace(reply, summary=summary, headers=reply.headers[1:])
+
+    ledger.forget_round(1)
+    corrupt_next_message(cluster, RoundReply, remove_contribution)
+    with pytest.raises(UnavailableError, match="other content"):
+        await ledger.fetch_round(1)
+    assert await ledger.fetch_round(1) == expected

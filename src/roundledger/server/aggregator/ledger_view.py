@@ -226,4 +226,8 @@ class LedgerView(LedgerFollower):
             reply.base_commit,
             tuple(item.header for item in reply.struck),
         )
+        # Until its next state check, a replica with a wrong value can finalize other contributions.
+        is_other_commit = self.find_commit(round_number) not in (None, content.commit)
+        if is_other_commit or len(content.headers) != content.commit.contribution_count:
+            raise UnavailableError(f"a replica has other content for final round {round_number}")
         return self._final_rounds.put(round_number, content)
