@@ -50,7 +50,8 @@ rounds, 12 cores under `chrt`, one run each:
 | Acceptances every 50 ms, draws and passes every 120 ms, relays every 15 ms | 45 | 0.74 | 0.63 | 0.65 | 0.997 |
 | 250 ms, 250 ms and 30 ms; idle work planned half as often | 24 | 0.52 | 0.52 | 0.52 | 0.993 |
 
-A longer run of the second variant, while the machine was busier, gave 0.53 to 0.66 cores for the leader. The
+Longer runs of the second variant, while the machine was busier, gave 0.53 to 0.70 cores for the leader, so the
+gain is less certain than this pair suggests. With 5 s rounds, the leader went from 0.86 to 0.78 and 0.81 cores. The
 price is about 0.2 s more from an upload to its audit, and an election timeout of 500 instead of 250 ms.
 
 | Smaller change | Own gain |
@@ -71,8 +72,8 @@ the checker. The convictions explain more than the difference in goodput.
 | `5df3345` | 0.943 | 0.67, 0.86 | 0.78 | 2,359, 2,649, 2,938, 3,063 |
 
 Memory grew while caches of final rounds and signatures filled, and after the failover, when hosts had
-connections to more nodes. That explanation was not tested. In the last 30 s it grew by 7 MB. Whether it stays
-flat needs a longer run.
+connections to more nodes. That explanation was not tested. In the last 30 s it grew by 7 MB. In 48 rounds of 7.5 s
+without faults, the quarters took 2,476, 2,588, 2,660 and 2,682 MB, with a backlog of five rounds in each.
 
 `round_overhead` on 12 cores under `chrt`, each pair adjacent in time:
 
