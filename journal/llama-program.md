@@ -50,6 +50,11 @@ The tokenizer and the configuration are the dataset's last bytes, so serving, mi
 A first ten-round run on a build without `RecordLateLoss` never logged its last loss: the round was final before
 the referee had evaluated it.
 
+Two more ten-round runs of `llama_run` ended at losses of 2.102 and 2.119, against 2.098 before. Their disputes took
+about 2.5 and 5 minutes on a busy machine, while a contribution takes some tens of seconds. By default the
+re-execution therefore decides, and there is no tile proof. The default stays, because any wait for the game
+is time that a cheater can buy.
+
 ### Repair
 
 Aggregators first only reported a damaged chunk, and only when a client asked for it.
