@@ -67,3 +67,11 @@ round. That affected only how the first fake hid.
 
 Our first adaptive attacker matched the 99th percentile of honest leverage, and reached 27% in one seed. But six
 of 600 honest updates exceed that percentile and ten outliers are audited, so all its fakes were selected.
+
+## Detection on real processes
+
+In a sampled run, the leverage screens selected 30 of 30 rare-token backdoors at the first attempt. With 2.25 s rounds
+on 8 cores, a third of the inconspicuous cheaters missed their round, and repeated rollbacks raised detection of the
+rest to between 0% and 57%. The threat model has the run with 4 s rounds, in which all of them took part and it was 0% to 10%.
+Our first attempt ran at `audit_rate = 1` by mistake. With 75 audits per round for 1,200 keys, 33,000 audits piled up
+and the leader once stalled for 22 s.
