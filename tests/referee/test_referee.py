@@ -10,7 +10,7 @@ from roundledger.protocol.api import disputes
 from roundledger.protocol.api.nodes import REEXECUTE_STRIPE, ReexecuteRequest
 from roundledger.protocol.api.participation import SUBMIT_CHALLENGE, ChallengeRequest
 from roundledger.protocol.audits import Challenge, SlotResult
-from roundledger.protocol.contributions import hash_header
+from roundledger.protocol.contributions import Slot, hash_header
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.history import Offence
 from roundledger.protocol.manifest import Policy
@@ -322,6 +322,22 @@ def test_lost_bytes_are_recomputed_unless_the_header_is_false():
         return await wait_for_offences(cluster, 1)
 
     assert Scenario(faulty_step=2).run(play_scenario) == {0: Offence.FALSE_HEADER}
+
+
+def test_repairs_of_an_earlier_round_overtake_those_of_a_later_one():
+    async def play_scenario(cluster, auditor):
+        task = await fetch_task(cluster, 1, 1)
+        evaluator, finished_rounds = cluster.nodes["referee-0"]._repair_evaluator, []
+
+        async def execute_slot(round_number, host_index):
+            slot = Slot(round_number, task.header.body.slot.base_digest, host_index)
+            await evaluator.execute_slot(slot, task.stripe_weights)
+            finished_rounds.append(round_number)
+
+        await asyncio.gather(*(execute_slot(2, index) for index in range(12)), execute_slot(1, 0))
+        return finished_rounds
+
+    assert Scenario(referee_seconds=1).run(play_scenario).index(1) <= 2
 
 
 def test_referee_audits_a_run_without_auditors_and_records_its_loss():

@@ -5,7 +5,7 @@ import logging
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 
-from roundledger.client.compute import ComputeEngine, ComputeJob, Purpose
+from roundledger.client.compute import ComputeEngine, ComputeJob, Purpose, Rank
 from roundledger.client.context import RunResources
 from roundledger.client.reader import Reader
 from roundledger.client.session import Session
@@ -68,9 +68,12 @@ class Evaluator:
         self._requested_slots: list[Slot] = []
         self._queue_changes = ChangeNotifier()
 
-    def rank_slot(self, slot: Slot) -> int:
-        """A slot of no case is a repair or a check of this machine, and others wait for those."""
-        return self._ranks.get(slot, -1)
+    def rank_slot(self, slot: Slot) -> Rank:
+        """A slot of no case is a repair or a check of this machine, and others wait for those.
+
+        A repair may need weights that only the repairs of the round before can restore.
+        """
+        return self._ranks.get(slot, -1), slot.round_number
 
     def order_cases(self, cases: Sequence[Case]) -> None:
         self._ranks = {case.slot: rank for rank, case in reversed(list(enumerate(cases)))}

@@ -52,7 +52,7 @@ class Referee:
         self._confirmer = confirmer
         self.engine = engine = ComputeEngine(settings.max_reexecutions)
         self._evaluator = Evaluator(context, settings, engine, confirmer, lambda: follower.state)
-        engine.rank_job = lambda job: (self._evaluator.rank_slot(job.slot),)
+        engine.rank_job = lambda job: self._evaluator.rank_slot(job.slot)
         # Other jobs may wait for weights that only a repair can restore, and so may the repair of
         # another stripe. Repairs therefore have their own queue, and do not wait for weights.
         self._repair_evaluator = Evaluator(
