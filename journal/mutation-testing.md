@@ -96,3 +96,16 @@ No survivor showed a fault. Reading the same code found these, and each now has 
 | After damaged inputs in the middle of a game, a party signed claims without first reproducing its signed result | Every trace of a step follows that check |
 | A referee's worker that hung held finality for good, and one that could not start crashed the referee | Both are failed executions. The timeout doubles, so that a slow machine still finishes |
 | The only replica of a cluster crashed if it was paused during a latency probe | It sends none |
+
+## Repeat at 28031ac
+
+These runs started from no results, and did not run the mutants that have a reason.
+
+| Source | Mutants | Killed | Explained |
+|---|---|---|---|
+| `ledger` | 1,325 | 1,141 | 184 |
+| The replica's duties, status, rounds, browsing and ownership | 293 | 271 | 22 |
+| `client/{compute,exclusions,priorities,worker,worker_process}.py` | 140 | 118 | 22 |
+
+At first, 26 had no reason, mostly in code that had changed since. Six new tests and a budget of 150 s killed 19.
+The order of the tests is only a heuristic: three mutants survived 20 s although a test of milliseconds kills them.

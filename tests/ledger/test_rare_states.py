@@ -1,6 +1,7 @@
 """Rules that decide only in states which random histories rarely reach."""
 
 from collections import Counter
+from unittest.mock import Mock
 
 import pytest
 
@@ -8,15 +9,21 @@ from roundledger.ledger.audits import dealer
 from roundledger.ledger.audits.coverage import is_covered, list_undrawn_rounds
 from roundledger.ledger.audits.hooks import count_backlog_rounds
 from roundledger.ledger.audits.lifecycle import refresh_audit
+from roundledger.ledger.audits.standing import find_standing_blocker
 from roundledger.ledger.audits.state import AuditPhase
 from roundledger.ledger.audits.version1 import assignment
 from roundledger.ledger.bases import find_abandoned_base
-from roundledger.ledger.duties import build_assignment
+from roundledger.ledger.duties import build_assignment, list_struck_checks
+from roundledger.ledger.order_effects import needs_entry
+from roundledger.ledger.takedowns import has_removed_data
 from roundledger.protocol import entries, orders
 from roundledger.protocol.audits import AuditReason
+from roundledger.protocol.draws import Recheck
+from roundledger.protocol.history import Finding
 from roundledger.protocol.manifest import MILLION, Coverage
+from roundledger.protocol.signatures import Signed
 from tests.audits.script import AuditScript
-from tests.ledger.script import AUDITORS, LedgerScript
+from tests.ledger.script import AUDITORS, SIGNATURE, LedgerScript
 
 
 def assign_version_1_audits(script, capacities, coverage=(), best_effort=()):
@@ -192,3 +199,44 @@ def test_version_1_coverage_audits_go_to_capacity_that_required_audits_leave():
     audits = script.state.audits.pending.values()
     counts = Counter(item.assignees[-1] for item in audits if item.reason is AuditReason.COVERAGE)
     assert counts == {first: 1, second: 1, third: 8}
+
+
+def test_wrong_replacement_count_draws_no_more_often_than_there_are_keys():
+    script = AuditScript(1, 2)
+    script.run_rounds()
+    script.get_audit(1, 0).replacement_count = 10_000
+    draw_weighted = Mock(return_value=None)
+    audit_dealer = script.planner._dealer
+    audit_dealer._draw_weighted = draw_weighted
+    audit_dealer.draw_auditors(script.get_contribution(1, 0))
+    assert draw_weighted.call_count == 3
+
+
+def test_referees_pass_of_later_work_covers_an_unaudited_contribution():
+    script = AuditScript(2, 2, sample_ppm=0, coverage=Coverage.LATEST)
+    script.run_rounds(2)
+    for host_index in range(2):
+        contribution = script.get_contribution(2, host_index)
+        contribution.audits.is_passed_by_referee = True
+        refresh_audit(script.state, contribution)
+    assert find_standing_blocker(script.state, script.state.rounds[1]) is None
+
+
+def test_struck_checks_start_after_the_last_pass_before_the_first_fake():
+    script = AuditScript(1, 2)
+    script.run_rounds(4)
+    script.answer_audits(lambda _, task: task.header.body.slot.round_number in (2, 4))
+    script.convict_participant(0)
+    [fake] = script.state.rounds[3].struck.values()
+    fake.finding = Finding.FALSE
+    checks = list_struck_checks(script.state)
+    assert [item.header.body.slot.round_number for item in checks] == [2, 1, 4]
+
+
+def test_run_without_a_removal_needs_no_data_for_other_orders():
+    script = AuditScript(1, 2)
+    script.run_rounds()
+    header = script.get_header(1, 0)
+    script.state.audits.rechecks.append(Recheck(header, ()))
+    assert not has_removed_data(script.state, header.body.slot)
+    assert needs_entry(script.state, Signed(orders.Order(1, orders.Pause()), SIGNATURE))
