@@ -51,6 +51,21 @@ async def test_a_clock_step_does_not_shorten_the_wait_for_durability(monkeypatch
     await cluster.wait_until_archived()
 
 
+@run_simulated
+async def test_a_short_clock_step_does_not_shorten_the_wait_for_durability():
+    archive, durability_ms = create_archive(), 2_000
+    cluster = await Cluster(archive=archive, archive_durability_ms=durability_ms).start()
+    await cluster.run_rounds(1, is_finalized=True)
+    await wait_until(lambda: any(key.endswith("index") for key in archive.objects))
+    loop = asyncio.get_running_loop()
+    written_seconds = loop.get_true_time()
+    await asyncio.sleep(0.1)
+    for index in cluster.indexes:
+        loop.step_monotonic_clock(cluster.processes[index], 1.3)
+    await wait_until(lambda: 0 in map(cluster.count_local_rounds, cluster.indexes))
+    assert loop.get_true_time() - written_seconds >= durability_ms / 1000
+
+
 @pytest.mark.parametrize("is_damaged", [False, True])
 @pytest.mark.parametrize("object_name", ["000000", "index", "delta-"])
 @run_simulated

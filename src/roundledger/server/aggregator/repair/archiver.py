@@ -155,9 +155,11 @@ class Archiver:
         copies = sorted(item for item in self._copies.items() if item[1].is_complete)
         for _, copy in copies:
             copy.advance_age(get_monotonic_ms())
+        durability_ms = store.stripe.settings.archive_durability_ms
+        # The margin covers one clock step that is too short to be detected.
+        min_age_ms = durability_ms + MAX_COUNTED_GAP_MS if durability_ms else 0
         for number, copy in copies:
-            is_due = copy.age_ms >= store.stripe.settings.archive_durability_ms
-            if is_due and not self._states.needs_updates(number):
+            if copy.age_ms >= min_age_ms and not self._states.needs_updates(number):
                 if await self._has_kept_objects(copy):
                     async with store.history.lock_round(number):
                         await self._delete_local_copy(number, tuple(copy.block_digests))
