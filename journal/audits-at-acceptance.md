@@ -124,11 +124,16 @@ The leader also never revised an estimate when an auditor's queue changed.
 
 The rows after the second were not all measured on the same base, whose loss was 0.156 to 0.178; only the last gains clearly.
 A spare delays the next audit by half a step, but spares are what catches colluders, so they stay. Duplicates for auditors with
-deferred work doubled the timeouts under attack.
+deferred work gained nothing here, and cost 0.08 in the next fleet.
 
 When all hosts take 0.4 of a round, the new order first raised the loss from 0.80 to 0.99, because a duplicate with a small gain now
 delays a first audit. Requiring a gain of 0.7 times the duplicate's own time gave 0.73. With 1.2 times it gave 0.77,
 but 0.208 instead of 0.172 in the mixed fleet.
+
+On real processes and busy cores, one fake still waited 1.2 round lengths without a duplicate. Its auditor had deferred audits
+that became most urgent at an opening, which the prediction ignored. They now yield to the first audits of three later rounds,
+and the prediction includes them. With 15 to 45 ms per message, the simulator gave 0.319 instead of 0.338. Yielding at any age
+lengthened a busy fleet's finality by 2.7 round lengths, so it ends once the round is five rounds old.
 
 ## Fleets that lack capacity
 

@@ -195,9 +195,8 @@ class IdleWork:
             if not (indexes := candidates[number]) or item.duplicate_count == MAX_DUPLICATE_COUNT:
                 continue
             min_gain = max(MIN_GAIN, MIN_GAIN_FACTOR * self._devices[indexes[0]].duty)
-            if compute_gain_ms(
-                key, indexes[0]
-            ) < min_gain * round_ms or not state.find_contribution(header):
+            gain_ms = compute_gain_ms(key, indexes[0])
+            if gain_ms < min_gain * round_ms or not state.find_contribution(header):
                 continue
             if draw := self._take_auditor(item.contribution, DrawKind.DUPLICATE, indexes):
                 for others in (available, fast, *candidates.values()):
