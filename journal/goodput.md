@@ -197,3 +197,40 @@ and duplicates evidently rescue the audits of slow keys as well.
   with the same timing 12 of 30 late fakes missed the deadline. In 8 s rounds it scored 0.823.
 - For the same reason, an accident cost 0.38 in 4 s rounds and 0.20 in 8 s rounds.
 - Thirteen fakes in every second round gave a goodput of 0.29. None of those 130 fakes became final.
+
+## Every default, on a contended machine
+
+With the real decoder and screens, on 12 cores that other work also used, seed 2 scored 0.944. The estimated loss of a fake was
+0.50, against 0.23 for the same code in the simulator. A timeline of every entry and
+client event showed four causes besides the machine:
+
+| Cause | Described in | Effect of its fix |
+|---|---|---|
+| Duplicates ran after everything else, and deferred audits before everything else | `audits-at-acceptance.md` | Estimated loss 0.52 to 0.35 on those cores, with the next two |
+| 600 hosts sent up to 27 requests each after a rollback | `client-weights-cache.md` | Up to 49 lost slots per rollback, then up to 12 |
+| A loaded leader handed over | `replica-replacement.md` | About ten handovers in 100 rounds, then two to eight |
+| Restarted rounds got substitutes at once | `substitute-scheduling.md` | 0.63 to 0.51 per hostile key, in the simulator |
+
+Seed 2 then scored 0.955 on the 12 cores, and 0.968 on 20. The rest is waiting for cores: even under `nice -n -19`, the processes
+waited 7.2 s per 10.8 s of CPU time. An emulated device stands still while its event loop waits, so the audit capacity shrinks
+as well. Seed 1 ran under `chrt -r 1`, which halved the median turnaround, and scored 0.973. Seed 0 scored 0.944, with several
+seals that were late by up to 1.5 s; we suspect the shared disk. Its first minutes also overlapped the previous run's history check.
+
+### The rule for slow auditors, measured alone
+
+The estimated loss over 4,900 slots resolves what 14 accidents could not. One run each on real processes, with the synthetic
+program and 4 s rounds:
+
+| | Slow keys have weight | They have none |
+|---|---|---|
+| Without duplicates | 0.494 | 0.445 |
+| With duplicates | 0.148 | 0.169 |
+
+Duplicates gain 0.28, but this rule gains only 0.05 alone, and nothing beside them. The model's 0.34 is not confirmed. There, an
+auditor still executed twice before it challenged, which doubled a slow key's delay.
+
+### What remains
+
+- `new-keys` scored 0.975, and 0.976 to 0.991 before these changes. A departed key's whole queue waits for its timeout and then
+  draws three replacements each. Longer deferral lengthens those queues; we did not isolate that.
+- A recomputed round has 99% of its slots after 0.77 round lengths, and its last after 0.87.

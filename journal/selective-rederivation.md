@@ -37,6 +37,16 @@ Kept updates rest on a slightly different base, which costs about 0.01 at first 
 Subtraction recovers too, so the loss alone would not justify any recomputation. Its lineage, however, still holds
 what the fake influenced.
 
+With 600 hosts on real processes (`benchmarks.fleets --case accidents`, 8 s rounds), one accidental fake cost 0.18 round lengths
+under `"selective"`, as the mean of 102. Under `"full"` it cost 4.1, as the mean of 3.
+
+## The order of the struck checks
+
+Under a sample, a convicted key has about 13 unchecked updates, and hosts recompute in vain until its oldest fake is found.
+Checking the oldest update first took three executions in a row, or 2.2 round lengths. The referee now starts after the key's
+latest pass, and leaves the updates after a known fake for last. In `duty-a15-c10`, a conviction then cost its recomputed rounds
+plus 1.5 to 1.8 on three seeds. One earlier run, on a busier machine and counted less exactly, had about 2.9.
+
 ## Choices that the specification did not make
 
 - **An untainted round reopens in the conviction's own entry.** At first the specification voided it and
