@@ -215,6 +215,7 @@ Seed 2 then scored 0.955 on the 12 cores, and 0.968 on 20. The rest is waiting f
 waited 7.2 s per 10.8 s of CPU time. An emulated device stands still while its event loop waits, so the audit capacity shrinks
 as well. Seed 1 ran under `chrt -r 1`, which halved the median turnaround, and scored 0.973. Seed 0 scored 0.944, with several
 seals that were late by up to 1.5 s; we suspect the shared disk. Its first minutes also overlapped the previous run's history check.
+Under `chrt -r 1` and at half the load, seed 0 scored 0.981 without a handover; that run skipped the history check.
 
 ### The rule for slow auditors, measured alone
 
