@@ -149,6 +149,26 @@ async def test_a_huge_number_in_the_ledger_state_sizes_no_allocation(field_name)
             await member._keeper.reconcile()
 
 
+@run_simulated
+async def test_the_scrubber_repairs_a_huge_stored_count_without_listing_its_batches(monkeypatch):
+    cluster = await Cluster().start()
+    await cluster.run_rounds(1, is_finalized=True)
+    await cluster.wait_for_history()
+    member = cluster.nodes[0].members[0]
+    history, list_batch_ranges = member.store.history, member.stripe.list_batch_ranges
+    expected = await history.read_index(1)
+    wrong_index = replace(expected, commit=replace(expected.commit, update_count=2**40))
+    await history.write_result(wrong_index, await history.read_result(1))
+
+    def list_bounded_ranges(commit):
+        assert commit == expected.commit
+        return list_batch_ranges(commit)
+
+    monkeypatch.setattr(member.stripe, "list_batch_ranges", list_bounded_ranges)
+    await asyncio.sleep(2 * cluster.settings.scrub_interval_ms / 1000)
+    assert (await history.read_index(1)).commit == expected.commit
+
+
 @pytest.mark.parametrize("wrong_round", [2, 2**30])
 @run_simulated
 async def test_a_cached_state_with_a_wrong_round_number_is_replaced(wrong_round):

@@ -223,6 +223,8 @@ class _CheckedService:
             if self._node_name != monitor.faulty_name or is_memory_exhausted(error):
                 raise
             raise UnavailableError(f"{self._node_name} failed with {error!r}") from error
+        if endpoint is REPORT_STRIPES and reply.leader_name == monitor.faulty_name:
+            return reply  # The faulty node wrote it. Others forward it under its checksum.
         if endpoint is REPORT_STRIPES and reply.leader_name == self._node_name:
             min_log_index = self._start_index
         self._check_reply(endpoint, request, reply, min_log_index)
