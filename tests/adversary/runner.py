@@ -11,6 +11,7 @@ from roundledger.harness.behaviors.base import FakeCreated, ForgeryAnswered
 from roundledger.harness.scripted import ParticipantEnded, ParticipantSpec
 from roundledger.owner.settings import AuditSettings, RoundSettings, RunSettings, TrainingSettings
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
+from roundledger.protocol.history import Offence
 from roundledger.protocol.orders import EndRun, Order, Pause, Revoke
 from roundledger.training.registry import build_recipe
 from roundledger.verify.export import export_run
@@ -141,6 +142,13 @@ class _Director:
         }
         for index, conviction in state.convictions.items():
             party = self._parties[index]
+            # Another cheater's conviction strikes a slot that this one faked as its substitute,
+            # and the referee's check of that slot can precede this one's dispute.
+            host_index = conviction.slot.host_index
+            host_conviction = state.convictions.get(host_index)
+            is_struck = host_conviction and host_conviction.log_index < conviction.log_index
+            if is_struck and conviction.offence is Offence.FALSE_HEADER:
+                continue
             assert conviction.offence in party.offences, (party, conviction)
             assert party.operation_name in (None, conviction.operation_name), (party, conviction)
         forgers = {index for index, party in self._parties.items() if party.refusals}
