@@ -102,3 +102,9 @@ At commit 4845e13, on newer processors, a round took 0.26 s.
 
 The restart time is flat, so its earlier ratio of 1.25 was most likely the machine. Replica 0 has the same
 ratio of 1.26 again. Its 13 MB after round 2,000 were not traced, because this run had no probe.
+
+## With audits at acceptance and state checks
+
+One run of about commit b2ac6dd on eight cores, 10,000 rounds of 600 hosts in 94 minutes. Replica 0 had 154, 159, 160,
+163, 167, 179, 201, 204, 206 and 206 MB after each 1,000 rounds. The step between rounds 5,000 and 7,000 was not
+profiled. A replica's restart took between 1.9 and 2.5 times as long as its imports at every measurement.

@@ -76,9 +76,9 @@ and ids found those two. Reading every `range` over a field of the state added a
 A watchdog that restarts a node whose event loop stops turning was not built. A kernel that compiles at its first
 use can occupy the loop as long, and the restart would repeat that for good.
 
-## Three attempts at 10,000 clean seeds
+## Five attempts at 10,000 clean seeds
 
-All had the history checker. Each failure has a deterministic test.
+All had the history checker. Each fixed fault has a deterministic test.
 
 | Commit | Seeds that ended | Failure | Cause | Fix |
 |---|---|---|---|---|
@@ -86,10 +86,13 @@ All had the history checker. Each failure has a deterministic test.
 | 1fa11e7 | 4,000 and two unfinished batches | 8201525, `wrong_message`: finality stalled | Not the wrong value. The only auditor had lapsed, and its operator ran every host of the last round, from which alone probes were taken | A probe can also be an audit that waits for an auditor |
 | | | 8002434, `wrong_cache`: an aggregator never started again | It had stored a header with round 0 under a valid checksum, and the record did not decode | Such a record counts as damaged |
 | 01360a7 | 10,000 | 9002864, `wrong_cache`: finality stalled | A replica sent the only auditor a wrong header. The auditor repeated its refused challenge after the duties had corrected it | Another header restarts the audit |
+| a10c4bb | 8,500 | 11001775, `wrong_cache`: an aggregator exhausted its memory | It had stored a final round with a wrong count, which sized a list in the scrubber before the comparison with the ledger | The scrubber skips the batches of an implausible count |
+| | | 11000256 and 11003579, `wrong_cache`: a reply had a wrong position | A false report. A healthy replica only forwarded the faulty leader's reply to an aggregator, which does not read the position | The monitor attributes the reply to its author. Stamping it again was rejected, because a new checksum would vouch for its other fields |
+| 5033587 | 10,000 | 12003034, `wrong_cache`: a secret was revealed early | The leader proposed a `Finalize` that the ledger rejected, apparently applied it alone, and then revealed the next round's secret | **Open.** Hosts learn that round's draws while it is not the oldest. A reveal would have to wait until other replicas have confirmed the state after the finalization |
 
-None of the four gave a wrong answer. The last attempt had seeds 9,000,000 to 9,004,999 of `wrong_cache`, 9,100,000
-to 9,100,999 of `wrong_command` and 9,200,000 to 9,203,999 of `wrong_message`, and took about 7 CPU-hours. It was
-not repeated after the last two fixes.
+None changed a certificate or convicted anybody. The last attempt had seeds 12,000,000 to 12,004,999 of `wrong_cache`,
+12,100,000 to 12,100,999 of `wrong_command` and 12,200,000 to 12,203,999 of `wrong_message`. An attempt takes about
+7 CPU-hours.
 
 Two relatives were seen by reading, and no seed has shown them. A host keeps its first assignment of a slot, so
 wrong digests in it cost that slot. An aggregator forwards its unsettled headers in batches, so one that its peers
