@@ -6,7 +6,8 @@ Most tests came from the author of the code under test. This check started again
 promises, the README and `docs/`, and was made by a model that had written none of the code. For each
 promise it asked what compares it with a record of the clients' requests and replies. It then read
 the ledger and the servers for ways to break one, and aimed new scenarios at them.
-[A second](#the-second-check), [a third](#the-third-check) and [a fourth check](#the-fourth-check) repeated that on later code.
+[A second](#the-second-check), [a third](#the-third-check), [a fourth](#the-fourth-check) and [a fifth check](#the-fifth-check)
+repeated that on later code.
 
 ## Promises and their checks
 
@@ -388,3 +389,81 @@ Seeds 3270438 and 3340986 were a fault of the archiver: a step of the monotonic 
 archive's durability at once. It now adds up only gaps of at most 1.5 s between its polls. Both seeds pass,
 and a test pins the behaviour. The independent check was not repeated after this change, and the other
 seeds of the table were [diagnosed later](replica-wrong-values.md#the-seeds-that-the-fourth-check-left-open).
+
+## The fifth check
+
+A fifth model that had written none of the code repeated the check while the ingest, the planner and the
+clients' catch-up changed, and then on the final code. It used the checks of P1 to P8 above.
+
+### What had no check
+
+| Gap | Now |
+|---|---|
+| In seeds with faults, an execution took milliseconds | The feature `paced_fleet`, with silent and colluding volunteers and an archive that loses power |
+| No seed set `retention_rounds`, the one path that deletes final updates | The feature `retention`. A pruner that deletes one round early fails 7 of 10 seeds |
+| The history checker took `amend timing` for a rejected order | It follows the amended round length and window, and `paced_fleet` sends the order |
+| The upgrade was checked once, by hand | `experiments/live_upgrade.py` |
+| The list of waits lacked seven codes of `status`, and understated `thin_round` | A test compares the codes in the source with the page |
+
+None of the three additions to the simulator found a fault. To find undocumented waits, 400 seeds recorded the longest
+time without a commit or finalization after their faults had ended: 1.5 s at the median, 16.5 s at p99 and 18.2 s at
+most. Two of the long ones were traced. In both, the clients were silent until about 20 s after a fault, which is their stall timeout.
+The page now lists that wait.
+
+### Workloads
+
+The random scenarios now also draw updates of 200,000 parameters, sparse codecs, slow links, absent hosts, an
+order, flipped bits and slow processors. They ran with 40 ordinary hosts, two at a time on 8 cores.
+
+On separate machines, four such scenarios of 60 hosts and 50 rounds (`--attach`) ran at once, with TLS, on five
+3-core servers. They covered both audit policies under both kinds of re-derivation, on three and five replicas. The
+archive was a minimal S3 server on a sixth machine that synced each object 8 s after its reply. In the first
+run, its three power losses left 62 to 91 empty objects each. Within 220 s, every run met:
+
+- Two-way, one-way and three-way partitions, a partition of the archive, and loss and delay on the clients' link.
+- A slow disk, a paused machine, an old disk, and two empty disks at once.
+- Two power losses of all servers and the archive, one while the clients were cut off. In some runs, the second
+  came after the last round.
+
+The upgrade used SeaweedFS as its archive. The docs of 4a58692 ran with that commit's `test_documentation.py`
+on the new code. One of their commands names a removed experiment, which the changelog now says.
+
+### Results
+
+Every seed was new and had `--check-history`. No load test had a violation or finalized a fake.
+
+| Commit | Seeds | Failed | Load tests |
+|---|---|---|---|
+| Several, up to 482c098 | 17,242 | None | 17 random, 4 on separate machines, 2 upgrades |
+| 28031ac | 29,273 | Findings 1 to 3 | 4 on separate machines, an upgrade, `upload-bursts`, `compound-faults`, `total-outages` |
+| 4c3941d | 20,454 | Finding 4 | |
+| e66651a | 18,227 | Finding 5 | An upgrade, `collusion` |
+| f75c89e | 17,795 | None | 6 random, an upgrade |
+| a57107c | 6,203 | None | 4 on separate machines, an upgrade |
+| Three between those | 1,919 | None | |
+| ea13fe0, after the last fix | 3,588 | None | 4 random, 4 on separate machines, an upgrade, the old docs |
+
+At ea13fe0, the seeds of findings 1, 2, 3 and 5 pass, and that of finding 4 still fails. The other scenario
+files were not run. Goodput on separate machines was 0.52 to 0.78, and the longest time between two commits 23 s.
+Each upgrade stopped the nodes for 2 to 8 s, and its exports were re-executed from round 1. One of the seven, on a machine
+with a load average of 70, missed 10 of 1,153 due slots. None lost an accepted one.
+
+| | Seed | Finding | Fix |
+|---|---|---|---|
+| 1 | 20500588 | P8: an aggregator with a wrong phase answered `round_closed` for an open round. The host gave up, and the round waited for `min_contributions` forever | A host repeats a refused upload once per round length while its duties list the slot |
+| 2 | 20401973 | P8: a replica with a wrong phase struck a contribution of a final round. A healthy aggregator cached that round, and refused a repeat of the final upload | The aggregator compares the reply with its commit, and with its own latest final commit. The second comparison was the first guess, and alone did not fix the seed. An earlier round with another commit still has [no check](../docs/integrity.md#limits) |
+| 3 | 20551465 | A false report. A key was convicted of a false challenge, pardoned, and convicted of a false pass. The checker applied the last offence to an earlier certificate | A conviction counts from its log index |
+| 4 | 21601044 | A leader with a wrong audit flag applied a `Finalize` that the others rejected, and then revealed the next round's secret early. With that one report ignored, the run heals and replays | Open, and a documented limit. A state check between each finalization and the next reveal would prevent it, but would stop the planner for a commit and a hash in every short round. The checker still reports it |
+| 5 | 22100695 | P1: a step of 1 s of the monotonic clock passed for a gap between two polls, so an aggregator deleted its copy before the archive had synced | The wait is longer by the longest gap that counts, 1.5 s. Several such steps within one wait can still shorten it |
+
+Three of the five needed a wrong value, and all five appeared in the last 97,000 of the 114,701 seeds, so more are likely at about one
+in 20,000.
+
+### The simulator's speed
+
+The profile is flat. A sampling profiler put 8% on the `getpid` in `asyncio.get_running_loop`, but replacing that
+function gained nothing: 2.71 s per seed against 2.59 s, over 16 seeds. Larger thresholds of `malloc` gained nothing
+either. Debian's build of Python 3.11 took 2.44 s, gave the same traces in ten seeds, and ran most of the seeds above.
+
+Still not checked against a history: `amend schedule`, changes of referees, `withdraw`, `hand-over`, data
+takedown, and retention on real processes.
