@@ -216,6 +216,7 @@ waited 7.2 s per 10.8 s of CPU time. An emulated device stands still while its e
 as well. Seed 1 ran under `chrt -r 1`, which halved the median turnaround, and scored 0.973. Seed 0 scored 0.944, with several
 seals that were late by up to 1.5 s; we suspect the shared disk. Its first minutes also overlapped the previous run's history check.
 Under `chrt -r 1` and at half the load, seed 0 scored 0.981 without a handover; that run skipped the history check.
+Seeds 1 and 2 then scored 0.980 and 0.976 in the same way, with the check.
 
 ### The rule for slow auditors, measured alone
 
