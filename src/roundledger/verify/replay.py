@@ -164,7 +164,9 @@ def replay_export(
         advisories=tuple(state.advisories),
         withdrawals=list_withdrawals(state),
         checked_counts={"entries": state.log_index, **replay.counts},
-        skipped_slots=tuple(replay.skipped_slots),
+        skipped_slots=tuple(
+            sorted(replay.skipped_slots, key=lambda slot: (slot.round_number, slot.host_index))
+        ),
     )
     _check_uncertified_entries(directory, state)
     return report
@@ -264,8 +266,7 @@ class _Replay:
             fraud_proofs=0,
             equivocation_proofs=0,
         )
-        # A set in insertion order.
-        self.skipped_slots: dict[Slot, None] = {}
+        self.skipped_slots: set[Slot] = set()
         self._certified = certified
         self._window = window
         self._reexecute = reexecute
@@ -357,7 +358,7 @@ class _Replay:
     def _skip_if_removed(self, slot: Slot) -> bool:
         ranges = self._runner.context.dataset.removed.ranges
         if is_removed := reads_chunks(self._program, slot, self.recomputation.exclusions, ranges):
-            self.skipped_slots[slot] = None
+            self.skipped_slots.add(slot)
         return is_removed
 
     def _find_final_slot(self, header: Header) -> entries.FinalSlot | None:
