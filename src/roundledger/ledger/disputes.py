@@ -13,6 +13,7 @@ from roundledger.ledger.state import (
     LedgerState,
     RejectedCommandError,
 )
+from roundledger.ledger.takedowns import has_removed_data
 from roundledger.protocol.audits import Challenge, get_claimed_result
 from roundledger.protocol.contributions import Header
 from roundledger.protocol.entries import OpenDispute, RecordVerdict
@@ -104,7 +105,7 @@ def check_challenge(state: LedgerState, command: OpenDispute) -> None:
         raise RejectedCommandError(f"auditor {challenger} already challenges this header")
     if (round_number <= state.final_round) != (command.final_slot is not None):
         raise RejectedCommandError(f"final_slot does not match the phase of round {round_number}")
-    if state.removal and state.removal.includes_slot(header.slot):
+    if has_removed_data(state, header.slot):
         raise RejectedCommandError("the owner has removed data that this slot read")
     if any(advisory.slot == header.slot for advisory in state.advisories):
         raise RejectedCommandError("an advisory already covers this slot")

@@ -105,8 +105,8 @@ class Scrubber:
         index = await history.read_index(round_number)
         if await self._weights.load_file(index.commit) is not None:
             await self._wait_for_rate_limit(self._stripe.weights_bytes)
-        # A count that was wrong when it was stored must not size a list. The comparison finds it.
-        is_plausible = index.commit.update_count <= len(self._store.ledger.state.participants)
+        # The comparison with the ledger finds a count that was wrong when it was stored.
+        is_plausible = self._store.has_plausible_count(index.commit)
         for start, stop in self._stripe.list_batch_ranges(index.commit) if is_plausible else ():
             # The round may have been archived during a wait.
             index = await history.read_index(round_number)

@@ -115,6 +115,10 @@ class StripeStore:
                 self.space.allocate_bytes(len(updates) * self.stripe.record_bytes, use)
             await self.rounds.store(updates)
 
+    def has_plausible_count(self, commit: StripeCommit) -> bool:
+        """A wrong `update_count` must not size an allocation."""
+        return commit.update_count <= len(self.ledger.state.participants)
+
     def has_room_for_update(self, round_number: int) -> bool:
         return self.space.has_room(self.stripe.record_bytes, self._get_space_use(round_number))
 
@@ -210,7 +214,7 @@ class StripeStore:
 
         An upload segment is read in file order, which takes one system call per batch.
         """
-        if commit.update_count > len(self.ledger.state.participants):
+        if not self.has_plausible_count(commit):
             raise UnavailableError(f"update_count={commit.update_count} exceeds the enrolled keys")
         unread_indexes = dict.fromkeys(range(commit.update_count))
         if commit.round_number in self.rounds.list_rounds():
