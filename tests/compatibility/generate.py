@@ -1,13 +1,15 @@
 """Writes the current release's missing archives: `python -m tests.compatibility.generate`.
 
 Each holds a run after two convictions, and every file that users keep of it. One run is paused
-after a key replacement. The other was killed with non-final rounds, a rollback of them, an open
-round and an open dispute. The keys are created here and protect nothing.
+after a key replacement, and one also after a pardon. The third was killed with
+non-final rounds, a rollback of them, an open round and an open dispute. The keys are created
+here and protect nothing.
 """
 
 import asyncio
 import shutil
 import tarfile
+from functools import partial
 from importlib.metadata import version
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -31,7 +33,14 @@ from roundledger.owner.settings import (
 )
 from roundledger.owner.signing import generate_seed, write_order_file
 from roundledger.protocol.beacon import build_beacon_chain
-from roundledger.protocol.orders import Pause, ReplaceBeacon, ReplaceReplicaKey, Resume, Revoke
+from roundledger.protocol.orders import (
+    Pardon,
+    Pause,
+    ReplaceBeacon,
+    ReplaceReplicaKey,
+    Resume,
+    Revoke,
+)
 from roundledger.protocol.signatures import SigningKey
 from roundledger.server.config import NodeSettings
 from roundledger.server.replica.settings import ReplicaSettings
@@ -90,7 +99,7 @@ def download_files(root, owner, url):
     (root / "checkpoint-digest.txt").write_text(fetched["checkpoint_digest"])
 
 
-async def write_paused_run(root):
+async def write_paused_run(root, pardoned_indexes=()):
     owner = create_run(root / "run", SETTINGS, text=TEST_TEXT[:2000])
     rotation_orders = create_rotation_orders(owner)
     async with start_local_run(owner, process_count=1, on_event=lambda event: None) as local_run:
@@ -108,14 +117,16 @@ async def write_paused_run(root):
             await test_run.wait_for_state(lambda state: state.convictions)
             await submit_orders(owner.directory, rotation_orders)
             await test_run.wait_for_state(
-                lambda state: len(state.convictions) == 2 and state.beacon_position
+                lambda state: len(state.convictions) == 2 and state.audits.beacon_position
             )
             await submit_orders(owner.directory, [owner.sign_order(Pause())])
             await test_run.wait_for_state(lambda state: state.is_paused and not state.rounds)
+            if pardoned_indexes:
+                await submit_orders(owner.directory, [owner.sign_order(Pardon(pardoned_indexes))])
             await wait_until(lambda: any(root.glob("volunteer/weights-*/0.stripe")))
         url = local_run.cluster.node_urls["replica-0"]
         await asyncio.to_thread(download_files, root, owner, url)
-    write_resumption_files(root, owner, invitation, (AUDITOR,))
+    write_resumption_files(root, owner, invitation, (AUDITOR, *pardoned_indexes))
 
 
 async def write_interrupted_run(root):
@@ -192,7 +203,11 @@ def write_archive(archive_path, write_run):
 
 if __name__ == "__main__":
     # xz finds the repetitions between the copies of the three machines.
-    writers = {".tar.gz": write_paused_run, "-interrupted.tar.xz": write_interrupted_run}
+    writers = {
+        ".tar.gz": write_paused_run,
+        "-pardoned.tar.xz": partial(write_paused_run, pardoned_indexes=(FORGER,)),
+        "-interrupted.tar.xz": write_interrupted_run,
+    }
     for suffix, writer in writers.items():
         if not (path := RELEASES_DIRECTORY / f"{version('roundledger')}{suffix}").exists():
             write_archive(path, writer)

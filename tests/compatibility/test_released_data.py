@@ -55,9 +55,13 @@ def test_file_verifies(root, key_option, name):
     assert run_json("verify", root / name, *key_option)["run_id"] == run_id.hex()
 
 
-def test_proof_without_a_conviction_notice_accuses_no_participant(root, key_option):
+def test_only_a_proof_with_a_conviction_notice_accuses_a_participant(root, key_option):
     report = run_json("verify", root / "equivocation.proof", *key_option)
-    assert report["statement"].startswith("A signer") and "conviction" in report["checks_not_run"]
+    has_notice = RunDirectory(root / "run").read_run().manifest.format_version > 1
+    assert report["statement"].startswith(
+        f"Participant {EQUIVOCATOR} " if has_notice else "A signer"
+    )
+    assert ("conviction" in report["checks_not_run"]) != has_notice
 
 
 def test_run_file_describes_the_same_run(root):
@@ -88,7 +92,7 @@ def test_volunteer_restores_its_weights(root):
     assert restore_weights(root).round_number >= 1
 
 
-async def resume_run(root, key_option, last_round, invitations):
+async def resume_run(root, key_option, last_round, invitations, has_pardon):
     owner = Owner(root / "run")
     async with start_local_run(owner, process_count=1, on_event=lambda event: None) as local_run:
         test_run = ProcessRun(local_run, [])
@@ -106,6 +110,8 @@ async def resume_run(root, key_option, last_round, invitations):
         if owner.run.manifest.policy.start_host_count == 4:
             assert set(state.convictions) == {FORGER, EQUIVOCATOR, ACCUSED}
             assert state.final_round >= DISPUTED_ROUND + 3
+        elif has_pardon:
+            assert (set(state.convictions), set(state.audits.pardons)) == ({EQUIVOCATOR}, {FORGER})
         else:
             assert set(state.convictions) == {FORGER, EQUIVOCATOR}
         assert not state.advisories
@@ -113,13 +119,15 @@ async def resume_run(root, key_option, last_round, invitations):
         await asyncio.to_thread(run_json, "export", root / "resumed", "--url", urls[0], *key_option)
 
 
-def test_cluster_and_volunteer_resume(root, key_option):
+def test_cluster_and_volunteer_resume(archive_path, root, key_option):
     last_round = run_json("replay", root / "export", *key_option)["final_rounds"]
     invitations = [
         parse_invitation((root / name).read_text())
         for name in ("volunteer.invite", "unredeemed.invite")
     ]
-    asyncio.run(resume_run(root, key_option, last_round, invitations))
+    asyncio.run(
+        resume_run(root, key_option, last_round, invitations, "pardoned" in archive_path.name)
+    )
     report = run_json("replay", root / "resumed", *key_option, "--reexecute")
     assert report["final_rounds"] > last_round
     for path in (root / "export/updates").iterdir():
