@@ -151,6 +151,8 @@ async def start_http(
     tls_context=None, trust=TRUST, transport_options=None, service=None, **settings
 ):
     service = service or EchoService()
+    # This limit measures CPU time, so whether a test reaches it would depend on the machine.
+    settings.setdefault("max_decoding_ms_per_second", 10**9)
     server = HttpServer(service, HttpSettings(**settings))
     async with run_server(server, tls_context) as port:
         urls = {"replica-0": f"{'https' if tls_context else 'http'}://127.0.0.1:{port}"}

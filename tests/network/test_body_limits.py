@@ -13,13 +13,15 @@ from roundledger.network.http_connections import (
     ClientConnection,
     ClientLimits,
 )
+from roundledger.network.settings import HttpSettings
 from roundledger.protocol.replies import UnavailableError
 from tests.network.support import ECHO, Echo, start_http
 
 
 def test_address_that_has_used_its_decoding_time_is_refused_only_large_bodies(monkeypatch):
     async def scenario():
-        async with start_http() as fixture:
+        default_limit = HttpSettings().max_decoding_ms_per_second
+        async with start_http(max_decoding_ms_per_second=default_limit) as fixture:
             calls = [fixture.call(ECHO, Echo(bytes(100_000))) for _ in range(8)]
             results = await asyncio.gather(*calls, return_exceptions=True)
             errors = [str(item) for item in results if isinstance(item, UnavailableError)]
@@ -48,6 +50,8 @@ def test_long_bodies_arrive_in_a_bounded_number_of_parts_per_iteration(monkeypat
             await asyncio.gather(*calls, return_exceptions=True)
             assert fixture.service.request_count == 16
 
+    # On a loaded machine, one decoding can take a whole second's share.
+    monkeypatch.setattr(http_server.time, "thread_time", itertools.count(step=0.06).__next__)
     monkeypatch.setattr(ClientConnection, "_advance_body", record_input)
     uvloop.run(scenario())
     assert len(bytes_by_batch) >= 16 * 2 / BODY_TURNS_PER_ITERATION
