@@ -3,6 +3,8 @@
 import asyncio
 from statistics import fmean
 
+from roundledger.protocol.api.common import Read
+from roundledger.protocol.api.reads import GET_STATUS
 from roundledger.protocol.entries import RecordPasses
 
 
@@ -22,7 +24,7 @@ async def wait_for_state(observer, condition, timeout_seconds):
             return await observer.wait_for_state(condition)
     except TimeoutError as error:
         async with asyncio.timeout(10):
-            error.add_note(str(await observer.reader.fetch_status()))
+            error.add_note(str(await observer.reader.session.call_replica(GET_STATUS, Read())))
         raise
 
 

@@ -13,11 +13,17 @@ from roundledger.protocol.identifiers import (
     RoundNumber,
 )
 from roundledger.protocol.manifest import Manifest, Run, verify_manifest
-from roundledger.protocol.replies import NotFoundError
+from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.protocol.signatures import PublicKey
 
 ROUNDS_PER_PAGE = 100
 DEFAULT_FOLLOW_WAIT_MS = 2_000
+
+
+def _verify_serving(status: reads.Status) -> None:
+    if not status.is_serving:
+        reason = f": {status.waiting_for.message}" if status.waiting_for else ""
+        raise UnavailableError(f"{status.node_name} is not serving{reason}")
 
 
 class Reader:
@@ -37,7 +43,10 @@ class Reader:
         return verify_manifest(reply.manifest, owner_key), reply.node_urls
 
     async def fetch_status(self) -> reads.Status:
-        return await self.session.call_replica(reads.GET_STATUS, Read())
+        """Return the status of a serving replica. Any other may be arbitrarily far behind."""
+        return await self.session.call_replica(
+            reads.GET_STATUS, Read(), verify_reply=_verify_serving
+        )
 
     async def fetch_takedowns(self) -> Takedowns:
         return await self.session.call_replica(GET_TAKEDOWNS, Empty())

@@ -79,7 +79,12 @@ class Session:
         )
 
     async def call_replica(
-        self, endpoint: Endpoint[RequestT, ReplyT], request: RequestT, hedge_ms: float | None = None
+        self,
+        endpoint: Endpoint[RequestT, ReplyT],
+        request: RequestT,
+        hedge_ms: float | None = None,
+        *,
+        verify_reply: Callable[[ReplyT], object] | None = None,
     ) -> ReplyT:
         return await self.call(
             self.replica_names,
@@ -87,6 +92,7 @@ class Session:
             request,
             hedge_ms=hedge_ms,
             rotation=self._replica_rotation,
+            verify_reply=verify_reply,
         )
 
     async def call(
