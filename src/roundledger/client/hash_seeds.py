@@ -28,7 +28,7 @@ def has_pinned_hash_seed() -> bool:
     hash_seed = os.environ.get(_RESTART_VARIABLE) or os.environ.get(HASH_SEED_VARIABLE, "")
     if hash_seed not in pinned_values:
         return False
-    arguments = [sys.executable, "-S", "-c", f"print(hash({_PROBE_TEXT!r}))"]
+    arguments = [sys.executable, "-P", "-S", "-c", f"print(hash({_PROBE_TEXT!r}))"]
     environment = os.environ | {HASH_SEED_VARIABLE: hash_seed}
     return int(subprocess.check_output(arguments, env=environment)) == hash(_PROBE_TEXT)
 

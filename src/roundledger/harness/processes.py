@@ -7,6 +7,7 @@ import subprocess
 import sys
 from collections.abc import Sequence
 from contextlib import ExitStack, suppress
+from importlib.util import find_spec
 from pathlib import Path
 from typing import IO, cast
 
@@ -55,6 +56,16 @@ class ChildProcess:
             self.kill()
 
 
+def _build_environment(module: str) -> dict[str, str]:
+    """The child finds the package of `module` where this process does."""
+    environment, package = os.environ | SINGLE_THREAD_ENVIRONMENT, module.partition(".")[0]
+    if package != "roundledger" and (spec := find_spec(package)):
+        location = next(iter(spec.submodule_search_locations or [spec.origin or ""]))
+        entries = environment.get("PYTHONPATH"), str(Path(location).parent)
+        environment["PYTHONPATH"] = os.pathsep.join(filter(None, entries))
+    return environment
+
+
 def start_child(
     module: str,
     arguments: Sequence[str] = (),
@@ -66,11 +77,12 @@ def start_child(
     """Run `python -m module` with one BLAS thread. Keep the result: discarding it ends the child.
 
     Output is appended to `log_path`, or inherited. With `use_pipes`, standard input and output
-    are pipes instead. The child has its own session, so Ctrl-C reaches only the parent.
+    are pipes instead. The child has its own session, so Ctrl-C reaches only the parent. It
+    imports nothing from the working directory, to which other users may be able to write.
     """
     read_descriptor, write_descriptor = os.pipe()
     parent_pipe = os.fdopen(write_descriptor, "wb")
-    launcher = [sys.executable, "-m", "roundledger.harness.launcher", str(read_descriptor)]
+    launcher = [sys.executable, "-P", "-m", "roundledger.harness.launcher", str(read_descriptor)]
     with ExitStack() as stack:
         stack.callback(os.close, read_descriptor)
         log_file = None
@@ -82,7 +94,7 @@ def start_child(
             stdin=subprocess.PIPE if use_pipes else subprocess.DEVNULL,
             stdout=subprocess.PIPE if use_pipes else log_file,
             stderr=log_file,
-            env=os.environ | SINGLE_THREAD_ENVIRONMENT,
+            env=_build_environment(module),
             pass_fds=(read_descriptor, *pass_descriptors),
             start_new_session=True,
         )
