@@ -31,6 +31,7 @@ from roundledger.client.session import Session
 from roundledger.client.signing_history import SigningHistory
 from roundledger.client.transfers import Downloader
 from roundledger.concurrency import TaskScope, wait_for_event
+from roundledger.network.bandwidth import BandwidthLimit
 from roundledger.protocol.api.participation import ENROLL, Duties, EnrollRequest, Presence
 from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.digests import Digest
@@ -90,6 +91,7 @@ class Participant:
         random: Random,
         on_event: Callable[[ParticipantEvent], None],
         signing_history: SigningHistory | None = None,
+        download_limit: BandwidthLimit | None = None,
     ) -> None:
         manifest, index = resources.run.manifest, enrollment.invite.body.participant_index
         session = Session(transport, manifest.list_replica_names(), random, affinity=index)
@@ -101,7 +103,7 @@ class Participant:
             session.max_backoff_ms, MAX_BACKOFF_ROUND_FRACTION * manifest.policy.round_ms
         )
         session.on_retry = self._report_failure
-        downloader = Downloader(session, manifest)
+        downloader = Downloader(session, manifest, download_limit)
         self._context = ParticipantContext(
             resources, settings, index, signing_key, session, downloader, engine, runner, on_event
         )

@@ -8,7 +8,9 @@ from http import HTTPStatus
 import aiohttp
 
 from roundledger.concurrency import run_concurrently
-from roundledger.protocol.errors import VerificationError
+from roundledger.network.bandwidth import BandwidthLimit
+from roundledger.network.http_client import EXCHANGE_ERRORS, Exchange, create_session
+from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.training.dataset import PartialDataset
 from roundledger.training.shards import ShardLayout
 
@@ -18,12 +20,19 @@ MAX_PARALLEL_READS = 16
 READ_TIMEOUT_SECONDS = 5
 # After a failure, so that a dead mirror does not delay every round by a timeout.
 RETRY_DELAY_SECONDS = 300
+# Some content delivery networks refuse a request without a User-Agent.
+_HEADERS = {"Accept-Encoding": "identity", "User-Agent": aiohttp.http.SERVER_SOFTWARE}
 
 
 class ShardMirror:
-    def __init__(self, url: str, layout: ShardLayout) -> None:
+    """The mirror is not trusted: it gets no credentials, and a redirect counts as a failure."""
+
+    def __init__(
+        self, url: str, layout: ShardLayout, download_limit: BandwidthLimit | None = None
+    ) -> None:
         self._url = url.rstrip("/")
         self._layout = layout
+        self._download_limit = download_limit
         self._retry_time = 0.0
 
     def cancel_retry_delay(self) -> None:
@@ -34,15 +43,12 @@ class ShardMirror:
         loop, indexes = asyncio.get_running_loop(), iter(chunk_indexes)
         if not chunk_indexes or loop.time() < self._retry_time:
             return chunk_indexes
-        timeout = aiohttp.ClientTimeout(total=READ_TIMEOUT_SECONDS)
         try:
-            async with aiohttp.ClientSession(
-                timeout=timeout, trust_env=True, auto_decompress=False
-            ) as session:
+            async with create_session(self._url, None) as session:
                 await run_concurrently(
                     self._read_records(session, dataset, indexes) for _ in range(MAX_PARALLEL_READS)
                 )
-        except (aiohttp.ClientError, TimeoutError, EOFError, VerificationError) as error:
+        except (ConfigurationError, VerificationError, ValueError) as error:
             self._retry_time = loop.time() + RETRY_DELAY_SECONDS
             logger.warning("cannot read the dataset from %r: %r", self._url, error)
         return [index for index in chunk_indexes if not dataset.has_chunk(index)]
@@ -52,9 +58,27 @@ class ShardMirror:
     ) -> None:
         for index in indexes:
             name, offsets = self._layout.locate_record(index)
-            headers = {"Range": f"bytes={offsets[0]}-{offsets[-1]}", "Accept-Encoding": "identity"}
-            async with session.get(f"{self._url}/{name}", headers=headers) as response:
-                if response.status != HTTPStatus.PARTIAL_CONTENT:
-                    raise VerificationError(f"a range of {name} has HTTP status {response.status}")
-                record = await response.content.readexactly(len(offsets))
+            if self._download_limit:
+                await asyncio.sleep(self._download_limit.reserve_delay(len(offsets)))
+            record = await self._read_range(session, name, offsets)
             dataset.add_chunk(self._layout.verify_record(index, record))
+
+    async def _read_range(self, session: aiohttp.ClientSession, name: str, offsets: range) -> bytes:
+        headers = _HEADERS | {"Range": f"bytes={offsets[0]}-{offsets[-1]}"}
+        exchange = Exchange(session, 1000 * READ_TIMEOUT_SECONDS)
+        try:
+            # Progress does not postpone this timeout, or a trickling mirror would hold every round.
+            async with asyncio.timeout(READ_TIMEOUT_SECONDS), exchange.timeout:
+                response = await exchange.send_request(
+                    "GET", f"{self._url}/{name}", headers, None, None
+                )
+                if response.status != HTTPStatus.PARTIAL_CONTENT:
+                    raise VerificationError(f"HTTP status {response.status}, expected 206")
+                record = await exchange.read_body(len(offsets), None)
+        except (*EXCHANGE_ERRORS, VerificationError) as error:
+            raise VerificationError(f"{name}: {exchange.describe_failure(error)}") from error
+        finally:
+            exchange.release_connection()
+        if len(record) != len(offsets):
+            raise VerificationError(f"{name}: got {len(record)} bytes, expected {len(offsets)}")
+        return record

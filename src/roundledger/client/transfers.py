@@ -10,6 +10,7 @@ from msgspec import structs
 from roundledger.client.session import Session
 from roundledger.client.shard_mirror import ShardMirror
 from roundledger.concurrency import compute_by_size, run_concurrently
+from roundledger.network.bandwidth import BandwidthLimit
 from roundledger.protocol.api import stripes
 from roundledger.protocol.api.stripes import ByteRange, ObjectRead
 from roundledger.protocol.digests import Digest, hash_object
@@ -88,14 +89,17 @@ class Downloader:
     same object uses them. Otherwise a slow link would lose its progress at every new round.
     """
 
-    def __init__(self, session: Session, manifest: Manifest) -> None:
+    def __init__(
+        self, session: Session, manifest: Manifest, download_limit: BandwidthLimit | None = None
+    ) -> None:
+        """`download_limit` is that of the session's transport, which the dataset mirror shares."""
         self.session = session
         self.manifest = manifest
         self._recipe = recipe = manifest.recipe
         self._mirror = None
         if recipe.shards and recipe.shards.url:
             self._mirror = ShardMirror(
-                recipe.shards.url, ShardLayout(recipe.dataset, recipe.shards)
+                recipe.shards.url, ShardLayout(recipe.dataset, recipe.shards), download_limit
             )
         self._request_permits = asyncio.Semaphore(MAX_PARALLEL_REQUESTS)
         self._grace_seconds = 0.0

@@ -135,6 +135,7 @@ async def join_run(
                 random=Random(),
                 on_event=handle_event,
                 signing_history=signing_history,
+                download_limit=transport.download_limit,
             )
             await _enroll_key(participant, key_path, is_new=saved_key is None)
             yield participant

@@ -93,10 +93,14 @@ def _find_proxy(base_url: str) -> URL | None:
     return proxy
 
 
-def create_session(base_url: str, trust: ServerTrust) -> aiohttp.ClientSession:
-    """Return a pool of kept-alive connections to one server."""
+def create_session(base_url: str, trust: ServerTrust | None) -> aiohttp.ClientSession:
+    """Return a pool of kept-alive connections to one server.
+
+    With `trust=None`, the server needs a certificate of a public authority.
+    """
+    proxy = _find_proxy(base_url)
     connector = _Connector(
-        ssl=get_client_context(trust) if base_url.startswith("https") else True,
+        ssl=get_client_context(trust) if trust and base_url.startswith("https") else True,
         limit=0,
         keepalive_timeout=MAX_IDLE_SECONDS,
         resolver=_Resolver(),
@@ -105,7 +109,7 @@ def create_session(base_url: str, trust: ServerTrust) -> aiohttp.ClientSession:
     )
     return aiohttp.ClientSession(
         connector=connector,
-        proxy=_find_proxy(base_url),
+        proxy=proxy,
         cookie_jar=aiohttp.DummyCookieJar(),
         skip_auto_headers=("Accept-Encoding", "User-Agent"),
         timeout=aiohttp.ClientTimeout(),

@@ -61,7 +61,7 @@ class HttpTransport:
         self.add_node_urls(node_urls)
         self._trust = trust
         self._upload_limit = _create_limit(upload_bytes_per_second)
-        self._download_limit = _create_limit(download_bytes_per_second)
+        self.download_limit = _create_limit(download_bytes_per_second)
         self._sessions: dict[str, ClientSession] = {}
         self._drain_tasks: set[asyncio.Task[Any]] = set()
 
@@ -116,7 +116,7 @@ class HttpTransport:
         reply = self._run_exchange(exchange, base_url, route, request, endpoint.reply_type)
         try:
             # Drained bytes would bypass a download limit.
-            if self._download_limit is None:
+            if self.download_limit is None:
                 return await self._drain_if_cancelled(exchange, asyncio.create_task(reply))
             return await reply
         except http_client.EXCHANGE_ERRORS as error:
@@ -171,23 +171,23 @@ class HttpTransport:
         if not response.headers.get("Content-Type", "").startswith(MESSAGEPACK_TYPE):
             raise _UntypedReplyError(response)
         if response.status != HTTPStatus.OK:
-            body = await exchange.read_body(MAX_ERROR_BYTES, self._download_limit)
+            body = await exchange.read_body(MAX_ERROR_BYTES, self.download_limit)
             raise build_error(decode(body, ErrorReply))
-        return decode(await exchange.read_body(MAX_REPLY_BYTES, self._download_limit), reply_type)
+        return decode(await exchange.read_body(MAX_REPLY_BYTES, self.download_limit), reply_type)
 
     async def _read_range(
         self, exchange: Exchange, response: ClientResponse, read: RangeRead
     ) -> ByteRange:
         if response.status == HTTPStatus.OK:
             # A cache may ignore the range and send the whole object.
-            body = await exchange.read_body(MAX_REPLY_BYTES, self._download_limit)
+            body = await exchange.read_body(MAX_REPLY_BYTES, self.download_limit)
             return ByteRange(memoryview(body)[read.offset :][: read.max_bytes], len(body))
         match = _CONTENT_RANGE.fullmatch(response.headers.get("Content-Range", ""))
         if match is None or int(match[1] or read.offset) != read.offset:
             raise DecodingError(f"Content-Range does not start at offset={read.offset}")
         if match[1] is None:
             return ByteRange(memoryview(b""), int(match[2]))
-        body = await exchange.read_body(read.max_bytes or MAX_REPLY_BYTES, self._download_limit)
+        body = await exchange.read_body(read.max_bytes or MAX_REPLY_BYTES, self.download_limit)
         return ByteRange(memoryview(body), int(match[2]))
 
 

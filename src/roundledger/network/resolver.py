@@ -46,5 +46,7 @@ def _run_lookup(lookup: Future[OSError | None], host: str, port: int) -> None:
         _last_addresses[host, port] = list(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM))
     except OSError as error:
         lookup.set_result(error)
+    except UnicodeError as error:
+        lookup.set_result(OSError(socket.EAI_NONAME, str(error)))
     else:
         lookup.set_result(None)

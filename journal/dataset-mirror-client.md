@@ -1,0 +1,22 @@
+# The dataset mirror got passwords and chose what volunteers request (N10)
+
+**Found** by independent tests of volunteers and of models, by models that had not written the code.
+With `dataset_url`, a volunteer sent its `.netrc` login to the mirror in plaintext, followed 103
+redirects, and downloaded 873,440 bytes in 0.6 s under `--download-mbit 0.4`. A redirect to
+`cdn..localhost` ended volunteers, the referee and `fetch` with `UnicodeError`.
+
+**Cause.** `client/shard_mirror.py` built its own aiohttp session, with `trust_env`, the default
+redirects and no bandwidth limit, instead of using `network/http_client.py`.
+
+**Fix.** It now uses that module's session and exchange, with the system's certificate authorities, and
+reserves each record's bytes from the volunteer's download limit before it requests the record. A
+malformed `dataset_url` counts as a failed mirror, and the resolver reports a name that it cannot encode.
+
+The exchange's timeout alone would have been a new hang: progress postpones it, so a mirror could send
+one byte every four seconds. Each record keeps its total timeout of 5 s.
+
+**Cost.** A mirror that redirects is no longer used; its chunks come from the aggregators. `http_proxy`
+no longer applies to an `http://` mirror. Such a mirror is still accepted off loopback, because every
+chunk is public and verified, and the request holds no secret.
+
+**Test.** `tests/client/test_shard_mirror.py`.

@@ -1,0 +1,112 @@
+"""The dataset mirror is read under the same rules as the run's own servers."""
+
+import asyncio
+from contextlib import asynccontextmanager
+from random import Random
+from unittest.mock import Mock
+
+import pytest
+from aiohttp import test_utils, web
+
+from roundledger.client import shard_mirror
+from roundledger.client.shard_mirror import ShardMirror
+from roundledger.client.transfers import Downloader
+from roundledger.protocol.recipe import ShardSpec
+from roundledger.storage.dataset_shards import write_shards
+from roundledger.training.dataset import PartialDataset
+from roundledger.training.shards import SHARD_CHUNK_BYTES, ShardLayout
+from tests.network.support import run_without_stalls
+
+SHARDS = ShardSpec(chunks_per_shard=4)
+INDEXES = [0, 1, 2]
+
+
+@pytest.fixture
+def spec(tmp_path):
+    return write_shards(tmp_path, [Random(0).randbytes(4 * SHARD_CHUNK_BYTES)], SHARDS)
+
+
+@asynccontextmanager
+async def serve_mirror(directory, handle_other=None):
+    """Yield the server, and the requests that it gets. `/shards` serves `directory`."""
+    requests = []
+
+    @web.middleware
+    async def record_request(request, handler):
+        requests.append(request)
+        return await handler(request)
+
+    application = web.Application(middlewares=[record_request])
+    application.router.add_static("/shards", directory)
+    if handle_other:
+        application.router.add_get("/other/{name}", handle_other)
+    async with test_utils.TestServer(application) as server:
+        yield server, requests
+
+
+async def read_chunks(url, spec):
+    mirror = ShardMirror(str(url), ShardLayout(spec, SHARDS))
+    return await mirror.add_chunks(PartialDataset(spec), INDEXES)
+
+
+def test_mirror_gets_no_netrc_password(tmp_path, spec, monkeypatch):
+    (tmp_path / "netrc").write_text("default login volunteer password secret\n")
+    monkeypatch.setenv("NETRC", str(tmp_path / "netrc"))
+
+    async def scenario():
+        async with serve_mirror(tmp_path) as (server, requests):
+            assert await read_chunks(server.make_url("/shards"), spec) == []
+        assert [request.headers.get("Authorization") for request in requests] == [None] * 3
+
+    run_without_stalls(scenario())
+
+
+def test_redirect_is_not_followed(tmp_path, spec):
+    async def redirect_request(request):
+        raise web.HTTPFound(f"/shards/{request.match_info['name']}")
+
+    async def scenario():
+        async with serve_mirror(tmp_path, redirect_request) as (server, requests):
+            assert await read_chunks(server.make_url("/other"), spec) == INDEXES
+        assert {request.url.parts[1] for request in requests} == {"other"}
+
+    run_without_stalls(scenario())
+
+
+@pytest.mark.parametrize("url", ["http://cdn..localhost", "http://127.0.0.1:99999", "http://[::1"])
+def test_malformed_url_leaves_the_chunks_to_the_aggregators(url, spec):
+    assert run_without_stalls(read_chunks(url, spec)) == INDEXES
+
+
+def test_trickling_mirror_is_given_up(tmp_path, spec, monkeypatch):
+    monkeypatch.setattr(shard_mirror, "READ_TIMEOUT_SECONDS", 0.2)
+
+    async def trickle_bytes(request):
+        response = web.StreamResponse(status=206)
+        await response.prepare(request)
+        while True:
+            await response.write(b"0")
+            await asyncio.sleep(0.05)
+
+    async def scenario():
+        async with serve_mirror(tmp_path, trickle_bytes) as (server, _), asyncio.timeout(30):
+            assert await read_chunks(server.make_url("/other"), spec) == INDEXES
+
+    run_without_stalls(scenario())
+
+
+def test_mirror_shares_the_download_limit(tmp_path, spec):
+    limit, dataset = Mock(reserve_delay=Mock(return_value=0.2)), PartialDataset(spec)
+
+    async def scenario():
+        async with serve_mirror(tmp_path) as (server, _):
+            shards = ShardSpec(SHARDS.chunks_per_shard, str(server.make_url("/shards")))
+            manifest = Mock(recipe=Mock(dataset=spec, shards=shards))
+            start_seconds = asyncio.get_running_loop().time()
+            await Downloader(Mock(), manifest, limit).fill_chunks(dataset, INDEXES)
+            assert asyncio.get_running_loop().time() - start_seconds >= 0.2
+
+    run_without_stalls(scenario())
+    assert all(map(dataset.has_chunk, INDEXES))
+    record_bytes = ShardLayout(spec, SHARDS).record_bytes
+    assert [call.args for call in limit.reserve_delay.call_args_list] == [(record_bytes,)] * 3
