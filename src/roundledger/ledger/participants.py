@@ -23,6 +23,7 @@ from roundledger.protocol.orders import (
     Order,
     Pardon,
     Pause,
+    Probation,
     Reinstate,
     RemoveData,
     ReplaceBeacon,
@@ -67,6 +68,12 @@ def enroll_participant(state: LedgerState, enrollment: Enrollment) -> None:
     state.participants[invite.participant_index] = Participant(
         enrollment.public_key, state.log_index, invite.is_host, invite.is_auditor, audits
     )
+    # Replicas log the inherited probations before any other order.
+    for order in state.orders:
+        if not isinstance(action := order.body.action, Probation):
+            break
+        if action.participant_index == invite.participant_index:
+            audits.probation_count = action.contribution_count
     refresh_roles(state, invite.participant_index)
 
 
@@ -121,6 +128,8 @@ def apply_order(state: LedgerState, signed_order: Signed[Order]) -> None:
             for index in dict.fromkeys(indexes):
                 apply_pardon(state, index)
                 refresh_roles(state, index)
+        case Probation(index, contribution_count) if index in state.participants:
+            state.participants[index].audits.probation_count = contribution_count
         case Pause():
             state.is_paused = True
         case Resume():

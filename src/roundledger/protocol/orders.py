@@ -28,6 +28,13 @@ class Pardon(Record, frozen=True, tag="pardon"):
     participant_indexes: tuple[ParticipantField, ...]
 
 
+class Probation(Record, frozen=True, tag="probation"):
+    """Audit a key's next contributions twice. A successor inherits it from the key's pardon."""
+
+    participant_index: ParticipantField
+    contribution_count: Positive
+
+
 class Pause(Record, frozen=True, tag="pause"):
     """Open no new round. Audits, disputes, re-derivation and finalization continue."""
 
@@ -143,6 +150,7 @@ Action = (
     | HandOver
     | ExcludeData
     | RemoveData
+    | Probation
 )
 
 

@@ -54,7 +54,7 @@ def apply_order(terms: RunTerms, order: orders.Order, last_opened_round: int) ->
         case orders.Reinstate(indexes):
             kept = terms.revocations.keys() - indexes
             return replace(terms, revocations={index: terms.revocations[index] for index in kept})
-        case orders.Pardon():
+        case orders.Pardon() | orders.Probation():
             return terms
         case orders.Pause():
             return replace(terms, is_paused=True)

@@ -5,6 +5,7 @@ from roundledger.protocol.api.reads import build_read_route
 from roundledger.protocol.encoding import Message, Record, Unsigned
 from roundledger.protocol.enrollment import Invite
 from roundledger.protocol.identifiers import ParticipantField
+from roundledger.protocol.orders import Order
 from roundledger.protocol.rpc import Endpoint, NodeRole, Route
 from roundledger.protocol.signatures import PublicKey, Signed, Statement
 from roundledger.protocol.takedowns import Exclusion, RemovedChunks
@@ -14,6 +15,16 @@ class UsedNumbers(Reply, frozen=True):
     # One more than the highest enrolled or revoked participant index.
     invite_count: Unsigned
     order_count: Unsigned
+
+
+class OrdersRead(Message, frozen=True):
+    # Only orders with a higher sequence number are listed.
+    after_number: Unsigned = 0
+
+
+class OrdersReply(Reply, frozen=True):
+    # In the order of their numbers. A node limits one reply, so ask again until it is empty.
+    orders: tuple[Signed[Order], ...]
 
 
 class Takedowns(Reply, frozen=True):
@@ -34,6 +45,8 @@ class InheritedInvite(Record, frozen=True):
 
     invite: Signed[Invite]
     public_key: PublicKey
+    # An order `Probation`, which replicas log before any enrollment or other order.
+    probation_order: Signed[Order] | None = None
 
 
 class ClaimRequest(Message, frozen=True):
@@ -57,6 +70,13 @@ GET_USED_NUMBERS = Endpoint(
     UsedNumbers,
     "The participant indexes and order numbers that the ledger has seen.",
     build_read_route("/v1/used-numbers"),
+)
+LIST_ORDERS = Endpoint(
+    "list_orders",
+    OrdersRead,
+    OrdersReply,
+    "The owner's orders that the ledger has applied.",
+    build_read_route("/v1/applied-orders"),
 )
 GET_TAKEDOWNS = Endpoint(
     "get_takedowns",

@@ -160,6 +160,8 @@ class ParticipantReply(Reply, frozen=True):
     is_revoked: bool
     conviction: Conviction | None
     credited_round_count: Unsigned
+    # This many of its next contributions are audited twice.
+    probation_count: Unsigned = 0
 
 
 class IncidentsReply(Reply, frozen=True):

@@ -1,12 +1,18 @@
 """Answers the endpoints of `protocol.api.ownership`."""
 
+from bisect import bisect_right
+
 from roundledger.protocol.api import ownership
 from roundledger.protocol.api.common import Empty
-from roundledger.protocol.replies import InvalidRequestError
+from roundledger.protocol.encoding import encode
+from roundledger.protocol.replies import InvalidRequestError, UnavailableError
 from roundledger.protocol.rpc import Service
 from roundledger.protocol.signatures import verify_signature
 from roundledger.server.node import NodeContext
 from roundledger.server.replica.state.applier import Applier
+
+# A list of orders ends with the one that reaches this size.
+MAX_LISTED_ORDER_BYTES = 64 * 1024
 
 
 class OwnershipService:
@@ -17,11 +23,15 @@ class OwnershipService:
 
     def bind_endpoints(self, service: Service) -> None:
         service.bind(ownership.GET_USED_NUMBERS, self.get_used_numbers)
+        service.bind(ownership.LIST_ORDERS, self.list_orders)
         service.bind(ownership.GET_TAKEDOWNS, self.get_takedowns)
         service.bind(ownership.CLAIM_INVITE, self.claim_invite)
 
     async def claim_invite(self, request: ownership.ClaimRequest) -> ownership.ClaimReply:
         index = request.claim.body.participant_index
+        if not self._invites and self._state.manifest.parent:
+            # The claimant takes a refusal as final, and another replica may have the file.
+            raise UnavailableError("this replica has no inherited invites in keys/invites.bin")
         if (inherited := self._invites.get(index)) is None:
             raise InvalidRequestError(f"the run has inherited no participant {index}")
         verify_signature(self._state.run_id, request.claim, inherited.public_key)
@@ -35,6 +45,17 @@ class OwnershipService:
         )
         order_count = state.orders[-1].body.sequence_number if state.orders else 0
         return ownership.UsedNumbers(state.position, invite_count, order_count)
+
+    async def list_orders(self, request: ownership.OrdersRead) -> ownership.OrdersReply:
+        await self._applier.synchronize()
+        orders, byte_count = self._state.orders, 0
+        start = stop = bisect_right(
+            orders, request.after_number, key=lambda order: order.body.sequence_number
+        )
+        while stop < len(orders) and byte_count < MAX_LISTED_ORDER_BYTES:
+            byte_count += len(encode(orders[stop]))
+            stop += 1
+        return ownership.OrdersReply(self._state.position, tuple(orders[start:stop]))
 
     async def get_takedowns(self, _: Empty) -> ownership.Takedowns:
         await self._applier.synchronize()

@@ -68,6 +68,8 @@ class WriteService:
         self._pacer = Pacer(VERIFICATIONS_PER_ITERATION)
         self._enrollment_permits = asyncio.Semaphore(MAX_CONCURRENT_ENROLLMENTS)
         self._limiter = KeyLimiter(lambda: self._state.position)
+        invites = cluster.context.inherited_invites.values()
+        self._inherited_orders = [item.probation_order for item in invites if item.probation_order]
         self._passes: Batcher[list[Signed[AuditPass]]] = Batcher(self._record_passes)
 
     async def run(self) -> None:
@@ -86,6 +88,7 @@ class WriteService:
         async with self._limiter.track_request(enrollment.invite.body.participant_index) as tracked:
             await self._verify_signatures(command)
             async with self._enrollment_permits:
+                await self._log_inherited_orders()
                 return await self._submit_command(build_command, tracked)
 
     async def submit_order(self, request: participation.OrderRequest) -> Reply:
@@ -96,7 +99,15 @@ class WriteService:
 
         async with self._limiter.track_request(None) as tracked:
             await self._verify_signatures(command)
+            await self._log_inherited_orders()
             return await self._submit_command(build_command, tracked)
+
+    async def _log_inherited_orders(self) -> None:
+        """They have the lowest numbers, so any other order would supersede them."""
+        for order in self._inherited_orders:
+            applied = self._state.orders
+            if not applied or applied[-1].body.sequence_number < order.body.sequence_number:
+                await self._propose(entries.ApplyOrder(order))
 
     async def submit_challenge(self, request: participation.ChallengeRequest) -> Reply:
         challenge, header = request.challenge, request.challenge.body.header.body

@@ -73,4 +73,5 @@ def summarize_participant(state: LedgerState, index: ParticipantIndex) -> Partic
         is_revoked=index in state.revocations,
         conviction=state.convictions.get(index),
         credited_round_count=participant.credited_round_count,
+        probation_count=participant.audits.probation_count,
     )
