@@ -1,7 +1,7 @@
 """Who may audit a contribution in a version 2 ledger, and when the referee must."""
 
 from roundledger.ledger.audits.pardons import is_round_pardoned
-from roundledger.ledger.audits.pool import is_pool_depleted
+from roundledger.ledger.audits.pool import MIN_READY_DIVISOR, is_pool_depleted
 from roundledger.ledger.audits.state import Audit
 from roundledger.ledger.state import Contribution, LedgerState
 from roundledger.protocol.identifiers import ParticipantIndex
@@ -49,7 +49,10 @@ def needs_referee(state: LedgerState, audit: Audit) -> bool:
         return False
     contribution, pool = state.get_audited_contribution(audit), state.audits.pool
     if is_pool_depleted(pool):
-        return not any(may_audit(state, contribution, index) for index in state.active_auditors)
+        # A lapsed key that may audit nothing gets no probe, so it cannot end the depletion.
+        is_fleet_online = MIN_READY_DIVISOR * len(pool.online) >= max(1, pool.fleet_size)
+        indexes = pool.online if is_fleet_online else state.active_auditors
+        return not any(may_audit(state, contribution, index) for index in indexes)
     if any(is_candidate(state, contribution, index) for index in pool.ready):
         return False
     return not all(may_audit(state, contribution, index) for index in pool.ready)
