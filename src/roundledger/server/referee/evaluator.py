@@ -16,6 +16,7 @@ from roundledger.protocol.audits import SlotResult
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import CorruptMemoryError, RoundledgerError
+from roundledger.protocol.takedowns import Exclusion, merge_exclusions, select_exclusions
 from roundledger.server.node import NodeContext
 from roundledger.server.referee.cases import Case
 from roundledger.server.referee.confirmer import Confirmer
@@ -23,7 +24,7 @@ from roundledger.server.referee.settings import RefereeSettings
 from roundledger.server.waiting import ChangeNotifier
 from roundledger.storage.installed_programs import verify_installed_program
 from roundledger.training.dataset import Dataset, list_chunk_indexes
-from roundledger.training.exclusions import ChunkMap
+from roundledger.training.exclusions import ChunkMap, reads_chunks
 from roundledger.training.execution import Execution, ExecutionFailedError, iterate_contribution
 from roundledger.training.registry import is_built_in
 from roundledger.training.weights import Weights
@@ -119,12 +120,20 @@ class Evaluator:
             f"program {self._run.manifest.recipe.program.name!r} is not deterministic"
         )
 
+    async def reads_replacement(self, slot: Slot) -> bool:
+        """Return whether this node or a replica has excluded a chunk that `slot` asks for."""
+        exclusions = (*self._get_state().exclusions, *await self._fetch_exclusions())
+        ranges = merge_exclusions(select_exclusions(exclusions, slot.round_number))
+        return reads_chunks(self.resources.program, slot, (), ranges)
+
+    async def _fetch_exclusions(self) -> tuple[Exclusion, ...]:
+        if self._run.manifest.format_version == 1:
+            return ()
+        return (await Reader(self.downloader.session).fetch_takedowns()).exclusions
+
     async def _confirm_sources(self, slot: Slot, dataset: Dataset) -> None:
         """All executions had this node's exclusions, so compare their effect with a replica's."""
-        if not self._get_state().exclusions:
-            return
-        reply = await Reader(self.downloader.session).fetch_takedowns()
-        chunk_map = ChunkMap(reply.exclusions, slot.round_number)
+        chunk_map = ChunkMap(await self._fetch_exclusions(), slot.round_number)
         byte_ranges = self.resources.program.get_data_ranges(slot.round_number, slot.host_index)
         for index in list_chunk_indexes(dataset.spec, byte_ranges):
             if dataset.get_chunk(index).proof.leaf_index != chunk_map.map_index(index):

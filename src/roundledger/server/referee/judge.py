@@ -76,6 +76,9 @@ class Judge:
         self._games[header] = progress = _GameProgress(get_monotonic_ms() + self._prompt_ms)
         try:
             try:
+                if await self._evaluator.reads_replacement(header.slot):
+                    # A proof is checked without the ledger, so it could disprove a true claim.
+                    raise VerificationError("the slot reads a replacement of excluded data")
                 game = await self._obtain_proofs(challenge)
                 progress.fraud_proofs, progress.exchange_count = (
                     game.fraud_proofs,

@@ -1,0 +1,68 @@
+"""The referee's verdicts on slots that read a replacement of excluded data."""
+
+import pytest
+from msgspec.structs import replace
+
+from roundledger.protocol import orders
+from roundledger.protocol.api import participation
+from roundledger.protocol.errors import CorruptMemoryError
+from roundledger.protocol.history import Offence
+from roundledger.protocol.manifest import PolicyV2
+from roundledger.protocol.takedowns import ChunkRange
+from roundledger.training.exclusions import ChunkMap
+from tests.client.scenarios import build_decoder_recipe, create_cluster
+from tests.referee.scenarios import ManualAuditor, wait_for_offences
+
+CHALLENGER = 50
+
+
+def challenge_without_exclusion(prepare=lambda cluster: None):
+    """Return the offences after an auditor that ignores the exclusion has challenged host 0."""
+    recipe = build_decoder_recipe()
+    cluster = create_cluster(
+        recipe=recipe, policy_type=PolicyV2, start_host_count=1, move_timeout_ms=100_000
+    )
+    chunk_count = recipe.dataset.byte_count // recipe.dataset.chunk_bytes
+    action = orders.ExcludeData((ChunkRange(0, chunk_count - 1),), chunk_count)
+    order = cluster.keyed_run.owner_key.sign(cluster.run.run_id, orders.Order(1, action))
+
+    async def fetch_empty_map(_, round_number):
+        return ChunkMap((), round_number)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        auditor = await ManualAuditor(cluster, CHALLENGER).enroll()
+        auditor.resources.exclusions.fetch_chunk_map = fetch_empty_map
+        request = participation.OrderRequest(order)
+        await auditor.session.call_replica(participation.SUBMIT_ORDER, request)
+        cluster.start_participant(0)
+        await cluster.wait_for_state(lambda state: state.head_round)
+        prepare(cluster)
+        auditor.start_responding(await auditor.open_challenge(1, 0))
+        return await wait_for_offences(cluster, 1)
+
+    return cluster.loop.run(run_scenario())
+
+
+def test_correct_host_that_answers_every_question_is_not_convicted(monkeypatch):
+    monkeypatch.setattr("roundledger.client.responder.MappedDataset", type(None))
+
+    def slow_referee(cluster):
+        cluster.nodes["referee-0"].engine.pace = lambda job: 10
+
+    assert challenge_without_exclusion(slow_referee) == {CHALLENGER: Offence.FALSE_CHALLENGE}
+
+
+def test_referee_that_lost_its_only_exclusion_convicts_nobody():
+    def drop_exclusion(cluster):
+        async def fetch_empty_map(_, round_number):
+            return ChunkMap((), round_number)
+
+        evaluator = cluster.nodes["referee-0"]._evaluator
+        evaluator.resources.exclusions.fetch_chunk_map = fetch_empty_map
+        get_state = evaluator._get_state
+        evaluator._get_state = lambda: replace(get_state(), exclusions=())
+
+    with pytest.raises(ExceptionGroup) as caught:
+        challenge_without_exclusion(drop_exclusion)
+    assert caught.group_contains(CorruptMemoryError, match="another source")
