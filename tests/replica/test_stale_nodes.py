@@ -19,7 +19,7 @@ from roundledger.protocol.replies import (
     Position,
     UnavailableError,
 )
-from roundledger.server.replica import peer_api
+from roundledger.server.replica import peer_api, request_checks
 from roundledger.server.replica.api import cosigning
 from roundledger.server.replica.leader import driver
 from tests.replica.cluster import simulate
@@ -218,7 +218,9 @@ async def test_leader_checks_an_auditors_challenges_one_at_a_time(cluster):
     leader, commands = cluster.nodes[cluster.get_leader_name()]._leader, cluster.record_commands()
     challenges = [build_challenge_request(cluster, header).challenge for header in headers]
     requests = [nodes.ProposeRequest(entries.OpenDispute(item, None)) for item in challenges]
-    with patch.multiple(driver, check_assigned_limit=allow_one_dispute, check_challenge=Mock()):
+    with patch.multiple(
+        request_checks, check_assigned_limit=allow_one_dispute, check_challenge=Mock()
+    ):
         await asyncio.gather(*map(leader.propose, requests))
     with (
         patch("roundledger.ledger.disputes.is_confirmation", return_value=True),

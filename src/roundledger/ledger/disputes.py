@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Iterator
 
 from roundledger.ledger.audits import hooks as audit_hooks
-from roundledger.ledger.audits.pardons import is_pardoned, is_slot_pardoned
+from roundledger.ledger.audits.pardons import is_pardoned, is_round_pardoned, is_slot_pardoned
 from roundledger.ledger.audits.rechecks import complete_recheck, has_recheck
 from roundledger.ledger.rollback import apply_convictions
 from roundledger.ledger.state import (
@@ -15,7 +15,7 @@ from roundledger.ledger.state import (
 )
 from roundledger.ledger.takedowns import has_removed_data
 from roundledger.protocol.audits import Challenge, get_claimed_result
-from roundledger.protocol.contributions import Header
+from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.entries import OpenDispute, RecordVerdict
 from roundledger.protocol.evidence import EquivocationProof, FraudProof, Verdict
 from roundledger.protocol.history import Advisory, Conviction, Finding, Offence
@@ -84,6 +84,22 @@ def check_assigned_limit(state: LedgerState, challenge: Challenge) -> None:
         for dispute in state.disputes
     ):
         raise ChallengeLimitError(f"auditor {index} already has an assigned challenge open")
+
+
+def has_varied(state: LedgerState, slot: Slot) -> bool:
+    return any(variation.slot == slot for variation in state.variations)
+
+
+def check_replayed_challenge(state: LedgerState, challenge: Challenge) -> None:
+    """A logged challenge is public and has no nonce. This is no rule of the transition."""
+    index, slot = challenge.challenger_index, challenge.header.body.slot
+    if is_round_pardoned(state, index, slot.round_number):
+        raise RejectedCommandError(
+            f"round {slot.round_number} opened before the pardon of participant {index}, "
+            "which may challenge only later rounds"
+        )
+    if has_varied(state, slot) and state.find_contribution(challenge.header.body) is None:
+        raise RejectedCommandError("the referee has already found that the slot's result varies")
 
 
 def check_challenge(state: LedgerState, command: OpenDispute) -> None:

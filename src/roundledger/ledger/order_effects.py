@@ -35,6 +35,34 @@ def _undoes_action(later: orders.Action, earlier: orders.Action) -> bool:
     return False
 
 
+def _check_withdrawn_trust(state: LedgerState, action: orders.Action) -> None:
+    """A replaced key or a removed referee may have leaked, so no order brings it back."""
+    applied = [item.body.action for item in state.orders]
+    if isinstance(action, orders.AddReferee):
+        if orders.RemoveReferee(action.referee_index) in applied:
+            raise RejectedCommandError(
+                f"referee-{action.referee_index} was removed for good; "
+                "`roundledger amend add-referee` creates a new one"
+            )
+    elif isinstance(action, orders.ReplaceReplicaKey):
+        used_keys = {item.public_key for item in applied if isinstance(item, type(action))}
+        used_keys.update(state.manifest.replica_keys)
+        if action.public_key in used_keys.difference(state.replica_keys):
+            raise RejectedCommandError(
+                f"key {action.public_key.hex()} was replaced for good; "
+                "`roundledger amend keys` creates a new one"
+            )
+
+
+def check_new_order(state: LedgerState, signed_order: Signed[orders.Order]) -> None:
+    """Replicas check this before they log an order. The transition has only `check_order`."""
+    action = signed_order.body.action
+    _check_withdrawn_trust(state, action)
+    check_order(state, signed_order)
+    if isinstance(action, orders.RemoveData):
+        check_pending_rechecks(state, action)
+
+
 def needs_entry(state: LedgerState, signed_order: Signed[orders.Order]) -> bool:
     """Return False for a retry whose effect holds. Raise if no entry can give that effect."""
     order, applied = signed_order.body, [item.body for item in state.orders]
@@ -45,9 +73,7 @@ def needs_entry(state: LedgerState, signed_order: Signed[orders.Order]) -> bool:
                     f"participant {index} is convicted, and `reinstate` undoes only a revocation"
                 )
     if order not in applied:
-        check_order(state, signed_order)
-        if isinstance(order.action, orders.RemoveData):
-            check_pending_rechecks(state, order.action)
+        check_new_order(state, signed_order)
         return True
     later_orders = applied[applied.index(order) + 1 :]
     is_convicted_again = isinstance(order.action, orders.Pardon) and any(
@@ -58,9 +84,13 @@ def needs_entry(state: LedgerState, signed_order: Signed[orders.Order]) -> bool:
         or any(_undoes_action(item.action, order.action) for item in later_orders)
         or (isinstance(order.action, orders.Resume) and state.is_paused)
     ):
+        message = f"order {order.sequence_number} was applied earlier and has been undone"
+        if isinstance(
+            order.action, orders.ReplaceReplicaKey | orders.ReplaceBeacon | orders.AddReferee
+        ):
+            raise RejectedCommandError(f"{message} for good")
         raise RejectedCommandError(
-            f"order {order.sequence_number} was applied earlier and has been undone; "
-            "`roundledger submit --sign-again` gives it a new number"
+            f"{message}; `roundledger submit --sign-again` gives it a new number"
         )
     return False
 

@@ -33,6 +33,7 @@ from roundledger.server.replica.api.permissions import check_proposer
 from roundledger.server.replica.cluster import Cluster
 from roundledger.server.replica.leader.entry_checks import SignatureCache
 from roundledger.server.replica.peer_api import LEADER_PROPOSE, PEER_TIMEOUT_MS
+from roundledger.server.replica.request_checks import check_request
 from roundledger.server.replica.state.applier import Applier
 from roundledger.server.replica.state.final_rounds import FinalRounds
 from roundledger.server.replica.state.history import HistoryStore
@@ -95,7 +96,10 @@ class WriteService:
         command = entries.ApplyOrder(request.order)
 
         async def build_command() -> Command | None:
-            return command if needs_entry(self._state, request.order) else None
+            if not needs_entry(self._state, request.order):
+                return None
+            check_request(self._state, command, self._cluster.context.node_urls)
+            return command
 
         async with self._limiter.track_request(None) as tracked:
             await self._verify_signatures(command)
@@ -120,7 +124,7 @@ class WriteService:
             try:
                 final_slot = await self.load_final_slot(header)
                 command = entries.OpenDispute(challenge, final_slot)
-                disputes.check_challenge(self._state, command)
+                check_request(self._state, command, self._cluster.context.node_urls)
             except RejectedCommandError as error:
                 if self._is_open_or_settled(challenge.body, final_slot is not None):
                     return None
@@ -220,6 +224,7 @@ class WriteService:
             or (own_conviction is not None and own_conviction.slot == header.slot)
             # A fake in a final round still needs its advisory after its executor is convicted.
             or any(advisory.slot == header.slot for advisory in state.advisories)
+            or (disputes.has_varied(state, header.slot) and not state.find_contribution(header))
             or (header.executor_index in state.convictions and not is_in_final_round)
         )
 

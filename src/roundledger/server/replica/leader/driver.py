@@ -12,9 +12,7 @@ from roundledger.concurrency import get_monotonic_ms
 from roundledger.consensus.status import ReplicaState
 from roundledger.ledger.audits.dealer import compute_beacon_value
 from roundledger.ledger.audits.draw_check import DrawChecker
-from roundledger.ledger.disputes import check_assigned_limit, check_challenge
-from roundledger.ledger.participants import check_enrollment, check_order
-from roundledger.ledger.state import LedgerState, RejectedCommandError
+from roundledger.ledger.state import RejectedCommandError
 from roundledger.ledger.transition import Outcome
 from roundledger.protocol.api import nodes
 from roundledger.protocol.api.reads import NodeHealth
@@ -24,7 +22,6 @@ from roundledger.protocol.encoding import encode
 from roundledger.protocol.entries import (
     ApplyOrder,
     Command,
-    Enroll,
     Entry,
     Finalize,
     OpenDispute,
@@ -39,6 +36,7 @@ from roundledger.server.replica.leader.entry_checks import EntryChecker, Signatu
 from roundledger.server.replica.leader.planner import LIVENESS_TIMEOUT_MS, Planner
 from roundledger.server.replica.peer_api import PEER_TIMEOUT_MS, LeaderView, LivenessReport
 from roundledger.server.replica.presence import PresenceCollector
+from roundledger.server.replica.request_checks import check_request
 from roundledger.server.replica.settings import ReplicaSettings
 from roundledger.server.replica.state.applier import Applier
 from roundledger.server.replica.state.state_checks import StateChecker
@@ -56,18 +54,6 @@ logger = logging.getLogger(__name__)
 class _Proposal:
     encoded_command: bytes
     reply: nodes.ProposeReply | None = None
-
-
-def _check_client_command(state: LedgerState, command: Command) -> None:
-    """Keep out of the log a request that has meanwhile taken effect through another replica."""
-    match command:
-        case Enroll(enrollment):
-            check_enrollment(state, enrollment)
-        case ApplyOrder(order):
-            check_order(state, order)
-        case OpenDispute():
-            check_challenge(state, command)
-            check_assigned_limit(state, command.challenge.body)
 
 
 class Leader:
@@ -100,6 +86,7 @@ class Leader:
         self._proposals_by_command: dict[bytes, _Proposal] = {}
         self._proposals_by_index: dict[int, _Proposal] = {}
         self._challenge_locks: dict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._order_lock = asyncio.Lock()
         self._presences = PresenceCollector()
         self._has_input = asyncio.Event()
         applier.entry_listeners.append(self._observe_entry)
@@ -113,6 +100,10 @@ class Leader:
             planner.record_outage()
 
     async def propose(self, request: nodes.ProposeRequest) -> nodes.ProposeReply:
+        if isinstance(request.command, ApplyOrder):
+            # One at a time, so that two removals cannot leave the run without a referee.
+            async with self._order_lock:
+                return await self._commit_request(request)
         if not isinstance(request.command, OpenDispute):
             return await self._commit_request(request)
         # One at a time, so that the check of the limit sees the auditor's previous challenge.
@@ -123,7 +114,8 @@ class Leader:
         planner = await self._wait_for_planner()
         state = self._applier.state
         try:
-            _check_client_command(state, request.command)
+            # The request may meanwhile have taken effect through another replica.
+            check_request(state, request.command, self._node_names)
         except RejectedCommandError as error:
             return nodes.ProposeReply(state.position, str(error))
         encoded_command = encode(request.command)

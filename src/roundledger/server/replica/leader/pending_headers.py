@@ -89,4 +89,6 @@ class PendingHeaders:
         return admission
 
     def _add_equivocation(self, first: SignedHeader, second: SignedHeader) -> None:
-        self._equivocations[first.body.executor_index] = EquivocationProof(first, second)
+        # A proof that a pardon covers must not replace one that convicts.
+        if can_convict_equivocator(self._state, first.body):
+            self._equivocations[first.body.executor_index] = EquivocationProof(first, second)

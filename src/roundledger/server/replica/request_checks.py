@@ -1,0 +1,50 @@
+"""What replicas refuse to log.
+
+These checks are stricter than the transition, whose rules must stay those of stored ledgers.
+"""
+
+from collections.abc import Iterable
+
+from roundledger.ledger.disputes import (
+    check_assigned_limit,
+    check_challenge,
+    check_equivocation,
+    check_replayed_challenge,
+)
+from roundledger.ledger.order_effects import check_new_order
+from roundledger.ledger.participants import check_enrollment
+from roundledger.ledger.state import LedgerState, RejectedCommandError
+from roundledger.protocol import entries, orders
+from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.rpc import NodeRole
+from roundledger.server.referee_orders import list_referee_names, verify_referee_order
+
+
+def check_request(state: LedgerState, command: entries.Command, node_names: Iterable[str]) -> None:
+    """Raise `RejectedCommandError` if `command` must not be logged after `state`."""
+    match command:
+        case entries.Enroll(enrollment):
+            check_enrollment(state, enrollment)
+        case entries.ApplyOrder(order):
+            check_new_order(state, order)
+            _check_referee_order(state, order.body.action, node_names)
+        case entries.OpenDispute(challenge):
+            check_replayed_challenge(state, challenge.body)
+            check_challenge(state, command)
+            check_assigned_limit(state, challenge.body)
+        case entries.RecordEquivocation(proof):
+            check_equivocation(state, proof)
+
+
+def _check_referee_order(
+    state: LedgerState, action: orders.Action, node_names: Iterable[str]
+) -> None:
+    if isinstance(action, orders.AddReferee):
+        try:
+            verify_referee_order(action)
+        except ConfigurationError as error:
+            raise RejectedCommandError(str(error)) from error
+    elif isinstance(action, orders.RemoveReferee):
+        name = NodeRole.REFEREE.format_name(action.referee_index)
+        if list_referee_names(state, node_names) == [name]:
+            raise RejectedCommandError(f"{name} is the only referee; add another one first")
