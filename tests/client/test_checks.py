@@ -230,7 +230,8 @@ def test_reference_is_an_audited_contribution_on_its_own_base(keyed_run):
         SimpleNamespace(base_commit=base, headers=headers, reexecuted_hosts=hosts)
         for hosts in ((), (1,))
     ]
-    reader, run = SimpleNamespace(fetch_round=AsyncMock(side_effect=replies)), keyed_run.run
+    fetch_round = AsyncMock(side_effect=lambda number: replies[number == 2])
+    reader, run = Mock(fetch_round=fetch_round, session=Mock(random=Random(0))), keyed_run.run
     assert asyncio.run(fetch_base_weights(reader, run.manifest, replies[0])) == (ONE,)
     with pytest.raises(ReferenceMismatchError, match="final round 2"):
         asyncio.run(

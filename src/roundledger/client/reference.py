@@ -1,25 +1,38 @@
-"""Tests this machine's program against contributions that others have executed and audited."""
+"""Tests this machine's program against contributions that others have executed and audited.
 
-from collections.abc import Awaitable, Callable
+Colluders can finalize fakes, so references are drawn at random and one match passes.
+"""
+
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
+from random import Random
+from typing import NamedTuple
 
 from roundledger.client.reader import Reader
 from roundledger.protocol.api.reads import RoundReply
-from roundledger.protocol.audits import get_claimed_result
+from roundledger.protocol.audits import SlotResult, get_claimed_result
 from roundledger.protocol.checkpoints import build_checkpoint
-from roundledger.protocol.contributions import Slot
+from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import Manifest, Run
 from roundledger.training.execution import Execution
 
-# One could be a fake that a colluding auditor passed.
+# The size of a draw, which follows a mismatch in the latest final round.
 MAX_REFERENCE_COUNT = 3
-# A rollback can leave a final round without an audited contribution.
+# The final rounds from which one check draws.
 MAX_SEARCHED_ROUNDS = 8
 
 
 class ReferenceMismatchError(ConfigurationError):
     """This machine reproduces none of the audited final contributions that it tried."""
+
+
+class Reference(NamedTuple):
+    """A result that a participant has signed."""
+
+    slot: Slot
+    stripe_weights: tuple[Digest, ...]
+    result: SlotResult
 
 
 async def fetch_base_weights(
@@ -32,31 +45,77 @@ async def fetch_base_weights(
     return (await reader.fetch_checkpoint(manifest, parent_round, epoch)).stripe_weights
 
 
+def draw_headers(headers: Iterable[Header], random: Random) -> list[Header]:
+    """Return up to `MAX_REFERENCE_COUNT` of `headers`, from distinct executors where possible."""
+    shuffled = list(headers)
+    random.shuffle(shuffled)
+    distinct = list({header.executor_index: header for header in shuffled}.values())
+    random.shuffle(distinct)
+    return list(dict.fromkeys((*distinct, *shuffled)))[:MAX_REFERENCE_COUNT]
+
+
+def _list_audited_headers(reply: RoundReply) -> list[Header]:
+    host_indexes = set(reply.reexecuted_hosts)
+    return [item.body for item in reply.headers if item.body.slot.host_index in host_indexes]
+
+
+async def _iterate_references(
+    run: Run, reader: Reader, final_round: int
+) -> AsyncIterator[Reference]:
+    first_round, random = 1, reader.session.random
+    if final_round and run.manifest.format_version > 1:
+        takedowns = await reader.fetch_takedowns()
+        if takedowns.removed.ranges:  # Earlier rounds may have read them.
+            first_round = takedowns.exclusions[-1].first_round
+    if final_round < first_round:
+        return
+    replies = {final_round: await reader.fetch_round(final_round)}
+
+    async def build_reference(header: Header) -> Reference:
+        weights = await fetch_base_weights(reader, run.manifest, replies[header.slot.round_number])
+        return Reference(header.slot, weights, get_claimed_result(header))
+
+    # The weights of the latest round are the cheapest to obtain.
+    latest_headers = draw_headers(_list_audited_headers(replies[final_round]), random)[:1]
+    for header in latest_headers:
+        yield await build_reference(header)
+    earlier_rounds = range(first_round, final_round)
+    for number in random.sample(earlier_rounds, min(len(earlier_rounds), MAX_SEARCHED_ROUNDS - 1)):
+        replies[number] = await reader.fetch_round(number)
+    headers = (header for reply in replies.values() for header in _list_audited_headers(reply))
+    for header in draw_headers((item for item in headers if item not in latest_headers), random):
+        yield await build_reference(header)
+
+
 async def verify_against_references(
     run: Run,
     reader: Reader,
     final_round: int,
     execute_slot: Callable[[Slot, tuple[Digest, ...]], Awaitable[Execution]],
+    fallbacks: Sequence[Reference] = (),
 ) -> bool:
-    """Return whether an audited final contribution exists, or raise `ReferenceMismatchError`."""
-    first_round = max(1, final_round - MAX_SEARCHED_ROUNDS + 1)
-    if final_round and run.manifest.format_version > 1:
-        takedowns = await reader.fetch_takedowns()
-        if takedowns.removed.ranges:  # Earlier rounds may have read them.
-            first_round = max(first_round, takedowns.exclusions[-1].first_round)
-    for round_number in range(final_round, first_round - 1, -1):
-        reply = await reader.fetch_round(round_number)
-        if not (host_indexes := reply.reexecuted_hosts[:MAX_REFERENCE_COUNT]):
-            continue
-        stripe_weights = await fetch_base_weights(reader, run.manifest, reply)
-        for header in (signed_header.body for signed_header in reply.headers):
-            if header.slot.host_index in host_indexes:
-                execution = await execute_slot(header.slot, stripe_weights)
-                if execution.compute_result(run.run_id, header.slot) == get_claimed_result(header):
-                    return True
-        raise ReferenceMismatchError(
-            f"this machine does not reproduce the audited contributions of hosts "
-            f"{list(host_indexes)} to final round {round_number}; install the release of program "
-            f"{run.manifest.recipe.program.name!r} with which the run started"
-        )
-    return False
+    """Return whether an audited final contribution exists, or raise `ReferenceMismatchError`.
+
+    If no final contribution matches, one of `fallbacks` may instead.
+    """
+
+    async def is_reproduced(reference: Reference) -> bool:
+        execution = await execute_slot(reference.slot, reference.stripe_weights)
+        return execution.compute_result(run.run_id, reference.slot) == reference.result
+
+    mismatches = []
+    async for reference in _iterate_references(run, reader, final_round):
+        if await is_reproduced(reference):
+            return True
+        slot = reference.slot
+        mismatches.append(f"host {slot.host_index} in final round {slot.round_number}")
+    if not mismatches:
+        return False
+    for reference in fallbacks:
+        if await is_reproduced(reference):
+            return True
+    raise ReferenceMismatchError(
+        f"this machine does not reproduce the audited contributions of {', '.join(mismatches)}; "
+        f"install the release of program {run.manifest.recipe.program.name!r} with which the run "
+        "started. If it is installed, those are fakes, and another attempt draws others"
+    )

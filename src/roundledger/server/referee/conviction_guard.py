@@ -4,9 +4,16 @@ import asyncio
 import math
 
 from roundledger.client.reader import Reader
-from roundledger.client.reference import ReferenceMismatchError, verify_against_references
+from roundledger.client.reference import (
+    Reference,
+    ReferenceMismatchError,
+    draw_headers,
+    verify_against_references,
+)
 from roundledger.concurrency import get_monotonic_ms
+from roundledger.ledger.audits.standing import is_verified
 from roundledger.ledger.state import LedgerState
+from roundledger.protocol.audits import get_claimed_result
 from roundledger.protocol.history import Offence
 from roundledger.server.node import NodeContext
 from roundledger.server.referee.evaluator import Evaluator
@@ -35,10 +42,21 @@ class ConvictionGuard:
         self._problems = context.problems
         self._evaluator = evaluator
         # No manifest pins a plug-in's dependencies, and version 1 does not pin its release.
-        self._is_release_known = is_built_in(manifest.recipe.program.name)
+        self._is_release_known = self._is_built_in = is_built_in(manifest.recipe.program.name)
+        self._random = context.random
+        self._reproduced: Reference | None = None
         self._check_lock = asyncio.Lock()
         self._check_expiry_ms = -math.inf
         self._check_failure: str | None = None
+
+    def record_match(self, state: LedgerState, reference: Reference) -> None:
+        """Count a reproduced header or challenge as a passed check, but not for a plug-in.
+
+        One challenger with this machine's wrong dependency could otherwise convict every host.
+        """
+        if self._is_built_in:
+            self._reproduced = reference
+            self._record_check(state, None)
 
     async def permit_convictions(self, state: LedgerState, new_count: int) -> None:
         """Raise `ReferenceMismatchError` while this machine is in doubt and fails the check."""
@@ -53,7 +71,7 @@ class ConvictionGuard:
         if is_mass_conviction or not self._is_release_known or self._check_failure:
             async with self._check_lock:
                 if get_monotonic_ms() >= self._check_expiry_ms:
-                    await self._check_references(state.final_round)
+                    await self._check_references(state)
             if self._check_failure:
                 raise ReferenceMismatchError(self._check_failure)
 
@@ -61,16 +79,41 @@ class ConvictionGuard:
         if not (self._check_failure or _count_recent_convictions(state)):
             self._problems.clear_problem("mass_conviction")
 
-    async def _check_references(self, final_round: int) -> None:
-        run, evaluator = self._run, self._evaluator
-        reader = Reader(evaluator.downloader.session)
+    async def _check_references(self, state: LedgerState) -> None:
+        run, evaluator, reproduced = self._run, self._evaluator, self._reproduced
+        reader, fallbacks = Reader(evaluator.downloader.session), self._draw_fallbacks(state)
+        failure = self._check_failure  # The lack of a reference does not end a mismatch.
         try:
-            if await verify_against_references(run, reader, final_round, evaluator.execute_slot):
-                self._is_release_known = True
+            if await verify_against_references(
+                run, reader, state.final_round, evaluator.execute_slot, fallbacks
+            ):
+                self._is_release_known, failure = True, None
         except ReferenceMismatchError as error:
-            self._check_failure = f"convictions wait, because {error}"
-            self._problems.report_problem("program_mismatch", self._check_failure)
+            failure = f"convictions wait, because {error}"
+        if self._reproduced is reproduced:  # Otherwise a match has passed the check meanwhile.
+            self._record_check(state, failure)
+
+    def _draw_fallbacks(self, state: LedgerState) -> list[Reference]:
+        """A dispute holds finality, so no honest contribution may ever become final."""
+        headers = (
+            contribution.header
+            for round_ in state.rounds.values()
+            for contribution in round_.contributions.values()
+            if self._is_built_in or is_verified(state, contribution)
+        )
+        references = [
+            Reference(header.slot, state.get_stripe_weights(header), get_claimed_result(header))
+            for header in draw_headers(headers, self._random)
+        ]
+        # The weights of an abandoned base are deleted once its round is final.
+        if self._reproduced and self._reproduced.slot.round_number > state.final_round:
+            references.insert(0, self._reproduced)
+        return references
+
+    def _record_check(self, state: LedgerState, failure: str | None) -> None:
+        self._check_failure = failure
+        self._check_expiry_ms = get_monotonic_ms() + state.policy.round_ms
+        if failure:
+            self._problems.report_problem("program_mismatch", failure)
         else:
-            self._check_failure = None
             self._problems.clear_problem("program_mismatch")
-        self._check_expiry_ms = get_monotonic_ms() + run.manifest.policy.round_ms

@@ -6,6 +6,7 @@ from collections import Counter
 from contextlib import suppress
 from dataclasses import dataclass, field
 
+from roundledger.client.reference import Reference
 from roundledger.concurrency import get_monotonic_ms, wait_for_event
 from roundledger.dispute.credentials import GameCredentials
 from roundledger.dispute.game import Game
@@ -117,11 +118,12 @@ class Judge:
             await wait_for_event(progress.end_event, progress.prompt_until_ms - get_monotonic_ms())
         if any(confirmation != result for confirmation in confirmations):
             raise VerificationError("a confirmed result changed in this machine's memory")
+        if correct_parties := self._list_correct_parties(header, result):
+            reference = Reference(case.slot, case.stripe_weights, result)
+            self.guard.record_match(self._follower.state, reference)
         # No proof exists against a party with the true result, unless the program has a defect.
         proofs = tuple(
-            proof
-            for proof in progress.fraud_proofs
-            if proof.party_index not in self._list_correct_parties(header, result)
+            proof for proof in progress.fraud_proofs if proof.party_index not in correct_parties
         )
         await self._propose_verdict(Verdict(case.header, proofs, result, progress.exchange_count))
 

@@ -1,0 +1,29 @@
+# Final fakes made the referee distrust itself (N13)
+
+**Found by** an independent test of the ledger's rules, by a model that had not written the code.
+
+**Symptom.** Twelve colluders faked and passed each other's work. When an honest auditor joined, the referee convicted three
+or four, reported `program_mismatch`, and stopped. The open dispute held finality, so its references never changed. In a
+plug-in run, one host and two auditors kept every honest volunteer from starting.
+
+**Cause.** The references were the three lowest audited host indexes of the latest final round, which an attacker can hold.
+
+**Fix.** One match still passes, but the attacker no longer chooses the candidates.
+
+- After a mismatch in the latest final round, three references are drawn from up to eight random final rounds. Distinct
+  executors come first. Requiring them would fail for good on a single key that was honest only earlier.
+- The referee then tries non-final contributions, because a dispute keeps honest work from becoming final. For a plug-in,
+  they need a standing pass.
+- For a built-in program, reproducing a signed header or challenge passes the check and ends an earlier mismatch. The referee
+  keeps that result as a reference, since verdicts on struck updates have no challenge.
+- That does not extend to plug-ins: one challenger with the referee's wrong dependency would convict every host.
+- A check that finds no reference no longer ends a mismatch.
+
+**Cost.** A wrong installation executes up to four slots before it refuses, and a referee up to eight, instead of three. One that
+differs on only some slots passes eventually, which [widens an existing limit](plugin-convictions.md). A volunteer whose draw holds
+only fakes exits, and draws again at its next start.
+
+**What remains.** If every audited contribution of a plug-in run is a fake, its ledger is the same as that of an honest run
+seen by a wrong installation. Whatever passes one passes the other, so both are refused, and the message names both causes.
+
+**Tests.** `tests/referee/test_final_fakes.py`.

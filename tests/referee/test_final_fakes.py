@@ -1,0 +1,132 @@
+"""Final fakes do not make a referee or a volunteer distrust its own installation."""
+
+import asyncio
+from random import Random
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from roundledger.client.reference import ReferenceMismatchError, verify_against_references
+from roundledger.harness.behaviors import CorruptOperation, PassFakes
+from roundledger.harness.faulty_program import corrupt_operation
+from roundledger.protocol.contributions import Slot
+from roundledger.protocol.history import Offence
+from roundledger.protocol.manifest import MILLION, AuditPolicy, PolicyV2
+from tests.client.scenarios import ROUND_MS, create_cluster
+from tests.ledger.script import POLICY, build_cached_run, build_header, compute_result
+from tests.referee.scenarios import ManualAuditor, wait_for_offences
+from tests.referee.test_mistakes import list_problems
+from tests.simulation.loop import wait_until
+
+CHALLENGER = 50
+
+
+@pytest.fixture
+def plugin_referee(monkeypatch):
+    for module in ("conviction_guard", "judge"):
+        monkeypatch.setattr(f"roundledger.server.referee.{module}.is_built_in", lambda _: False)
+
+
+def create_audited_cluster(host_count):
+    return create_cluster(
+        policy_type=PolicyV2,
+        replica_count=1,
+        start_host_count=host_count,
+        window_ms=3 * ROUND_MS,
+        audit=AuditPolicy(sample_ppm=MILLION),
+    )
+
+
+async def challenge_falsely(cluster, host_index):
+    auditor = await ManualAuditor(cluster, CHALLENGER).enroll()
+    auditor.program = corrupt_operation(auditor.program, 1, 0)
+    await auditor.open_challenge(cluster.observer.state.head_round, host_index)
+
+
+def test_referee_convicts_every_colluder_although_every_final_contribution_is_fake():
+    cluster = create_audited_cluster(8)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        for index in range(8):
+            behaviors = [CorruptOperation(), PassFakes()]
+            cluster.start_participant(index, is_auditor=True, behaviors=behaviors)
+        state = await cluster.wait_for_state(lambda state: state.final_round)
+        assert not state.convictions
+        cluster.start_participant(8, is_host=False, is_auditor=True)
+        await cluster.wait_for_state(lambda state: len(state.convictions) == 8, 40 * ROUND_MS)
+        assert "program_mismatch" not in list_problems(cluster)
+
+    cluster.loop.run(run_scenario())
+
+
+@pytest.mark.usefixtures("plugin_referee")
+@pytest.mark.parametrize("has_honest_final_work", [True, False])
+def test_one_honest_host_lets_the_referee_of_a_plugin_convict(has_honest_final_work):
+    cluster = create_audited_cluster(3 + has_honest_final_work)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        for index in (10, 11):
+            cluster.start_participant(
+                index, is_host=False, is_auditor=True, behaviors=[PassFakes()]
+            )
+        await cluster.wait_for_state(lambda state: len(state.audits.pool.ready) == 2)
+        for index in range(3):
+            cluster.start_participant(index, behaviors=[CorruptOperation()])
+        if not has_honest_final_work:
+            await cluster.wait_for_state(lambda state: state.final_round)
+        cluster.start_participant(3)
+        state = await cluster.wait_for_state(
+            lambda state: state.final_round and 3 in state.rounds[state.head_round].contributions
+        )
+        assert not state.convictions
+        await challenge_falsely(cluster, 3)
+        return await wait_for_offences(cluster, 1)
+
+    assert cluster.loop.run(run_scenario()) == {CHALLENGER: Offence.FALSE_CHALLENGE}
+
+
+@pytest.mark.usefixtures("plugin_referee")
+def test_challenger_with_the_referees_wrong_plugin_release_convicts_nobody():
+    cluster = create_audited_cluster(3)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        for index in range(3):
+            cluster.start_participant(index, is_auditor=True)
+        await cluster.wait_for_state(lambda state: state.final_round)
+        resources = cluster.nodes["referee-0"]._evaluator.resources
+        resources.program = corrupt_operation(resources.program, 1, 0)
+        await challenge_falsely(cluster, 0)
+        await wait_until(lambda: "program_mismatch" in list_problems(cluster), interval_ms=500)
+        await asyncio.sleep(10 * ROUND_MS / 1000)
+
+    cluster.loop.run(run_scenario())
+    assert not cluster.observer.state.convictions
+
+
+def verify_with_honest_slots(seed, is_honest):
+    """Check against 12 final rounds of 4 hosts."""
+
+    async def fetch_round(number):
+        slots = (Slot(number, bytes(32), host_index) for host_index in range(4))
+        headers = [build_header(i, i.host_index, "honest" if is_honest(i) else "x") for i in slots]
+        return Mock(headers=headers, reexecuted_hosts=range(4), base_commit=Mock(results=()))
+
+    run = build_cached_run(POLICY).run
+    reader = Mock(fetch_round=fetch_round, session=Mock(random=Random(seed)))
+    execute_slot = AsyncMock(return_value=Mock(compute_result=lambda _, slot: compute_result(slot)))
+    try:
+        return asyncio.run(verify_against_references(run, reader, 12, execute_slot))
+    except ReferenceMismatchError:
+        return False
+
+
+@pytest.mark.parametrize(("round_number", "host_index"), [(1, 0), (12, 3)])
+def test_any_honest_final_contribution_can_be_drawn(round_number, host_index):
+    def is_honest(slot):
+        return (slot.round_number, slot.host_index) == (round_number, host_index)
+
+    assert any(verify_with_honest_slots(seed, is_honest) for seed in range(100))
+    assert not any(verify_with_honest_slots(seed, lambda _: False) for seed in range(9))
