@@ -5,8 +5,16 @@ from typing import Annotated
 
 import typer
 
-from roundledger.cli.options import JsonOption, RunDirectoryArgument, check_new_file
-from roundledger.cli.orders import OutputOption, issue_order, save_orders
+from roundledger.cli.options import JsonOption, RunDirectoryArgument
+from roundledger.cli.orders import (
+    OutputOption,
+    issue_order,
+    prepare_signing,
+    print_notes,
+    query_cluster,
+    save_orders,
+    sign_or_issue,
+)
 from roundledger.cli.output import print_lines, print_report
 from roundledger.protocol.errors import ConfigurationError
 
@@ -74,14 +82,14 @@ def add_referee(
     as_json: JsonOption = False,
 ) -> None:
     """Write the directory of a new referee, and admit it without restarting any node."""
-    from roundledger.owner.referees import create_referee, record_membership
+    from roundledger.owner.referees import create_referee, find_unconfirmed_referee
     from roundledger.owner.signing import Owner
 
-    check_new_file(output)
     owner = Owner(directory)
-    action = create_referee(owner, machine, port)
-    issue_order(directory, action, output, as_json)
-    record_membership(owner.directory, action)
+    prepare_signing(owner, output)
+    unconfirmed = None if output else find_unconfirmed_referee(owner, machine, port)
+    action = unconfirmed or create_referee(owner, machine, port)
+    sign_or_issue(owner, action, output, as_json)
     if not as_json:
         path = f"nodes/referee-{action.referee_index}"
         print_lines(f"Copy {path} to its server, and run: roundledger node {path}")
@@ -95,12 +103,16 @@ def remove_referee(
     as_json: JsonOption = False,
 ) -> None:
     """Make every node refuse a referee, for good."""
-    from roundledger.owner.directory import RunDirectory
-    from roundledger.owner.referees import plan_removal, record_membership
+    from roundledger.owner.referees import plan_offline_removal, plan_removal
+    from roundledger.owner.signing import Owner
 
-    action = plan_removal(RunDirectory(directory), node)
-    issue_order(directory, action, output, as_json)
-    record_membership(RunDirectory(directory), action)
+    owner = Owner(directory)
+    prepare_signing(owner, output)
+    if output:
+        action = plan_offline_removal(owner.directory, node)
+    else:
+        action = query_cluster(owner.directory, lambda session: plan_removal(session, owner, node))
+    sign_or_issue(owner, action, output, as_json)
 
 
 @app.command("keys")
@@ -110,15 +122,16 @@ def replace_node_keys(
     output: Annotated[Path | None, typer.Option(help=f"{_ORDER_FILE_HELP} Replicas only.")] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Replace every secret of a node whose directory leaked."""
-    from roundledger.owner.credentials import rotate_node_keys
+    """Replace the keys of a node whose directory leaked, and name the secrets that remain."""
+    from roundledger.owner.credentials import list_kept_secrets, rotate_node_keys
     from roundledger.owner.signing import Owner
 
-    check_new_file(output)
     owner = Owner(directory)
     if output is None and node in owner.run.manifest.list_replica_names():
         raise ConfigurationError(f"the keys of {node} need --output FILE for their orders")
+    prepare_signing(owner, output)
     actions = rotate_node_keys(owner, node)
+    print_notes(*(f"Not replaced: {item}" for item in list_kept_secrets(node)))
     if actions and output:
         save_orders(owner, actions, output, f"{_KEY_STEPS} {_SUBMIT_STEP}", as_json)
     else:
@@ -135,8 +148,8 @@ def replace_beacon(
     from roundledger.owner.credentials import rotate_beacon
     from roundledger.owner.signing import Owner
 
-    check_new_file(output)
     owner = Owner(directory)
+    prepare_signing(owner, output)
     next_steps = f"{_COPY_STEP}, and restart the replicas one by one. {_SUBMIT_STEP}"
     save_orders(owner, [rotate_beacon(owner)], output, next_steps, as_json)
 

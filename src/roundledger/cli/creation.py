@@ -17,6 +17,7 @@ from roundledger.cli.options import (
     check_new_file,
     parse_owner_key,
 )
+from roundledger.cli.orders import refresh_restored_counters
 from roundledger.cli.output import print_report
 from roundledger.protocol.errors import ConfigurationError
 
@@ -204,22 +205,6 @@ def report_run(owner: Owner, as_json: bool) -> None:
     )
 
 
-def _refresh_counters(owner: Owner) -> None:
-    import asyncio
-
-    from roundledger.owner.requests import refresh_counters
-    from roundledger.protocol.replies import RequestError
-
-    try:
-        asyncio.run(refresh_counters(owner))
-    except RequestError as error:
-        print(
-            f"warning: {owner.directory.owner_path} was copied or restored, and {error}. If it is "
-            "older than an invite, the ledger refuses the second key with that index.",
-            file=sys.stderr,
-        )
-
-
 def create_invites(
     directory: RunDirectoryArgument,
     count: Annotated[int, typer.Option(min=1, help="The number of invites.")] = 1,
@@ -246,8 +231,9 @@ def create_invites(
 
     check_new_file(output)
     owner = Owner(directory)
-    if owner.may_be_restored():
-        _refresh_counters(owner)
+    refresh_restored_counters(
+        owner, "If it is older than an invite, the ledger refuses the second key with that index."
+    )
     # Volunteers of a version 1 run may not audit, and an absent auditor holds finality.
     role = role or (InviteRole.BOTH if owner.run.manifest.format_version > 1 else InviteRole.HOST)
     invitations = owner.create_invitations(

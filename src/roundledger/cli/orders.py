@@ -4,9 +4,9 @@ from __future__ import annotations
 
 import re
 import sys
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, TypeVar
 
 import typer
 
@@ -15,11 +15,15 @@ from roundledger.cli.output import create_retry_printer, escape_text, print_repo
 from roundledger.protocol.errors import ConfigurationError
 
 if TYPE_CHECKING:
+    from roundledger.client.session import Session
+    from roundledger.owner.directory import RunDirectory
     from roundledger.owner.signing import Owner
     from roundledger.protocol.identifiers import ParticipantIndex
     from roundledger.protocol.orders import Action, Order
     from roundledger.protocol.replies import Position
     from roundledger.protocol.signatures import Signed
+
+T = TypeVar("T")
 
 OutputOption = Annotated[
     Path | None,
@@ -153,35 +157,98 @@ def submit_order_file(
     order_file: Annotated[Path, typer.Argument(help="A file that --output wrote.")],
     sign_again: Annotated[
         bool,
-        typer.Option("--sign-again", help="Renumber superseded orders. Needs the owner's key."),
+        typer.Option("--sign-again", help="Complete a superseded file. Needs the owner's key."),
     ] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Submit signed orders. DIRECTORY needs only manifest.bin and urls.toml."""
-    import asyncio
-
     from roundledger.owner.directory import RunDirectory
-    from roundledger.owner.requests import submit_orders
+    from roundledger.owner.orders import submit_signed_orders
+    from roundledger.owner.renumbering import sign_orders_again
     from roundledger.owner.signing import Owner, read_order_file
 
     run_directory = RunDirectory(directory)
     orders = read_order_file(order_file, run_directory.read_run())
-    if sign_again:
-        _issue_and_report(Owner(directory), [order.body.action for order in orders], as_json)
-    else:
-        position = asyncio.run(submit_orders(run_directory, orders, create_retry_printer()))
-        _report_orders(orders, position, as_json)
+    owner = Owner(directory) if sign_again else None
+
+    async def submit_file(session: Session) -> Sequence[Signed[Order]]:
+        if owner is None:
+            await submit_signed_orders(session, orders)
+            return orders
+        renumbering = await sign_orders_again(session, owner, orders)
+        print_notes(*renumbering.notes)
+        return renumbering.orders
+
+    _submit_and_report(run_directory, submit_file, as_json)
+
+
+def print_notes(*lines: str) -> None:
+    """Print to standard error, so that `--json` hides none of `lines`."""
+    for line in lines:
+        print(escape_text(line), file=sys.stderr, flush=True)
+
+
+def query_cluster(directory: RunDirectory, query: Callable[[Session], Awaitable[T]]) -> T:
+    import asyncio
+
+    from roundledger.owner.requests import open_session
+
+    async def run_query() -> T:
+        async with open_session(directory, create_retry_printer()) as session:
+            return await query(session)
+
+    return asyncio.run(run_query())
+
+
+def refresh_restored_counters(owner: Owner, consequence: str) -> None:
+    """Ask the ledger for the used numbers if `owner/` may be old, or warn of `consequence`."""
+    import asyncio
+
+    from roundledger.owner.requests import refresh_counters
+    from roundledger.protocol.replies import RequestError
+
+    if owner.may_be_restored():
+        try:
+            asyncio.run(refresh_counters(owner))
+        except RequestError as error:
+            path = owner.directory.owner_path
+            print_notes(f"warning: {path} was copied or restored, and {error}. {consequence}")
+
+
+def prepare_signing(owner: Owner, output: Path | None) -> None:
+    """Raise if no order could be signed and saved. Call it before any key is written."""
+    from tempfile import TemporaryFile
+
+    check_new_file(output)
+    owner.check_counters()
+    if output:
+        try:
+            output.parent.mkdir(parents=True, exist_ok=True)
+            TemporaryFile(dir=output.parent).close()
+        except OSError as error:
+            raise ConfigurationError(f"cannot write {output}: {error.strerror}") from error
+        refresh_restored_counters(
+            owner, "If it is older than an order, `roundledger submit` needs --sign-again."
+        )
 
 
 def issue_order(directory: Path, action: Action, output: Path | None, as_json: bool) -> None:
     from roundledger.owner.signing import Owner
 
-    check_new_file(output)
     owner = Owner(directory)
+    prepare_signing(owner, output)
+    sign_or_issue(owner, action, output, as_json)
+
+
+def sign_or_issue(owner: Owner, action: Action, output: Path | None, as_json: bool) -> None:
+    from roundledger.owner.orders import issue_actions
+
     if output:
         save_orders(owner, [action], output, "Pass it to `roundledger submit`.", as_json)
     else:
-        _issue_and_report(owner, [action], as_json)
+        _submit_and_report(
+            owner.directory, lambda session: issue_actions(session, owner, [action]), as_json
+        )
 
 
 def save_orders(
@@ -213,19 +280,21 @@ def parse_indexes(arguments: Sequence[str]) -> tuple[ParticipantIndex, ...]:
     return tuple(map(ParticipantIndex, sorted(indexes)))
 
 
-def _issue_and_report(owner: Owner, actions: Sequence[Action], as_json: bool) -> None:
-    import asyncio
+def _submit_and_report(
+    directory: RunDirectory,
+    submit_orders: Callable[[Session], Awaitable[Sequence[Signed[Order]]]],
+    as_json: bool,
+) -> None:
+    from roundledger.owner.orders import describe_order
+    from roundledger.owner.referees import record_membership
 
-    from roundledger.owner.requests import issue_orders
+    async def submit_and_locate(session: Session) -> tuple[Sequence[Signed[Order]], Position]:
+        return await submit_orders(session), session.position
 
-    orders, position = asyncio.run(issue_orders(owner, actions, create_retry_printer()))
-    _report_orders(orders, position, as_json)
-
-
-def _report_orders(orders: Sequence[Signed[Order]], position: Position, as_json: bool) -> None:
-    bodies = [order.body for order in orders]
-    lines = [
-        f"Order {body.sequence_number} ({body.action.__struct_config__.tag}) is in the ledger."
-        for body in bodies
-    ]
-    print_report({"orders": bodies, "position": position}, *lines, as_json=as_json)
+    orders, position = query_cluster(directory, submit_and_locate)
+    print_report(
+        {"orders": [order.body for order in orders], "position": position},
+        *(f"Order {describe_order(order)} is in the ledger." for order in orders),
+        as_json=as_json,
+    )
+    record_membership(directory, [order.body.action for order in orders])

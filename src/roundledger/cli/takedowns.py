@@ -10,8 +10,14 @@ from typing import TYPE_CHECKING, Annotated, TypeVar
 import typer
 
 from roundledger.cli.options import JsonOption, RunDirectoryArgument
-from roundledger.cli.orders import OutputOption, YesOption, confirm_action, issue_order
-from roundledger.cli.output import create_retry_printer, print_report
+from roundledger.cli.orders import (
+    OutputOption,
+    YesOption,
+    confirm_action,
+    issue_order,
+    query_cluster,
+)
+from roundledger.cli.output import print_report
 from roundledger.protocol.errors import ConfigurationError
 
 if TYPE_CHECKING:
@@ -107,15 +113,10 @@ def _locate_chunks(
 
 
 def _query_planner(directory: Path, query: Callable[[TakedownPlanner], Awaitable[T]]) -> T:
-    import asyncio
-
     from roundledger.owner.directory import RunDirectory
-    from roundledger.owner.requests import open_session
     from roundledger.owner.takedowns import TakedownPlanner
 
-    async def run_query() -> T:
-        run_directory = RunDirectory(directory)
-        async with open_session(run_directory, create_retry_printer()) as session:
-            return await query(TakedownPlanner(run_directory, session))
-
-    return asyncio.run(run_query())
+    run_directory = RunDirectory(directory)
+    return query_cluster(
+        run_directory, lambda session: query(TakedownPlanner(run_directory, session))
+    )

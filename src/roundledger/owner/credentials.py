@@ -4,7 +4,7 @@ Every function writes into `nodes/NAME/` of the run directory, whether or not th
 node's directory is still there. The owner copies the result over the deployed directories.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Mapping
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -20,15 +20,20 @@ from roundledger.owner.signing import Owner, generate_seed
 from roundledger.protocol.beacon import build_beacon_chain
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.orders import Action, ReplaceBeacon, ReplaceReplicaKey
+from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import SigningKey
 from roundledger.server.config import SERVER_IDENTITY_FILE
 from roundledger.storage.local_files import MAX_RECORD_FILE_BYTES, read_file, write_file
 
 
 def issue_peer_identities(
-    directory: RunDirectory, node_names: Iterable[str], kept_certificates: Mapping[str, bytes]
+    directory: RunDirectory,
+    node_names: Collection[str],
+    kept_certificates: Mapping[str, bytes],
+    *,
+    updates_all_nodes: bool = True,
 ) -> None:
-    """Give each of `node_names` a new peer key, and give every node the new allowlist."""
+    """Give each of `node_names` a new peer key, and the new allowlist to them or to every node."""
     certificates = dict(kept_certificates)
     for name in node_names:
         seed = generate_seed()
@@ -37,7 +42,7 @@ def issue_peer_identities(
         write_file(path, encode_peer_key(seed) + certificates[name], is_secret=True)
     allowlist = b"".join(certificates.values())
     write_file(directory.peers_path, allowlist)
-    for name in certificates:
+    for name in certificates if updates_all_nodes else node_names:
         write_file(directory.get_node_directory(name).peers_path, allowlist)
 
 
@@ -70,7 +75,7 @@ def rotate_beacon(owner: Owner) -> ReplaceBeacon:
 
 
 def rotate_node_keys(owner: Owner, node_name: str) -> list[Action]:
-    """Replace every secret in a leaked node directory. Return the actions that activate them."""
+    """Replace the secrets that the run issued to a node. Return the actions that activate them."""
     directory = owner.directory
     certificates = read_peer_certificates(directory)
     reissue_server_identity(owner, node_name)
@@ -82,6 +87,21 @@ def rotate_node_keys(owner: Owner, node_name: str) -> list[Action]:
     directory.get_node_directory(node_name).add_replica_key(seed)
     replica_index = replica_names.index(node_name)
     return [ReplaceReplicaKey(replica_index, SigningKey(seed).public_key), rotate_beacon(owner)]
+
+
+def list_kept_secrets(node_name: str) -> list[str]:
+    """Describe what `rotate_node_keys` cannot replace. Only the server's node.toml is current."""
+    secrets = [
+        "The old keys/server.pem cannot be revoked: whoever intercepts clients' traffic to its "
+        "host name can still pose as a node. To end that, move the machine to another name.",
+        "If node.toml has a [tls] key_file, get a new certificate and revoke the old one.",
+    ]
+    if NodeRole.AGGREGATOR.select_names([node_name]):
+        secrets.append(
+            "If node.toml has an archive, replace its secret key at the store and on every "
+            "aggregator. The old one can delete archived updates."
+        )
+    return secrets
 
 
 def read_peer_certificates(directory: RunDirectory) -> dict[str, bytes]:

@@ -1,9 +1,12 @@
 """Prepares the orders, and the node directory, that add a referee to a run or remove one."""
 
+from collections.abc import Iterable, Sequence
 from itertools import count
 
 from msgspec.structs import replace
 
+from roundledger.client.reader import Reader
+from roundledger.client.session import Session
 from roundledger.network.tls import is_loopback, parse_address
 from roundledger.owner.credentials import (
     issue_peer_identities,
@@ -11,13 +14,17 @@ from roundledger.owner.credentials import (
     read_peer_certificates,
 )
 from roundledger.owner.directory import ClusterUrls, RunDirectory
+from roundledger.owner.orders import fetch_orders
 from roundledger.owner.placement import NodeLocation, Placement, normalize_host
 from roundledger.owner.signing import Owner
 from roundledger.protocol.errors import ConfigurationError
-from roundledger.protocol.orders import AddReferee, RemoveReferee
+from roundledger.protocol.orders import Action, AddReferee, RemoveReferee
 from roundledger.protocol.rpc import NodeRole
 from roundledger.server.config import NodeConfig, TlsSettings, write_manifest
 from roundledger.storage.settings_files import read_settings
+
+# A node also takes the next port.
+MAX_PORT = 65_534
 
 
 def _read_node_configs(directory: RunDirectory) -> list[NodeConfig]:
@@ -30,6 +37,26 @@ def _read_node_configs(directory: RunDirectory) -> list[NodeConfig]:
     return [directory.get_node_directory(path.parent.name).read_config() for path in paths]
 
 
+def _select_port(addresses: Sequence[tuple[str, int]], host: str, port: int | None) -> int:
+    """`addresses` has the host and the peer port of each node."""
+    peer_ports = [peer_port for peer_host, peer_port in addresses if peer_host == host]
+    if port is None:
+        port = max(peer_ports) + 1 if peer_ports else min(item[1] for item in addresses) - 1
+    if not 1 <= port <= MAX_PORT:
+        raise ConfigurationError(f"{port=} is not in 1..{MAX_PORT}; choose another --port")
+    return port
+
+
+def find_unconfirmed_referee(owner: Owner, machine: str, port: int | None) -> AddReferee | None:
+    """Return the action of an equal command whose outcome is unknown."""
+    for order in owner.list_unconfirmed_orders():
+        if isinstance(action := order.body.action, AddReferee):
+            host, peer_port = parse_address(action.peer_address)
+            if host == normalize_host(machine) and port in (None, peer_port - 1):
+                return action
+    return None
+
+
 def create_referee(owner: Owner, machine: str, port: int | None) -> AddReferee:
     """Write the directory of a referee, with an index that the run has never used."""
     directory, host = owner.directory, normalize_host(machine)
@@ -38,9 +65,7 @@ def create_referee(owner: Owner, machine: str, port: int | None) -> AddReferee:
     addresses = list(map(parse_address, peers.values()))
     if is_loopback(host) != is_loopback(addresses[0][0]):
         raise ConfigurationError(f"{machine=} mixes loopback with other addresses")
-    if port is None:
-        peer_ports = [peer_port for peer_host, peer_port in addresses if peer_host == host]
-        port = max(peer_ports) + 1 if peer_ports else min(item[1] for item in addresses) - 1
+    port = _select_port(addresses, host, port)
     index = next(item for item in count() if NodeRole.REFEREE.format_name(item) not in certificates)
     node, template = NodeLocation(NodeRole.REFEREE, index, host, port), configs[0]
     own = Placement((node,), (), template.tls.enabled).build_addresses(node)
@@ -56,26 +81,55 @@ def create_referee(owner: Owner, machine: str, port: int | None) -> AddReferee:
     node_directory.write_config(config)
     write_manifest(node_directory.path, owner.run)
     issue_server_identities(directory, owner.create_authority(), {node.name: host})
-    issue_peer_identities(directory, [node.name], certificates)
+    # The other nodes accept it only through the order.
+    issue_peer_identities(directory, [node.name], certificates, updates_all_nodes=False)
     certificate = read_peer_certificates(directory)[node.name].decode()
     return AddReferee(index, own.urls[node.name], own.peers[node.name], certificate)
 
 
-def plan_removal(directory: RunDirectory, node_name: str) -> RemoveReferee:
-    names = NodeRole.REFEREE.select_names(directory.read_urls().urls)
+def _apply_membership(urls: dict[str, str], actions: Iterable[Action]) -> dict[str, str]:
+    """A URL that `urls` already has takes precedence, because a referee can move."""
+    urls = dict(urls)
+    for action in actions:
+        if isinstance(action, AddReferee):
+            urls.setdefault(NodeRole.REFEREE.format_name(action.referee_index), action.url)
+        elif isinstance(action, RemoveReferee):
+            urls.pop(NodeRole.REFEREE.format_name(action.referee_index), None)
+    return urls
+
+
+def _build_removal(node_name: str, names: Sequence[str]) -> RemoveReferee:
     if node_name not in names:
         raise ConfigurationError(f"the run has no referee {node_name!r}; it has {', '.join(names)}")
-    if len(names) == 1:
-        raise ConfigurationError(f"{node_name} is the only referee; add another one first")
     return RemoveReferee(int(node_name.rpartition("-")[2]))
 
 
-def record_membership(directory: RunDirectory, action: AddReferee | RemoveReferee) -> None:
-    """Update urls.toml, from which `up` takes the nodes to start."""
+def plan_offline_removal(directory: RunDirectory, node_name: str) -> RemoveReferee:
+    """The ledger refuses the order if it would leave no referee."""
+    names = NodeRole.REFEREE.select_names(read_peer_certificates(directory))
+    return _build_removal(node_name, names)
+
+
+async def plan_removal(session: Session, owner: Owner, node_name: str) -> RemoveReferee:
+    """Take the referees from the cluster, because urls.toml lacks unconfirmed orders."""
+    _, urls = await Reader(session).fetch_run(owner.key.public_key)
+    actions = [order.body.action for order in await fetch_orders(session, owner.run)]
+    record_membership(owner.directory, actions)
+    for action in (order.body.action for order in owner.list_unconfirmed_orders()):
+        if isinstance(action, AddReferee | RemoveReferee) and action in actions:
+            if NodeRole.REFEREE.format_name(action.referee_index) != node_name:
+                continue
+            if isinstance(action, RemoveReferee):
+                return action
+            owner.delete_unconfirmed_order(action)  # A later `add-referee` needs a new index.
+    names = NodeRole.REFEREE.select_names(_apply_membership(urls, actions))
+    if names == [node_name]:
+        raise ConfigurationError(f"{node_name} is the only referee; add another one first")
+    return _build_removal(node_name, names)
+
+
+def record_membership(directory: RunDirectory, actions: Iterable[Action]) -> None:
+    """Apply confirmed `actions` to urls.toml, from which `up` takes the nodes to start."""
     cluster = read_settings(directory.urls_path, ClusterUrls)
-    name = NodeRole.REFEREE.format_name(action.referee_index)
-    if isinstance(action, AddReferee):
-        cluster.urls[name] = action.url
-    else:
-        del cluster.urls[name]
-    cluster.write(directory.urls_path)
+    if (urls := _apply_membership(cluster.urls, actions)) != cluster.urls:
+        replace(cluster, urls=urls).write(directory.urls_path)

@@ -9,10 +9,10 @@ from roundledger.client.connection import DEFAULT_RETRY_TIMEOUT_MS
 from roundledger.client.session import Session
 from roundledger.network.http_transport import HttpTransport
 from roundledger.owner.directory import RunDirectory
+from roundledger.owner.orders import issue_actions, submit_signed_orders
 from roundledger.owner.signing import Owner
 from roundledger.protocol.api.common import Empty, Read
 from roundledger.protocol.api.ownership import GET_USED_NUMBERS
-from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.api.reads import GET_STATUS, Status
 from roundledger.protocol.orders import Action, Order
 from roundledger.protocol.replies import Position, RequestError, UnavailableError
@@ -43,20 +43,16 @@ async def submit_orders(
 ) -> Position:
     """Return once all of `orders` are in the ledger. Submitting one again changes nothing."""
     async with open_session(directory, on_retry) as session:
-        for order in orders:
-            await session.call_replica(SUBMIT_ORDER, OrderRequest(order))
+        await submit_signed_orders(session, orders)
     return session.position
 
 
 async def issue_orders(
     owner: Owner, actions: Sequence[Action], on_retry: Callable[[Exception], None] | None = None
 ) -> tuple[list[Signed[Order]], Position]:
-    """Number `actions` after the ledger's last order, because `owner/` may be an old backup."""
+    """Sign `actions`, and return once their effects hold."""
     async with open_session(owner.directory, on_retry) as session:
-        used = await session.call_replica(GET_USED_NUMBERS, Empty())
-    owner.skip_used_numbers(used.invite_count, used.order_count)
-    orders = list(map(owner.sign_order, actions))
-    return orders, await submit_orders(owner.directory, orders, on_retry)
+        return await issue_actions(session, owner, actions), session.position
 
 
 async def refresh_counters(owner: Owner) -> None:

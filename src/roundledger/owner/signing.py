@@ -39,6 +39,7 @@ MAX_INVITES_PER_CALL = 100_000
 MAX_PARTICIPANTS_PER_ORDER = 10_000
 _KEY_FILE = "owner.key"
 _COUNTERS_FILE = "counters.bin"
+_ORIGINAL_NUMBERS_FILE = "original-numbers.bin"
 
 
 class _Counters(Record, frozen=True):
@@ -126,8 +127,11 @@ class Owner:
             )
         return invitations
 
-    def sign_order(self, action: Action) -> Signed[Order]:
-        """Sign the next order. The ledger refuses an order once a later one is applied."""
+    def sign_order(self, action: Action, original_number: int | None = None) -> Signed[Order]:
+        """Sign the next order. The ledger refuses an order once a later one is applied.
+
+        `original_number` is the number under which `action` was first signed.
+        """
         if isinstance(action, Revoke | Reinstate | Pardon):
             self._check_participants(action.participant_indexes)
         for field in fields(action):
@@ -138,7 +142,36 @@ class Owner:
                     f"the order's {field.name} is not valid: {error}"
                 ) from error
         sequence_number = self._advance_counters(order_count=1).order_count + 1
+        if original_number:
+            with lock_directory(self.directory.owner_path, is_blocking=True):
+                numbers = self.read_original_numbers() | {sequence_number: original_number}
+                path = self.directory.owner_path / _ORIGINAL_NUMBERS_FILE
+                write_record_file(path, "original-numbers", list(numbers.items()))
         return self.key.sign(self.run.run_id, Order(sequence_number, action))
+
+    def read_original_numbers(self) -> dict[int, int]:
+        """Return the first number of each renumbered order, which tells the age of its secret."""
+        path = self.directory.owner_path / _ORIGINAL_NUMBERS_FILE
+        if not path.exists():
+            return {}
+        return dict(read_record_file(path, "original-numbers", list[tuple[int, int]]))
+
+    def save_unconfirmed_order(self, order: Signed[Order]) -> None:
+        """Keep `order` until its outcome is known, so that a repeated command sends it again."""
+        write_order_file(self._get_unconfirmed_path(order.body.action), [order])
+
+    def delete_unconfirmed_order(self, action: Action) -> None:
+        self._get_unconfirmed_path(action).unlink(missing_ok=True)
+
+    def list_unconfirmed_orders(self) -> list[Signed[Order]]:
+        orders: list[Signed[Order]] = []
+        for path in sorted(self.directory.owner_path.glob("unconfirmed-*.order")):
+            try:
+                orders += read_order_file(path, self.run)
+            except ConfigurationError:
+                if path.exists():  # Otherwise a concurrent command has confirmed it.
+                    raise
+        return orders
 
     def skip_used_numbers(self, invite_count: int, order_count: int) -> None:
         """Catch up with the ledger, after the counters were restored from a backup."""
@@ -148,6 +181,10 @@ class Owner:
             order_count=max(0, order_count - old.order_count),
             has_asked_ledger=True,
         )
+
+    def check_counters(self) -> None:
+        """Raise unless the counters can be read and written."""
+        self._advance_counters()
 
     def may_be_restored(self) -> bool:
         """Return whether the counters were copied or restored since they last met the ledger's."""
@@ -161,6 +198,10 @@ class Owner:
 
     def create_authority(self) -> RunAuthority:
         return RunAuthority(self.run.run_id, self._seed)
+
+    def _get_unconfirmed_path(self, action: Action) -> Path:
+        name = hash_values("unconfirmed", action).hex()[:16]
+        return self.directory.owner_path / f"unconfirmed-{name}.order"
 
     def _derive_invite_seed(self, operator: str) -> KeySeed:
         """The ledger recognizes one operator's invites by their shared key."""

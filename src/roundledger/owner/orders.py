@@ -1,0 +1,174 @@
+"""Submits orders, so that a refusal is final and a repeated command applies its order once."""
+
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+
+from roundledger.client.session import Session
+from roundledger.owner.signing import Owner
+from roundledger.protocol.api.common import Empty
+from roundledger.protocol.api.ownership import GET_USED_NUMBERS, LIST_ORDERS, OrdersRead
+from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
+from roundledger.protocol.manifest import Run
+from roundledger.protocol.orders import Action, Order, Reinstate
+from roundledger.protocol.replies import InvalidRequestError, RequestError, UnavailableError
+from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport
+from roundledger.protocol.signatures import Signed, verify_signature
+
+# It has no effect but that of every order: none with a lower number applies afterwards.
+EMPTY_ACTION = Reinstate(())
+
+
+class _PartialRefusalError(InvalidRequestError):
+    """One attempt was refused. Another got no reply, and can arrive after the cause has passed."""
+
+
+@dataclass
+class _CountingTransport:
+    transport: Transport
+    call_count: int = 0
+
+    async def call(
+        self,
+        node_name: str,
+        endpoint: Endpoint[RequestT, ReplyT],
+        request: RequestT,
+        *,
+        timeout_ms: int,
+    ) -> ReplyT:
+        self.call_count += 1
+        return await self.transport.call(node_name, endpoint, request, timeout_ms=timeout_ms)
+
+
+def describe_order(order: Signed[Order]) -> str:
+    return f"{order.body.sequence_number} ({order.body.action.__struct_config__.tag})"
+
+
+async def fetch_last_number(session: Session) -> int:
+    return (await session.call_replica(GET_USED_NUMBERS, Empty())).order_count
+
+
+async def fetch_orders(session: Session, run: Run) -> list[Signed[Order]]:
+    """Return every order that the ledger applied before this call."""
+    orders: list[Signed[Order]] = []
+    after_number, last_number = 0, await fetch_last_number(session)
+    while after_number < last_number and (
+        page := (await session.call_replica(LIST_ORDERS, OrdersRead(after_number))).orders
+    ):
+        for order in page:
+            after_number = verify_signature(
+                run.run_id, order, run.manifest.owner_key
+            ).sequence_number
+        orders += page
+    return orders
+
+
+async def _send_order(session: Session, order: Signed[Order]) -> None:
+    transport = _CountingTransport(session.transport)
+    try:
+        await session.call(
+            session.replica_names, SUBMIT_ORDER, OrderRequest(order), transport=transport
+        )
+    except InvalidRequestError as error:
+        if transport.call_count > 1:
+            raise _PartialRefusalError(str(error)) from error
+        raise
+
+
+async def confirm_order(session: Session, order: Signed[Order]) -> bool:
+    """Submit `order`, and return whether its effect holds. An applied order is not logged again."""
+    with suppress(InvalidRequestError):
+        await _send_order(session, order)
+        return True
+    return False
+
+
+@contextmanager
+def _report_unknown_outcome(order: Signed[Order]) -> Iterator[None]:
+    try:
+        yield
+    except UnavailableError as error:
+        raise UnavailableError(
+            f"the outcome of order {describe_order(order)} is unknown; repeating the command "
+            f"applies it only once: {error}"
+        ) from error
+
+
+@contextmanager
+def _report_applied_orders(orders: list[Signed[Order]]) -> Iterator[None]:
+    try:
+        yield
+    except RequestError as error:
+        if not orders:
+            raise
+        raise type(error)(
+            f"order {', '.join(map(describe_order, orders))} is in the ledger, but the next one "
+            f"is not confirmed; `roundledger submit --sign-again` completes the file: {error}"
+        ) from error
+
+
+async def _submit_signed_order(session: Session, order: Signed[Order]) -> None:
+    try:
+        await _send_order(session, order)
+    except _PartialRefusalError as error:
+        if await fetch_last_number(session) < order.body.sequence_number:
+            raise UnavailableError(f"one attempt got no reply, and another: {error}") from error
+        if not await confirm_order(session, order):
+            raise
+
+
+async def submit_signed_orders(session: Session, orders: Sequence[Signed[Order]]) -> None:
+    applied: list[Signed[Order]] = []
+    for order in orders:
+        with _report_applied_orders(applied), _report_unknown_outcome(order):
+            await _submit_signed_order(session, order)
+        applied.append(order)
+
+
+async def _settle_order(
+    session: Session, owner: Owner, order: Signed[Order], earlier: Signed[Order] | None
+) -> Signed[Order]:
+    """Return the order that took effect, or raise a refusal that no late request can overturn."""
+    try:
+        await _send_order(session, order)
+    except InvalidRequestError as error:
+        if earlier or isinstance(error, _PartialRefusalError):
+            await confirm_order(session, owner.sign_order(EMPTY_ACTION))
+            for candidate in filter(None, (order, earlier)):
+                if await confirm_order(session, candidate):
+                    return candidate
+        owner.delete_unconfirmed_order(order.body.action)
+        raise
+    return order
+
+
+async def _issue_order(
+    session: Session, owner: Owner, action: Action, sign_order: Callable[[Action], Signed[Order]]
+) -> Signed[Order]:
+    unconfirmed = (item for item in owner.list_unconfirmed_orders() if item.body.action == action)
+    if earlier := next(unconfirmed, None):
+        with _report_unknown_outcome(earlier):
+            if await confirm_order(session, earlier):
+                return earlier
+    order = sign_order(action)
+    owner.save_unconfirmed_order(order)
+    with _report_unknown_outcome(order):
+        return await _settle_order(session, owner, order, earlier)
+
+
+async def issue_actions(
+    session: Session,
+    owner: Owner,
+    actions: Sequence[Action],
+    sign_order: Callable[[Action], Signed[Order]] | None = None,
+) -> list[Signed[Order]]:
+    """Number `actions` after the ledger's last order, because `owner/` may be an old backup."""
+    used = await session.call_replica(GET_USED_NUMBERS, Empty())
+    owner.skip_used_numbers(used.invite_count, used.order_count)
+    orders: list[Signed[Order]] = []
+    for action in actions:
+        with _report_applied_orders(orders):
+            order = await _issue_order(session, owner, action, sign_order or owner.sign_order)
+        owner.delete_unconfirmed_order(action)
+        orders.append(order)
+    return orders
