@@ -20,6 +20,7 @@ from roundledger.storage.disk import FileDisk
 from roundledger.storage.local_files import read_record_file, write_record_file
 from roundledger.storage.segment import SegmentFile
 from roundledger.storage.snapshot import replace_segment
+from roundledger.verify.export import LOCK_NAME
 from tests.compatibility.generate import RELEASES_DIRECTORY
 from tests.compatibility.test_released_data import restore_weights
 from tests.support.commands import TIMEOUT_SECONDS, run_failing, start_cluster
@@ -59,7 +60,11 @@ def raise_frame_version(payload):
 
 
 def read_files(directory):
-    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+    return {
+        path: path.read_bytes()
+        for path in directory.rglob("*")
+        if path.is_file() and path.parent.name != LOCK_NAME
+    }
 
 
 def run_isolated_node(directory):
@@ -123,7 +128,7 @@ def test_export_does_not_repair_a_later_export(root, key_option):
 
 
 def test_verify_refuses_a_checkpoint(root, key_option):
-    replace_bytes(root / "checkpoint/model.safetensors", b'"9201', b'"9202')
+    replace_bytes(root / "checkpoint/model.safetensors", b'"9201', b'"9263')
     assert re.search(EXPECTED_MESSAGE, run_failing("verify", root / "checkpoint", *key_option))
 
 

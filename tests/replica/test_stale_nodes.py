@@ -20,7 +20,7 @@ from roundledger.protocol.replies import (
     UnavailableError,
 )
 from roundledger.server.replica import peer_api, request_checks
-from roundledger.server.replica.api import cosigning
+from roundledger.server.replica.api import cosigning, ledger_notices
 from roundledger.server.replica.leader import driver
 from tests.replica.cluster import simulate
 from tests.replica.test_participation import build_challenge_request
@@ -50,6 +50,8 @@ async def test_nothing_is_signed_or_served_from_below_min_log_index(cluster):
         (attestations.GET_ATTESTATION, attestations.AttestationRead(1, NONCE)),
         (attestations.GET_CONVICTION, reads.ParticipantRead(0)),
         (attestations.GET_CREDIT, reads.ParticipantRead(1)),
+        (attestations.GET_LEDGER_NOTICE, attestations.LedgerNoticeRead(NONCE)),
+        (ledger_notices.COSIGN_LEDGER_NOTICE, attestations.LedgerNoticeRead(NONCE)),
         (peer_api.COSIGN_ROUND, reads.RoundRead(1)),
         (cosigning.COSIGN_ATTESTATION, attestations.AttestationRead(1, NONCE)),
         (cosigning.COSIGN_CONVICTION, reads.ParticipantRead(0)),

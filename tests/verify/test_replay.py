@@ -9,7 +9,8 @@ from msgspec.structs import replace
 
 from roundledger.harness.scripted import ParticipantSpec
 from roundledger.protocol import entries
-from roundledger.protocol.api.reads import GET_CERTIFICATE, READ_ENTRIES
+from roundledger.protocol.api.attestations import GET_ATTESTATION, GET_LEDGER_NOTICE
+from roundledger.protocol.api.reads import READ_ENTRIES
 from roundledger.protocol.api.stripes import GET_UPDATES
 from roundledger.protocol.certificates import Cosignature
 from roundledger.protocol.encoding import decode, encode
@@ -22,8 +23,8 @@ from roundledger.protocol.errors import (
 from roundledger.protocol.history import ChainLink
 from roundledger.protocol.replies import UnavailableError
 from roundledger.verify import export as export_module
-from roundledger.verify import export_ledger
-from roundledger.verify.export import export_run
+from roundledger.verify import export_ledger, export_updates
+from roundledger.verify.export import LOCK_NAME, export_run
 from roundledger.verify.export_directory import ExportDirectory, open_export
 from roundledger.verify.export_index import write_index
 from roundledger.verify.fetch import Selection, fetch_checkpoint
@@ -35,7 +36,9 @@ from tests.verify.conftest import FAKE_ROUND, LATE_CHEATER, OFFENCES, ROUND_COUN
 
 
 def list_files(root):
-    return sorted(path for path in root.rglob("*") if path.is_file())
+    return sorted(
+        path for path in root.rglob("*") if path.is_file() and path.parent.name != LOCK_NAME
+    )
 
 
 @pytest.mark.parametrize("thread_count", [1, 4])
@@ -239,7 +242,7 @@ def test_export_extends_and_repairs_and_downloads_nothing_twice(
             downloads.add((request.round_number, request.stripe_index))
 
     monkeypatch.setattr(finished_run.cluster.network, "observe_call", record_download)
-    monkeypatch.setattr(export_module, "UPDATES_RANGE_BYTES", 1000)
+    monkeypatch.setattr(export_updates, "UPDATES_RANGE_BYTES", 1000)
     monkeypatch.setattr(export_ledger, "SEGMENT_BYTES", 100)
     finished_run.query_cluster(export_run, root)
     assert downloads == {(2, 0), (3, 1)}
@@ -296,7 +299,7 @@ def test_repeated_export_only_hashes_the_files(finished_run, export_copy, monkey
 
     monkeypatch.delattr(export_module, "scan_export")
     finished_run.query_mirror(record_call, export_run, export_copy)
-    assert endpoints == {GET_CERTIFICATE}
+    assert endpoints == {GET_ATTESTATION, GET_LEDGER_NOTICE}
 
 
 def change_loss(command):
@@ -369,10 +372,12 @@ def test_export_keeps_an_advisory_and_follows_a_newer_certificate(
     finished_run, export_copy, tmp_path
 ):
     early = open_export(finished_run.early_export, None).read_certificate().certificate
+
+    def serve_early(endpoint, request, reply):
+        return replace(reply, certificate=early) if hasattr(reply, "certificate") else reply
+
     with pytest.raises(UnavailableError, match="older"):
-        finished_run.query_mirror(
-            lambda *call: replace(call[-1], certificate=early), export_run, export_copy
-        )
+        finished_run.query_mirror(serve_early, export_run, export_copy)
     root = shutil.copytree(finished_run.early_export, tmp_path / "early")
     assert finished_run.query_cluster(export_run, root).finalization.advisories
 

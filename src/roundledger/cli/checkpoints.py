@@ -18,6 +18,7 @@ from roundledger.cli.downstream import (
 )
 from roundledger.cli.options import JsonOption
 from roundledger.cli.output import print_report
+from roundledger.protocol.encoding import MAX_INTEGER
 
 MAX_GENERATED_BYTES = 100_000
 
@@ -27,7 +28,8 @@ def download_checkpoint(
     owner_key: OwnerKeyOption,
     output: Annotated[Path, typer.Option(help="The directory to write.")] = Path("checkpoint"),
     round_number: Annotated[
-        int | None, typer.Option("--round", min=1, help="Default: the latest final round.")
+        int | None,
+        typer.Option("--round", min=1, max=MAX_INTEGER, help="Default: the latest final round."),
     ] = None,
     fully_verified: Annotated[
         bool, typer.Option("--fully-verified", help="Require a lineage that was all re-executed.")
@@ -61,17 +63,22 @@ def download_checkpoint(
     attestation = loaded.certificate.attestation if loaded.certificate else None
     report = {
         "directory": str(output),
+        "run_id": loaded.run.run_id,
         "round_number": loaded.round_number,
         "checkpoint_digest": loaded.checkpoint.compute_digest(),
         "finalization": finalization,
         "loss": attestation and attestation.body.loss,
         "best_loss": attestation and attestation.body.best_loss,
+        "notices": loaded.notices,
+        "ancestors": loaded.ancestry.get_finalizations(),
         "checks_not_run": loaded.checks_not_run,
     }
     print_report(
         report,
         f"Wrote the checkpoint of round {loaded.round_number} to {output}.",
+        f"Run: {loaded.run.run_id.hex()}",
         *(describe_audits(finalization) if finalization else [NON_FINAL_WARNING]),
+        *loaded.notices,
         *describe_losses(loaded.certificate),
         *describe_ancestry(loaded.ancestry),
         *(f"Not checked: {CHECK_DESCRIPTIONS[name]}." for name in loaded.checks_not_run),

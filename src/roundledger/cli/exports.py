@@ -9,14 +9,18 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from roundledger.cli.downstream import (
+    AncestorKeysOption,
+    AncestorUrlsOption,
     OptionalOwnerKeyOption,
     OwnerKeyOption,
+    parse_ancestor_sources,
     query_run,
     show_progress,
 )
 from roundledger.cli.options import JsonOption, parse_owner_key
 from roundledger.cli.output import ExitStatus, print_report
 from roundledger.network.runtime import count_usable_cores
+from roundledger.protocol.encoding import MAX_INTEGER
 
 if TYPE_CHECKING:
     from roundledger.verify.replay import ReplayReport
@@ -29,25 +33,52 @@ def download_export(
     url: Annotated[str, typer.Option(help="The URL of any replica.")],
     owner_key: OwnerKeyOption,
     round_number: Annotated[
-        int | None, typer.Option("--round", min=1, help="Default: the latest final round.")
+        int | None,
+        typer.Option("--round", min=1, max=MAX_INTEGER, help="Default: the latest final round."),
     ] = None,
+    ancestor_urls: AncestorUrlsOption = None,
+    ancestor_keys: AncestorKeysOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Download all that `replay` needs. Run it again to resume, repair or extend the export."""
+    """Download all that `replay` needs. Run it again to resume, repair or extend the export.
+
+    The exit status is 3 if the export is complete, but its round has an advisory or is withdrawn.
+    """
     from roundledger.verify.export import export_run
+    from roundledger.verify.findings import CHECK_DESCRIPTIONS
+    from roundledger.verify.model_card import describe_ancestry, describe_audits
 
     with show_progress("Exporting rounds") as report_progress:
         export = partial(
-            export_run, root=directory, round_number=round_number, report_progress=report_progress
+            export_run,
+            root=directory,
+            round_number=round_number,
+            report_progress=report_progress,
+            ancestors=parse_ancestor_sources(ancestor_urls, ancestor_keys),
         )
-        finalization = query_run(url, owner_key, export).finalization
+        certificate = query_run(url, owner_key, export)
+    finalization, ancestry = certificate.finalization, certificate.ancestry
+    checks_not_run = certificate.list_unanswered_checks() + ancestry.list_unanswered_checks()
     report = {
         "directory": str(directory),
         "final_rounds": finalization.round_number,
         "final_checkpoint_digest": finalization.checkpoint.compute_digest(),
+        "run_id": certificate.run.run_id,
+        "finalization": finalization,
+        "ancestors": ancestry.get_finalizations(),
+        "checks_not_run": checks_not_run,
     }
-    summary = f"Exported {finalization.round_number} final rounds to {directory}."
-    print_report(report, summary, as_json=as_json)
+    print_report(
+        report,
+        f"Exported {finalization.round_number} final rounds to {directory}.",
+        f"Run: {certificate.run.run_id.hex()}",
+        *describe_audits(finalization),
+        *describe_ancestry(ancestry),
+        *(f"Not checked: {CHECK_DESCRIPTIONS[name]}." for name in checks_not_run),
+        as_json=as_json,
+    )
+    if certificate.has_advisory or ancestry.has_advisory:
+        raise typer.Exit(ExitStatus.ADVISORY)
 
 
 def replay_directory(
@@ -86,16 +117,29 @@ def replay_directory(
         )
     if not reexecute:
         lines.append("Not checked: that each contribution is correct (pass --reexecute).")
+    if count := report.unchecked_draw_count:
+        lines.append(f"Not checked: {count:,} audit draws whose secret the ledger never reveals.")
+    if report.ancestry.certificates or report.ancestry.unchecked:
+        lines.append("Not checked: the rounds of ancestor runs (replay an export of each).")
     if owner_key is None:
         lines.append(f"Not checked: that {report.owner_key.hex()} is the owner (pass --owner-key).")
     lines.append("Not checked: advisories logged after the export (repeat `roundledger export`).")
-    print_report(vars(report), *lines, as_json=as_json)
-    if report.advisories or report.withdrawals:
+    fields = vars(report) | {
+        "ancestors": report.ancestry.get_finalizations(),
+        "unchecked_ancestor": report.ancestry.unchecked,
+    }
+    del fields["ancestry"]
+    print_report(fields, *lines, as_json=as_json)
+    if report.advisories or report.withdrawals or report.ancestry.has_advisory:
         raise typer.Exit(ExitStatus.ADVISORY)
 
 
 def _format_report(report: ReplayReport) -> list[str]:
-    from roundledger.verify.model_card import describe_advisory, describe_withdrawal
+    from roundledger.verify.model_card import (
+        describe_advisory,
+        describe_ancestry,
+        describe_withdrawal,
+    )
 
     counts = (
         f"{name.replace('_', ' ')} {count:,}" for name, count in report.checked_counts.items()
@@ -117,4 +161,5 @@ def _format_report(report: ReplayReport) -> list[str]:
         ),
         *map(describe_advisory, report.advisories),
         *map(describe_withdrawal, report.withdrawals),
+        *describe_ancestry(report.ancestry),
     ]

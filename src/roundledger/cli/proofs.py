@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -17,6 +18,7 @@ from roundledger.cli.downstream import (
 )
 from roundledger.cli.options import JsonOption, check_new_file, parse_owner_key
 from roundledger.cli.output import ExitStatus, print_error, print_report
+from roundledger.protocol.encoding import MAX_INTEGER
 from roundledger.protocol.errors import ConfigurationError, ForkError, RoundledgerError
 
 if TYPE_CHECKING:
@@ -43,8 +45,7 @@ def check_file(
     The exit status is 1 if it is not valid, 3 if its round has an advisory, 4 if the server has a
     fork of its ledger, and 5 if no majority of replicas answered --url.
     """
-    from roundledger.verify.findings import CHECK_DESCRIPTIONS, verify_file
-    from roundledger.verify.model_card import describe_ancestry, describe_audits, describe_losses
+    from roundledger.verify.findings import CHECK_DESCRIPTIONS, UnenrolledKeyError, verify_file
 
     findings, failure = verify_file(file, parse_owner_key(owner_key)), None
     sources = parse_ancestor_sources(ancestor_urls, ancestor_keys)
@@ -55,18 +56,36 @@ def check_file(
     if (url is not None or ancestor_urls) and not skip_ancestors:
         findings, ancestor_failure = _ask_ancestors(findings, sources)
         failure = failure or ancestor_failure
+    lines = (
+        *(f"Checked: {CHECK_DESCRIPTIONS[name]}." for name in findings.checks_run),
+        *(f"Not checked: {CHECK_DESCRIPTIONS[name]}." for name in findings.checks_not_run),
+    )
+    fields = {"checks_run": findings.checks_run, **({"error": str(failure)} if failure else {})}
+    _print_findings(findings, fields, lines, as_json)
+    if failure:
+        print_error(failure, as_json=False)
+    if isinstance(failure, ForkError):
+        raise typer.Exit(ExitStatus.FORK)
+    if isinstance(failure, UnenrolledKeyError):
+        raise typer.Exit(ExitStatus.FAILURE)
+    if findings.has_advisory or failure:
+        raise typer.Exit(ExitStatus.ADVISORY if findings.has_advisory else ExitStatus.UNAVAILABLE)
+
+
+def _print_findings(
+    findings: Findings, fields: Mapping[str, object], lines: Sequence[str], as_json: bool
+) -> None:
+    from roundledger.verify.model_card import describe_ancestry, describe_audits, describe_losses
+
     finalization = findings.certificate.finalization if findings.certificate else None
     report = {
         "kind": findings.kind,
         "run_id": findings.run.run_id,
         "statement": findings.statement,
-        "checks_run": findings.checks_run,
         "checks_not_run": findings.checks_not_run,
         "finalization": finalization,
-        "ancestors": {
-            item.run.run_id: item.finalization for item in findings.ancestry.certificates
-        },
-        **({"error": str(failure)} if failure else {}),
+        "ancestors": findings.ancestry.get_finalizations(),
+        **fields,
     }
     print_report(
         report,
@@ -75,16 +94,9 @@ def check_file(
         *(describe_audits(finalization) if finalization else ()),
         *describe_losses(findings.certificate),
         *describe_ancestry(findings.ancestry),
-        *(f"Checked: {CHECK_DESCRIPTIONS[name]}." for name in findings.checks_run),
-        *(f"Not checked: {CHECK_DESCRIPTIONS[name]}." for name in findings.checks_not_run),
+        *lines,
         as_json=as_json,
     )
-    if failure:
-        print_error(failure, as_json=False)
-    if isinstance(failure, ForkError):
-        raise typer.Exit(ExitStatus.FORK)
-    if findings.has_advisory or failure:
-        raise typer.Exit(ExitStatus.ADVISORY if findings.has_advisory else ExitStatus.UNAVAILABLE)
 
 
 def _ask_replicas(findings: Findings, url: str) -> tuple[Findings, RoundledgerError | None]:
@@ -118,22 +130,30 @@ def _ask_ancestors(
 def download_proof(
     url: UrlArgument,
     owner_key: OwnerKeyOption,
-    participant: Annotated[int, typer.Option(min=0, help="The index of a host or auditor.")],
+    participant: Annotated[
+        int, typer.Option(min=0, max=MAX_INTEGER, help="The index of a host or auditor.")
+    ],
     output: Annotated[Path, typer.Option(help="The file to write.")],
     round_number: Annotated[
-        int | None, typer.Option("--round", min=1, help="A final round with the host's work.")
+        int | None,
+        typer.Option("--round", min=1, max=MAX_INTEGER, help="A final round with the host's work."),
     ] = None,
     is_absent: Annotated[
         bool, typer.Option("--absent", help="With --round: prove that it has no work of the host.")
     ] = False,
     is_credit: Annotated[bool, typer.Option("--credit", help="Prove the total credit.")] = False,
+    ancestor_urls: AncestorUrlsOption = None,
+    ancestor_keys: AncestorKeysOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Download the proof that convicted a participant, or one of its work."""
+    """Download the proof that convicted a participant, or one of its work.
+
+    The exit status is 3 if the proof's round has an advisory or is withdrawn.
+    """
     from roundledger.protocol.identifiers import ParticipantIndex
     from roundledger.verify import downloads
     from roundledger.verify.absence import fetch_absence_evidence
-    from roundledger.verify.findings import verify_evidence
+    from roundledger.verify.findings import CHECK_DESCRIPTIONS, verify_evidence
     from roundledger.verify.proof_files import write_proof_file
 
     async def fetch_evidence(session: Session, run: Run) -> Evidence:
@@ -156,8 +176,21 @@ def download_proof(
     if (is_absent and round_number is None) or (is_credit and round_number):
         raise ConfigurationError("--absent needs --round, and --credit excludes it")
     check_new_file(output)
+    sources = parse_ancestor_sources(ancestor_urls, ancestor_keys)
     evidence = query_run(url, owner_key, fetch_evidence)
     findings = verify_evidence(evidence, parse_owner_key(owner_key))
+    unanswered: tuple[str, ...] = ()
+    if findings.certificate:
+        findings, failure = _ask_replicas(findings, url)
+        if isinstance(failure, ForkError):
+            raise failure
+        findings, _ = _ask_ancestors(findings, sources)
+        unanswered = ("newer_advisories",) if failure else ()
     write_proof_file(output, evidence)
-    report = {"kind": findings.kind, "statement": findings.statement, "file": str(output)}
-    print_report(report, findings.statement, f"Wrote the proof to {output}.", as_json=as_json)
+    lines = (
+        *(f"Not checked: {CHECK_DESCRIPTIONS[name]}." for name in unanswered),
+        f"Wrote the proof to {output}.",
+    )
+    _print_findings(findings, {"file": str(output)}, lines, as_json)
+    if findings.has_advisory:
+        raise typer.Exit(ExitStatus.ADVISORY)

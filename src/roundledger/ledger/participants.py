@@ -155,6 +155,7 @@ def apply_order(state: LedgerState, signed_order: Signed[Order]) -> None:
             state.amended_schedules.append(replace(schedule, first_step=first_step))
         case ReplaceReplicaKey(replica_index, public_key):
             state.replica_keys[replica_index] = public_key
+            state.key_replacement_indexes.append(state.log_index)
             state.certificate_link = state.link
         case ReplaceBeacon(commitment):
             audit_hooks.replace_beacon(state, commitment)

@@ -230,6 +230,8 @@ class LedgerState(Struct):
     amended_policy: PolicyV2 | None = None
     losses: LossHistory = field(default_factory=LossHistory)
     orders: list[Signed[Order]] = field(default_factory=list)
+    # The log index of each of `orders` that replaces a replica's key.
+    key_replacement_indexes: list[LogIndex] = field(default_factory=list)
     amended_schedules: list[Schedule] = field(default_factory=list)
     exclusions: tuple[Exclusion, ...] = ()
     removal: RemoveData | None = None

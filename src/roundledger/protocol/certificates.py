@@ -96,6 +96,21 @@ class Attestation(Statement, frozen=True):
     best_loss: RoundLoss | None
 
 
+class LedgerNotice(Statement, frozen=True):
+    """One position of a ledger that was current after a reader had chosen `nonce`."""
+
+    DOMAIN = "ledger-notice"
+
+    nonce: Nonce
+    requested_index: Unsigned | None
+    # That of the requested entry, or of the last committed one if the ledger ends before it.
+    link: ChainLink
+    # The latest final round at `link`, and how many of `key_replacements` precede it.
+    final_round: Unsigned
+    key_replacement_count: Unsigned
+    key_replacements: tuple[Signed[Order], ...]
+
+
 class ConvictionNotice(Statement, frozen=True):
     """The ledger enrolled `public_key` for a participant, and convicted it.
 

@@ -10,6 +10,7 @@ from roundledger.protocol.identifiers import (
 # Logged for a loss that is NaN, infinite or too large to hold.
 NON_FINITE_MICRONATS = MAX_INTEGER
 DIVERGENCE_PERCENT = 20
+DIVERGENCE_NOTE = "; training may have diverged"
 
 
 class RoundLoss(Record, frozen=True):
@@ -31,7 +32,9 @@ class RoundLoss(Record, frozen=True):
 def describe_loss(loss: RoundLoss | None, best: RoundLoss | None) -> str:
     text = loss.format_value() if loss else "not measured"
     text += f", best {best.format_value()}" if best else ""
-    return text + ("; training may have diverged" if loss and loss.exceeds_best(best) else "")
+    # A better loss of a later round shows progress.
+    earlier_best = best if best and loss and best.round_number < loss.round_number else None
+    return text + (DIVERGENCE_NOTE if loss and loss.exceeds_best(earlier_best) else "")
 
 
 def _select_lower(best: RoundLoss | None, loss: RoundLoss) -> RoundLoss | None:

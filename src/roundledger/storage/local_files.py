@@ -2,7 +2,7 @@
 
 import os
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -53,7 +53,8 @@ def replace_file(path: Path, *, is_secret: bool = False) -> Iterator[Path]:
     except OSError as error:
         raise ConfigurationError(f"cannot write {path}: {error.strerror}") from error
     finally:
-        temporary_path.unlink(missing_ok=True)
+        with suppress(OSError):  # On a read-only file system, also for a missing file.
+            temporary_path.unlink()
 
 
 def write_file(path: Path, data: Buffer, *, is_secret: bool = False) -> None:
@@ -73,6 +74,8 @@ def read_record_file(path: Path, kind: str, value_type: type[T], *, is_secret: b
     prefix, _, version = header.rpartition(b" ")
     if prefix != f"roundledger {kind}".encode():
         raise ConfigurationError(f"{path} is not a roundledger {kind} file")
+    if not (version.isdigit() and version.strip(b"0")):
+        raise ConfigurationError(f"{path} is damaged: its format version is no positive number")
     check_format_version(path, version.decode(errors="replace"), str(FORMAT_VERSION))
     payload = body[:-DIGEST_BYTES]
     if hash_bytes("file", payload) != body[-DIGEST_BYTES:]:

@@ -3,13 +3,19 @@
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from itertools import product
+from itertools import product, zip_longest
 
 from roundledger.client.connection import connect_run
-from roundledger.protocol.errors import ForkError, RoundledgerError
+from roundledger.protocol.certificates import Certificate, Finalization
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.errors import ForkError, RoundledgerError, VerificationError
 from roundledger.protocol.manifest import Manifest, ParentLink
 from roundledger.protocol.signatures import PublicKey
-from roundledger.verify.certificates import VerifiedCertificate
+from roundledger.verify.certificates import (
+    VerifiedCertificate,
+    check_succession,
+    verify_certificate,
+)
 from roundledger.verify.downloads import fetch_current_certificate
 
 # Short, because the servers of an ancestor are often shut down for good.
@@ -26,7 +32,7 @@ class AncestorSources:
 
 @dataclass(frozen=True)
 class Ancestry:
-    # The current certificates of the parent checkpoint, of its parent, and so on.
+    # The certificates of the parent checkpoint, of its parent, and so on.
     certificates: tuple[VerifiedCertificate, ...] = ()
     # The nearest ancestor for which no replicas signed, or None if there is none.
     unchecked: ParentLink | None = None
@@ -36,15 +42,62 @@ class Ancestry:
         checked_count = sum(item.finalization.unaudited_count for item in self.certificates)
         return checked_count + (self.unchecked.unaudited_count if self.unchecked else 0)
 
+    @property
+    def has_advisory(self) -> bool:
+        return any(item.has_advisory for item in self.certificates)
+
+    def get_finalizations(self) -> dict[Digest, Finalization]:
+        """Return them by run id."""
+        return {item.run.run_id: item.finalization for item in self.certificates}
+
+    def list_unanswered_checks(self) -> tuple[str, ...]:
+        return ("ancestors",) if self.unchecked else ()
+
+    def add_stored(self, stored: "Ancestry") -> "Ancestry":
+        """Keep a file's certificates of silent ancestors, so that no outage hides an advisory."""
+        for held, current in zip(stored.certificates, self.certificates, strict=False):
+            check_succession(held.finalization, current.finalization)
+        unanswered = stored.certificates[len(self.certificates) :]
+        return Ancestry(self.certificates + unanswered, self.unchecked)
+
+    def select_newer(self, other: "Ancestry") -> "Ancestry":
+        """Combine what two files say about the ancestors of one run."""
+        certificates = (
+            max(filter(None, pair), key=lambda item: item.finalization.as_of.log_index)
+            for pair in zip_longest(self.certificates, other.certificates)
+        )
+        longer = max(self, other, key=lambda item: len(item.certificates))
+        return Ancestry(tuple(certificates), longer.unchecked)
+
+
+def verify_ancestry(manifest: Manifest, certificates: Sequence[Certificate]) -> Ancestry:
+    """Verify stored certificates. A run id authenticates a manifest, and so its owner's key."""
+    parents: list[VerifiedCertificate] = []
+    for certificate in certificates:
+        parent = verify_certificate(certificate, certificate.manifest.body.owner_key)
+        link, round_number = manifest.parent, parent.finalization.round_number
+        if not link or (link.run_id, link.round_number) != (parent.run.run_id, round_number):
+            raise VerificationError(
+                f"round {round_number} of run {parent.run.run_id.hex()} is not the next ancestor"
+            )
+        _check_parent_checkpoint(link, parent)
+        parents.append(parent)
+        manifest = parent.run.manifest
+    return Ancestry(tuple(parents), manifest.parent)
+
+
+def _check_parent_checkpoint(link: ParentLink, parent: VerifiedCertificate) -> None:
+    if parent.finalization.checkpoint.compute_digest() != link.checkpoint_digest:
+        raise ForkError(
+            f"the replicas of run {link.run_id.hex()} certify another checkpoint of round "
+            f"{link.round_number} than the one that its successor continues"
+        )
+
 
 async def fetch_ancestry(manifest: Manifest, sources: AncestorSources) -> Ancestry:
     certificates: list[VerifiedCertificate] = []
     while (link := manifest.parent) and (parent := await _fetch_parent(manifest, link, sources)):
-        if parent.finalization.checkpoint.compute_digest() != link.checkpoint_digest:
-            raise ForkError(
-                f"the replicas of run {link.run_id.hex()} certify another checkpoint of round "
-                f"{link.round_number} than the one that its successor continues"
-            )
+        _check_parent_checkpoint(link, parent)
         certificates.append(parent)
         manifest = parent.run.manifest
     return Ancestry(tuple(certificates), manifest.parent)

@@ -9,6 +9,7 @@ from roundledger.protocol.certificates import (
     Cosigned,
     Finalization,
     InclusionProof,
+    LedgerNotice,
 )
 from roundledger.protocol.contributions import hash_header
 from roundledger.protocol.errors import ForkError, VerificationError
@@ -30,10 +31,21 @@ class VerifiedCertificate:
     run: Run
     certificate: Certificate
     attestation: Cosigned[Attestation] | None = field(default=None, compare=False)
+    # The latest final round was requested, and no majority of the replicas signed which that is.
+    may_be_superseded: bool = field(default=False, compare=False)
 
     @property
     def finalization(self) -> Finalization:
         return self.certificate.finalization
+
+    @property
+    def has_advisory(self) -> bool:
+        return bool(self.finalization.advisories or self.finalization.withdrawals)
+
+    def list_unanswered_checks(self) -> tuple[str, ...]:
+        """Return keys of `findings.CHECK_DESCRIPTIONS`, for a certificate from a server."""
+        names = () if self.attestation else ("newer_advisories",)
+        return (*names, "latest_round") if self.may_be_superseded else names
 
     @property
     def unaudited_count(self) -> int:
@@ -104,6 +116,11 @@ def check_succession(held: Finalization, current: Finalization) -> None:
         (held.checkpoint, held.contribution_root) != (current.checkpoint, current.contribution_root)
     ):
         raise ForkError(f"the replicas certified two checkpoints of round {held.round_number}")
+    if held.round_number == current.round_number and (
+        (held.contribution_count, held.lineage_contribution_count)
+        != (current.contribution_count, current.lineage_contribution_count)
+    ):
+        raise ForkError(f"the replicas certified two sizes of round {held.round_number}")
     held_index, current_index = held.as_of.log_index, current.as_of.log_index
     if current_index < held_index:
         raise UnavailableError(
@@ -125,6 +142,23 @@ def check_succession(held: Finalization, current: Finalization) -> None:
         or current.key_replacements[: len(held.key_replacements)] != held.key_replacements
     ):
         raise ForkError(f"the server's ledger is a fork: it differs up to log_index={held_index}")
+
+
+def check_ledger_position(held: Finalization, notice: LedgerNotice) -> None:
+    """Raise unless the ledger that `notice` describes at `held.as_of` can have stated `held`."""
+    log_index = held.as_of.log_index
+    if notice.link.log_index < log_index:
+        raise ForkError(
+            f"the server's ledger is a fork: it lacks the certified log_index={log_index}"
+        )
+    if notice.link != held.as_of or notice.final_round < held.round_number:
+        raise ForkError(f"the server's ledger is a fork: it differs up to log_index={log_index}")
+    if held.key_replacements != notice.key_replacements[: notice.key_replacement_count]:
+        raise ForkError(
+            f"the certificate lists {len(held.key_replacements)} replacements of replica keys, and "
+            f"not the {notice.key_replacement_count} that the server's ledger has at "
+            f"log_index={log_index}; keys that the owner had replaced may have signed it"
+        )
 
 
 def verify_inclusion_proof(

@@ -9,7 +9,7 @@ from roundledger.protocol.recipe import Recipe
 from roundledger.storage.local_files import MAX_RECORD_FILE_BYTES, read_file, write_file
 from roundledger.storage.staging import stage_files
 from roundledger.verify.checkpoint_files import WEIGHTS_NAME, LoadedCheckpoint, save_checkpoint
-from roundledger.verify.model_card import format_model_card
+from roundledger.verify.model_card import format_model_card, is_model_card
 from roundledger.verify.proof_files import (
     CERTIFICATE_NAME,
     CertificateEvidence,
@@ -27,7 +27,10 @@ def list_file_names(recipe: Recipe) -> list[str]:
 
 
 def write_checkpoint_directory(
-    directory: Path, loaded: LoadedCheckpoint, model_files: Sequence[bytes] = ()
+    directory: Path,
+    loaded: LoadedCheckpoint,
+    model_files: Sequence[bytes] = (),
+    notices: Sequence[str] = (),
 ) -> None:
     """`model_files` has the content of each of the recipe's `files`."""
     recipe = loaded.run.manifest.recipe
@@ -35,7 +38,7 @@ def write_checkpoint_directory(
         for file, content in zip(recipe.files, model_files, strict=True):
             write_file(staging_path / file.name, content)
         save_checkpoint(staging_path / WEIGHTS_NAME, loaded)
-        write_file(staging_path / MODEL_CARD_NAME, format_model_card(loaded).encode())
+        write_file(staging_path / MODEL_CARD_NAME, format_model_card(loaded, notices).encode())
         if loaded.certificate:
             evidence = CertificateEvidence(loaded.certificate.certificate)
             write_proof_file(staging_path / CERTIFICATE_NAME, evidence)
@@ -65,7 +68,7 @@ def verify_companion_files(directory: Path, loaded: LoadedCheckpoint) -> None:
     if not card_path.exists():
         return
     card = read_file(card_path, MAX_RECORD_FILE_BYTES).decode("utf-8-sig", errors="replace")
-    if card.split() != format_model_card(loaded).split():
+    if not is_model_card(card, loaded):
         raise VerificationError(
             f"{card_path} is not the model card of {WEIGHTS_NAME}; if it was edited on purpose, "
             f"verify {WEIGHTS_NAME} alone"

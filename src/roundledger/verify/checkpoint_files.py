@@ -6,7 +6,7 @@ digests can be recomputed from the tensors that a framework loads.
 
 import math
 from base64 import b16decode, b16encode
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Literal
 
@@ -34,6 +34,7 @@ from roundledger.training.optimizer import WEIGHT_FRACTION_BITS
 from roundledger.training.program import split_tensors
 from roundledger.training.registry import load_program
 from roundledger.training.weights import Weights
+from roundledger.verify.ancestry import Ancestry, verify_ancestry
 from roundledger.verify.certificates import (
     VerifiedCertificate,
     verify_attestation,
@@ -62,9 +63,18 @@ class _AttestedCertificate(Record, frozen=True, tag="attested"):
     attestation: Cosigned[Attestation]
 
 
+_Source = CertificateEvidence | _AttestedCertificate | _NonFinalClaim
+
+
+class _Descendant(Record, frozen=True, tag="descendant"):
+    source: _Source
+    # As in `Ancestry`.
+    ancestors: tuple[Certificate, ...]
+
+
 class CheckpointMetadata(Record, frozen=True):
-    format_version: Literal[1]
-    source: CertificateEvidence | _AttestedCertificate | _NonFinalClaim
+    format_version: Literal[1, 2]
+    source: _Source | _Descendant
 
 
 @dataclass(frozen=True)
@@ -77,6 +87,8 @@ class LoadedCheckpoint:
     # None if the round was not final when it was fetched.
     certificate: VerifiedCertificate | None
     weights: Weights
+    # What the ancestors' replicas had certified when it was fetched.
+    ancestry: Ancestry = field(default_factory=Ancestry)
 
     def get_certificate(self) -> VerifiedCertificate:
         if self.certificate is None:
@@ -114,14 +126,22 @@ def save_checkpoint(path: Path, loaded: LoadedCheckpoint) -> None:
 
 
 def _build_metadata(loaded: LoadedCheckpoint) -> CheckpointMetadata:
+    """Use version 2 if an earlier release reads the manifest but would call the rest malformed."""
+    source = _build_source(loaded)
+    if ancestors := tuple(item.certificate for item in loaded.ancestry.certificates):
+        return CheckpointMetadata(2, _Descendant(source, ancestors))
+    if isinstance(source, _AttestedCertificate) and loaded.run.manifest.format_version == 1:
+        return CheckpointMetadata(2, source)
+    return CheckpointMetadata(1, source)
+
+
+def _build_source(loaded: LoadedCheckpoint) -> _Source:
     if (verified := loaded.certificate) is None:
-        claim = _NonFinalClaim(
-            loaded.run.signed_manifest, RoundNumber(loaded.round_number), loaded.checkpoint
-        )
-        return CheckpointMetadata(1, claim)
+        round_number = RoundNumber(loaded.round_number)
+        return _NonFinalClaim(loaded.run.signed_manifest, round_number, loaded.checkpoint)
     if verified.attestation is None:
-        return CheckpointMetadata(1, CertificateEvidence(verified.certificate))
-    return CheckpointMetadata(1, _AttestedCertificate(verified.certificate, verified.attestation))
+        return CertificateEvidence(verified.certificate)
+    return _AttestedCertificate(verified.certificate, verified.attestation)
 
 
 def load_checkpoint(path: Path | str, owner_key: PublicKey | str | None) -> LoadedCheckpoint:
@@ -160,6 +180,8 @@ def _read_checkpoint(file: Any, owner_key: PublicKey | None) -> LoadedCheckpoint
         raise DecodingError(f"the file has no hexadecimal metadata {METADATA_KEY}") from error
     check_encoded_version("the checkpoint", metadata, CheckpointMetadata)
     source = decode_canonical(metadata, CheckpointMetadata).source
+    ancestors = source.ancestors if isinstance(source, _Descendant) else ()
+    source = source.source if isinstance(source, _Descendant) else source
     if not isinstance(source, _NonFinalClaim):
         owner_key = owner_key or source.certificate.manifest.body.owner_key
         certificate = verify_certificate(source.certificate, owner_key)
@@ -173,7 +195,8 @@ def _read_checkpoint(file: Any, owner_key: PublicKey | None) -> LoadedCheckpoint
     weights = _read_weights(file, run.manifest.recipe)
     if weights.stripe_digests != checkpoint.stripe_weights:
         raise VerificationError(f"the tensors are not the weights of round {round_number}")
-    return LoadedCheckpoint(run, round_number, checkpoint, certificate, weights)
+    ancestry = verify_ancestry(run.manifest, ancestors)
+    return LoadedCheckpoint(run, round_number, checkpoint, certificate, weights, ancestry)
 
 
 def _get_tensor_shapes(recipe: Recipe) -> dict[str, tuple[int, ...]]:

@@ -1,6 +1,9 @@
 """Downloads certificates, and assembles the evidence of proof files from the ledger."""
 
 import secrets
+from collections.abc import Callable
+from dataclasses import replace
+from typing import TypeVar
 
 from roundledger.client.connection import DEFAULT_RETRY_TIMEOUT_MS
 from roundledger.client.reader import Reader
@@ -11,16 +14,25 @@ from roundledger.protocol.api.attestations import (
     GET_ATTESTATION,
     GET_CONVICTION,
     GET_CREDIT,
+    GET_LEDGER_NOTICE,
     AttestationRead,
     AttestationReply,
+    LedgerNoticeRead,
+    LedgerNoticeReply,
 )
 from roundledger.protocol.api.reads import READ_ENTRIES, EntriesRead, ParticipantRead
 from roundledger.protocol.api.stripes import GET_OPTIMIZER, ObjectRead
-from roundledger.protocol.certificates import NONCE_BYTES, Certificate, ConvictionNotice, Cosigned
+from roundledger.protocol.certificates import (
+    NONCE_BYTES,
+    Certificate,
+    ConvictionNotice,
+    Cosigned,
+    LedgerNotice,
+)
 from roundledger.protocol.checkpoints import Checkpoint
 from roundledger.protocol.encoding import Buffer, decode
 from roundledger.protocol.enrollment import Enrollment
-from roundledger.protocol.errors import ForkError, VerificationError
+from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.history import Conviction
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
@@ -28,12 +40,15 @@ from roundledger.protocol.identifiers import (
 )
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.replies import NotFoundError, RequestError, UnavailableError
+from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT
 from roundledger.training.aggregation import count_optimizer_bytes
 from roundledger.verify.certificates import (
     VerifiedCertificate,
+    check_ledger_position,
     check_succession,
     verify_attestation,
     verify_certificate,
+    verify_cosignatures,
 )
 from roundledger.verify.proof_files import (
     ConvictionEvidence,
@@ -42,6 +57,8 @@ from roundledger.verify.proof_files import (
     FraudEvidence,
     InclusionEvidence,
 )
+
+T = TypeVar("T")
 
 
 async def fetch_verified_certificate(
@@ -79,29 +96,81 @@ async def fetch_current_certificate(
         certificate = _verify_requested_certificate(reply.certificate, run, round_number)
         return verify_attestation(certificate, reply.attestation)
 
+    request = AttestationRead(RoundNumber(round_number), nonce)
+    subject = "that the certificate is current"
+    return await _fetch_signed(session, GET_ATTESTATION, request, verify_reply, subject)
+
+
+async def fetch_ledger_notice(
+    session: Session, run: Run, log_index: int | None = None
+) -> LedgerNotice:
+    """Describe the current ledger at `log_index`, by default at its end.
+
+    Raise `UnavailableError` unless a majority of the replicas signs that.
+    """
+    request = LedgerNoticeRead(secrets.token_bytes(NONCE_BYTES), log_index)
+
+    def verify_reply(reply: LedgerNoticeReply) -> LedgerNotice:
+        notice = verify_cosignatures(run, reply.notice, reply.notice.body.key_replacements)
+        if (notice.nonce, notice.requested_index) != (request.nonce, log_index):
+            raise VerificationError("the server sent the ledger notice of another request")
+        return notice
+
+    subject = "the position of its ledger"
+    return await _fetch_signed(session, GET_LEDGER_NOTICE, request, verify_reply, subject)
+
+
+async def _fetch_signed(
+    session: Session,
+    endpoint: Endpoint[RequestT, ReplyT],
+    request: RequestT,
+    verify_reply: Callable[[ReplyT], T],
+    subject: str,
+) -> T:
     # The caller's session may retry without limit, and a mirror can never answer this request.
     timeout_ms = session.retry_timeout_ms or DEFAULT_RETRY_TIMEOUT_MS
-    names, request = session.replica_names, AttestationRead(RoundNumber(round_number), nonce)
+    names = session.replica_names
     bounded = Session(session.transport, names, session.random, retry_timeout_ms=timeout_ms)
     bounded.on_retry = session.on_retry
     try:
-        reply = await bounded.call(names, GET_ATTESTATION, request, verify_reply=verify_reply)
+        reply = await bounded.call(names, endpoint, request, verify_reply=verify_reply)
     except RequestError as error:
-        raise UnavailableError(
-            f"no majority of replicas signed that the certificate is current: {error}"
-        ) from error
+        raise UnavailableError(f"no majority of replicas signed {subject}: {error}") from error
     return verify_reply(reply)
+
+
+async def fetch_newest_certificate(
+    session: Session, run: Run, round_number: int | None = None
+) -> VerifiedCertificate:
+    """Return the current certificate of a final round, by default the latest.
+
+    A mirror may have only an old one. Then `list_unanswered_checks` of the result says so.
+    """
+    plain = None
+    if round_number is None:
+        try:
+            round_number = (await fetch_ledger_notice(session, run)).final_round or 1
+        except UnavailableError:
+            plain = await fetch_verified_certificate(session, run)
+            round_number = plain.finalization.round_number
+    try:
+        certificate = await fetch_current_certificate(session, run, round_number)
+    except UnavailableError:
+        certificate = plain or await fetch_verified_certificate(session, run, round_number)
+    return replace(certificate, may_be_superseded=plain is not None)
+
+
+async def check_certified_ledger(session: Session, known: VerifiedCertificate) -> None:
+    """Raise `ForkError` unless the current ledger contains the one that `known` describes."""
+    held = known.finalization
+    check_ledger_position(held, await fetch_ledger_notice(session, known.run, held.as_of.log_index))
 
 
 async def refresh_certificate(session: Session, known: VerifiedCertificate) -> VerifiedCertificate:
     """Return the current certificate of the same checkpoint, with any advisory since `known`."""
-    old = known.finalization
-    current = await fetch_current_certificate(session, known.run, old.round_number)
-    if current.finalization.as_of.log_index < old.as_of.log_index:
-        raise ForkError(
-            f"the server's ledger is a fork: it lacks the certified log_index={old.as_of.log_index}"
-        )
-    check_succession(old, current.finalization)
+    await check_certified_ledger(session, known)
+    current = await fetch_current_certificate(session, known.run, known.finalization.round_number)
+    check_succession(known.finalization, current.finalization)
     return current
 
 

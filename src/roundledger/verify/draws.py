@@ -25,13 +25,14 @@ def _decode_candidate(entry: bytes, log_index: int, tag: bytes) -> Command | Non
 
 
 class SpanDraws:
-    """Checks the draws from `state` to `end_index`, with the reveals up to `last_index`."""
+    """Checks the draws from `state` on, with the reveals up to `last_index`.
 
-    def __init__(
-        self, directory: ExportDirectory, state: LedgerState, end_index: int, last_index: int
-    ) -> None:
+    It reads the same segment files as the later spans, which authenticate every entry in them.
+    """
+
+    def __init__(self, directory: ExportDirectory, state: LedgerState, last_index: int) -> None:
         self._state = state
-        values = self._iterate_reveals(directory, end_index, last_index)
+        values = self._iterate_reveals(directory, state.log_index + 1, last_index)
         beacon = RevealedBeacon(state, values if state.audits.draws_at_acceptance else ())
         self.checker = DrawChecker(state, beacon.get_value)
 
@@ -45,13 +46,9 @@ class SpanDraws:
             yield entry
 
     def _iterate_reveals(
-        self, directory: ExportDirectory, end_index: int, last_index: int
+        self, directory: ExportDirectory, first_index: int, last_index: int
     ) -> Iterator[Digest]:
-        first_index, later_count = self._state.log_index + 1, 0
         entries = chain.from_iterable(directory.iterate_segments(first_index, last_index))
         for log_index, entry in enumerate(entries, first_index):
             if isinstance(command := _decode_candidate(entry, log_index, b"beacon"), RevealBeacon):
                 yield command.value
-                later_count += log_index > end_index
-                if later_count > self._state.policy.history_bound:
-                    return

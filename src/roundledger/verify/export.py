@@ -3,13 +3,11 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import suppress
+from dataclasses import dataclass, field
 from fnmatch import fnmatchcase
 from functools import partial
 from io import BytesIO
 from pathlib import Path
-from typing import BinaryIO, TypeVar
-
-from msgspec.structs import replace
 
 from roundledger.client.lineage import Lineage
 from roundledger.client.session import Session
@@ -17,51 +15,57 @@ from roundledger.client.transfers import Downloader
 from roundledger.concurrency import run_concurrently
 from roundledger.protocol.api.stripes import (
     GET_STRUCK_UPDATE,
-    GET_UPDATES,
-    ByteRange,
     ObjectRead,
-    UpdatesRead,
 )
 from roundledger.protocol.contributions import Header
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.entries import Commit, Finalize, RecordVerdict
 from roundledger.protocol.errors import ConfigurationError, VerificationError
-from roundledger.protocol.history import CommittedRound, FinalRound
+from roundledger.protocol.history import FinalRound
 from roundledger.protocol.manifest import Run
-from roundledger.protocol.replies import NotFoundError, Position
-from roundledger.protocol.rpc import Endpoint
+from roundledger.protocol.replies import Position, UnavailableError
 from roundledger.protocol.takedowns import NO_REMOVED_CHUNKS, RemovedChunks, contains_chunk
 from roundledger.storage.dataset_shards import ShardedDataset
+from roundledger.storage.disk import lock_directory
 from roundledger.storage.local_files import replace_file, write_file
 from roundledger.training.dataset import PartialDataset
 from roundledger.training.layout import get_update_bytes
 from roundledger.training.registry import load_program
+from roundledger.verify.ancestry import AncestorSources, Ancestry, fetch_ancestry
 from roundledger.verify.bases import describe_bases
 from roundledger.verify.certificates import VerifiedCertificate, check_succession
-from roundledger.verify.downloads import fetch_optimizer_state, fetch_verified_certificate
+from roundledger.verify.downloads import (
+    check_certified_ledger,
+    fetch_newest_certificate,
+    fetch_optimizer_state,
+)
 from roundledger.verify.export_directory import (
     MANIFEST_NAME,
+    UPDATES_NAME,
     ExportDirectory,
     open_export,
     split_update,
-    sum_update_file,
 )
 from roundledger.verify.export_index import hash_content, iterate_files, read_index, write_index
 from roundledger.verify.export_ledger import download_ledger, suppress_damage
+from roundledger.verify.export_updates import MAX_PARALLEL_FILES, UpdateExporter
 from roundledger.verify.ledger_scan import BasePath, find_base_path
 from roundledger.verify.proof_files import CertificateEvidence, write_proof_file
 from roundledger.verify.reporting import ProgressCallback, ignore_progress
 from roundledger.verify.snapshots import Snapshot, SnapshotFile, scan_export
 
-MAX_PARALLEL_FILES = 8
+LOCK_NAME = ".lock"
 SHARD_BATCH_CHUNKS = 512
-UPDATES_RANGE_BYTES = 4 * 1024 * 1024
 
 # What reading a missing or damaged file of the export raises.
 _FILE_ERRORS = (ConfigurationError, VerificationError)
-_ReadT = TypeVar("_ReadT", ObjectRead, UpdatesRead)
 _Job = Callable[[], Awaitable[object]]
+
+
+@dataclass(frozen=True)
+class ExportedCertificate(VerifiedCertificate):
+    ancestry: Ancestry = field(default_factory=Ancestry, compare=False)
 
 
 async def export_run(
@@ -70,29 +74,64 @@ async def export_run(
     root: Path | str,
     report_progress: ProgressCallback = ignore_progress,
     round_number: int | None = None,
-) -> VerifiedCertificate:
+    ancestors: AncestorSources | None = None,
+) -> ExportedCertificate:
     """Export up to a final round, by default the latest, and return its certificate."""
     root = Path(root)
-    directory = await asyncio.to_thread(_prepare_directory, root, run)
-    held, index = None, None
-    with suppress_damage():
-        held = directory.read_certificate()
-        # A replica that lags must not replace an earlier export's certificate with an older one.
-        session.observe_position(Position(epoch=0, log_index=held.finalization.as_of.log_index))
-        index = read_index(directory)
-    if held and round_number and round_number < held.finalization.round_number:
+    await asyncio.to_thread(_check_directory, root, run)
+    with lock_directory(root / LOCK_NAME):
+        directory = await asyncio.to_thread(_prepare_directory, root, run)
+        held, stored_ancestry = None, None
+        with suppress_damage():
+            held = directory.read_certificate()
+        with suppress_damage():
+            stored_ancestry = directory.read_ancestry()
+        certificate = await _fetch_certificate(session, directory, held, round_number)
+        ancestry = await fetch_ancestry(run.manifest, ancestors or AncestorSources())
+        ancestry = ancestry.add_stored(stored_ancestry or Ancestry())
+        if stored_ancestry is None or ancestry.certificates != stored_ancestry.certificates:
+            await asyncio.to_thread(directory.write_ancestry, ancestry)
+        await _update_directory(session, directory, held, certificate, report_progress)
+    return ExportedCertificate(**vars(certificate), ancestry=ancestry)
+
+
+async def _fetch_certificate(
+    session: Session,
+    directory: ExportDirectory,
+    held: VerifiedCertificate | None,
+    round_number: int | None,
+) -> VerifiedCertificate:
+    if held is None:
+        return await fetch_newest_certificate(session, directory.run, round_number)
+    if round_number and round_number < held.finalization.round_number:
         raise ConfigurationError(
-            f"{root} already holds {held.finalization.round_number} rounds; "
+            f"{directory.root} already holds {held.finalization.round_number} rounds; "
             f"`replay --checkpoint` checks round {round_number} in it"
         )
-    certificate = await fetch_verified_certificate(session, run, round_number)
-    intact_round = 0
-    if held:
-        check_succession(held.finalization, certificate.finalization)
-        if index and index.content_digest == await asyncio.to_thread(hash_content, directory):
-            if held.finalization == certificate.finalization and not directory.has_pruned_rounds():
-                return held
-            intact_round = held.finalization.round_number
+    try:
+        await check_certified_ledger(session, held)
+    except UnavailableError:
+        # A mirror cannot sign. One that lags must not replace the certificate with an older one.
+        session.observe_position(Position(epoch=0, log_index=held.finalization.as_of.log_index))
+    certificate = await fetch_newest_certificate(session, directory.run, round_number)
+    check_succession(held.finalization, certificate.finalization)
+    return certificate
+
+
+async def _update_directory(
+    session: Session,
+    directory: ExportDirectory,
+    held: VerifiedCertificate | None,
+    certificate: VerifiedCertificate,
+    report_progress: ProgressCallback,
+) -> None:
+    intact_round, index = 0, None
+    with suppress_damage():
+        index = read_index(directory)
+    if held and index and index.content_digest == await asyncio.to_thread(hash_content, directory):
+        if held.finalization == certificate.finalization and not directory.has_pruned_rounds():
+            return
+        intact_round = held.finalization.round_number
     held_link = held.finalization.as_of if held else None
     await download_ledger(session, directory, held_link, certificate.finalization.as_of)
 
@@ -107,21 +146,30 @@ async def export_run(
     evidence = CertificateEvidence(certificate.certificate)
     await asyncio.to_thread(write_proof_file, directory.certificate_path, evidence)
     await asyncio.to_thread(write_index, directory, exporter.snapshots)
-    return certificate
+
+
+def _check_directory(root: Path, run: Run) -> None:
+    """Raise if an export in `root` could change a file that is not its own."""
+    if (root / MANIFEST_NAME).exists():
+        if (held_run := open_export(root, owner_key=None).run) != run:
+            raise ConfigurationError(f"{root} holds an export of run {held_run.run_id.hex()}")
+    elif any(root.glob("[!.]*")):
+        raise ConfigurationError(f"{root} is not empty and holds no {MANIFEST_NAME} of an export")
+    for entry in iterate_files(root) if root.exists() else ():
+        if entry.is_symlink():
+            raise ConfigurationError(
+                f"{entry.path} is a symbolic link, through which `export` could change other "
+                f"files; only {UPDATES_NAME} may be one, to a directory that exists"
+            )
 
 
 def _prepare_directory(root: Path, run: Run) -> ExportDirectory:
-    if (root / MANIFEST_NAME).exists():
-        directory = open_export(root, owner_key=None)
-        if directory.run != run:
-            raise ConfigurationError(f"{root} holds an export of run {directory.run.run_id.hex()}")
-    elif any(root.glob("[!.]*")):
-        raise ConfigurationError(f"{root} is not empty and holds no {MANIFEST_NAME} of an export")
-    else:
-        directory = ExportDirectory(root, run)
+    _check_directory(root, run)  # Another export may have ended before this one got the lock.
+    directory = ExportDirectory(root, run)
+    if not (root / MANIFEST_NAME).exists():
         directory.write_manifest()
     for entry in iterate_files(root):
-        if fnmatchcase(entry.name, ".*.bin.*.tmp"):
+        if fnmatchcase(entry.name, ".*.bin.*.tmp") and not Path(entry).parent.is_symlink():
             Path(entry).unlink()  # An export that was killed left it.
     return directory
 
@@ -141,7 +189,7 @@ class _Exporter:
         self._intact_round = intact_round
         self.snapshots: list[Snapshot] = []
         self._object_digests: set[Digest] = set()
-        self._session = session
+        self._updates = UpdateExporter(session, directory)
         self._directory = directory
         self._manifest = directory.run.manifest
         self._downloader = Downloader(session, self._manifest)
@@ -168,13 +216,11 @@ class _Exporter:
                 case Commit() if state.head_commit:
                     lineage.add_commit(state.head_commit)
                 case Finalize() if final_round := item.outcome.final_round:
-                    if directory.get_pruned_path(state.final_round).exists():
-                        yield partial(self._complete_pruned_round, final_round)
-                    elif state.final_round > self._intact_round:
-                        yield from (
-                            partial(self._ensure_updates_unless_pruned, final_round, index)
-                            for index in stripe_indexes
-                        )
+                    is_pruned = directory.get_pruned_path(state.final_round).exists()
+                    # These servers may have the updates that those of an earlier export lacked.
+                    if is_pruned or state.final_round > self._intact_round:
+                        digests = [each.header.update_digest for each in item.final_contributions]
+                        yield partial(self._updates.ensure_round, final_round, digests)
                     if state.final_round > self._intact_round:
                         yield from self._iterate_struck_jobs(final_round)
                     report_progress(state.final_round, finalization.round_number)
@@ -186,6 +232,9 @@ class _Exporter:
 
     def _iterate_dataset_jobs(self, removed: RemovedChunks) -> Iterator[_Job]:
         directory, recipe = self._directory, self._manifest.recipe
+        path = directory.dataset_path
+        if path.is_file() and path.stat().st_size > recipe.dataset.byte_count:
+            path.unlink()  # `erase_chunks` would refuse it.
         if removed.ranges:
             directory.stored_dataset.erase_chunks(removed)
         else:
@@ -283,76 +332,10 @@ class _Exporter:
                     ObjectRead(index, round_number, digest),
                     get_update_bytes(recipe, index),
                 )
-                await self._download_ranges(file, GET_STRUCK_UPDATE, request, size, rotation)
+                await self._updates.download_ranges(
+                    file, GET_STRUCK_UPDATE, request, size, rotation
+                )
             with suppress(VerificationError):
                 split_update(recipe, file.getvalue(), digest)
                 return file.getvalue()
         raise VerificationError(f"no aggregator sent the struck update {digest.hex()}")
-
-    async def _ensure_updates_unless_pruned(
-        self, final_round: FinalRound, stripe_index: int
-    ) -> bool:
-        """Return False if the servers deleted them, as they may if audits re-executed them all."""
-        try:
-            await self._ensure_updates(final_round.commit, stripe_index)
-        except NotFoundError:
-            if not all(item.is_reexecuted for item in final_round.contributions):
-                raise
-            self._directory.get_pruned_path(final_round.commit.round_number).touch()
-            return False
-        return True
-
-    async def _complete_pruned_round(self, final_round: FinalRound) -> None:
-        """These servers may have the updates that those of an earlier export had deleted."""
-        for index in range(self._manifest.recipe.stripe_count):
-            if not await self._ensure_updates_unless_pruned(final_round, index):
-                return
-        self._directory.get_pruned_path(final_round.commit.round_number).unlink()
-
-    async def _ensure_updates(self, commit: CommittedRound, stripe_index: int) -> None:
-        path = self._directory.get_updates_path(commit.round_number, stripe_index)
-        with suppress(VerificationError):
-            return await asyncio.to_thread(self._verify_updates, path, commit, stripe_index)
-        # After a mismatch, the next attempt prefers another member of the group.
-        for attempt_index in range(len(self._manifest.stripe_groups[stripe_index])):
-            with suppress(VerificationError), replace_file(path) as partial_path:
-                rotation = commit.round_number + attempt_index
-                await self._download_updates(partial_path, commit, stripe_index, rotation)
-                return await asyncio.to_thread(
-                    self._verify_updates, partial_path, commit, stripe_index
-                )
-        raise VerificationError(f"no aggregator sent the committed updates for {path}")
-
-    async def _download_updates(
-        self, path: Path, commit: CommittedRound, stripe_index: int, rotation: int
-    ) -> None:
-        total_bytes = commit.contribution_count * get_update_bytes(
-            self._manifest.recipe, stripe_index
-        )
-        request = UpdatesRead(
-            stripe_index, commit.round_number, commit.results[stripe_index].aggregate
-        )
-        with path.open("wb") as file:
-            await self._download_ranges(file, GET_UPDATES, request, total_bytes, rotation)
-
-    async def _download_ranges(
-        self,
-        file: BinaryIO,
-        endpoint: Endpoint[_ReadT, ByteRange],
-        request: _ReadT,
-        total_bytes: int,
-        rotation: int,
-    ) -> None:
-        """Write range by range, because a round's updates can be larger than memory."""
-        names = self._manifest.list_group_names(request.stripe_index)
-        for offset in range(0, total_bytes, UPDATES_RANGE_BYTES):
-            byte_count = min(UPDATES_RANGE_BYTES, total_bytes - offset)
-            request = replace(request, offset=offset, max_bytes=byte_count)
-            reply = await self._session.call(names, endpoint, request, rotation=rotation)
-            await asyncio.to_thread(file.write, reply.data[:byte_count])
-
-    def _verify_updates(self, path: Path, commit: CommittedRound, stripe_index: int) -> None:
-        recipe = self._manifest.recipe
-        stripe_sum, _ = sum_update_file(path, recipe, stripe_index, commit.contribution_count)
-        if stripe_sum.compute_digest() != commit.results[stripe_index].aggregate:
-            raise VerificationError(f"{path} does not sum to the committed aggregate")

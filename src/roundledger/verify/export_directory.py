@@ -12,6 +12,7 @@ from typing import Annotated
 
 import msgspec
 
+from roundledger.protocol.certificates import Certificate
 from roundledger.protocol.digests import Digest, hash_object
 from roundledger.protocol.encoding import Record
 from roundledger.protocol.entries import extend_chain
@@ -28,11 +29,13 @@ from roundledger.training.codecs import create_codec
 from roundledger.training.codecs.base import Int32Array
 from roundledger.training.dataset import Dataset
 from roundledger.training.layout import get_delta_bytes, get_update_bytes, get_weights_bytes
+from roundledger.verify.ancestry import Ancestry, verify_ancestry
 from roundledger.verify.certificates import VerifiedCertificate, verify_certificate
 from roundledger.verify.proof_files import CERTIFICATE_NAME, CertificateEvidence, read_proof_file
 from roundledger.verify.reporting import label_errors, require_regular_file
 
 MANIFEST_NAME = "manifest.bin"
+UPDATES_NAME = "updates"
 # Updates are read, hashed, validated and summed in batches that stay in the cache.
 UPDATE_BATCH_BYTES = 512 * 1024
 # Each batch passes over all totals once, which dominates if those do not fit in the cache.
@@ -42,6 +45,10 @@ MAX_SEGMENT_ENTRIES = 2**17
 
 class _ManifestFile(Record, frozen=True):
     manifest: SignedManifest
+
+
+class _AncestorsFile(Record, frozen=True):
+    certificates: tuple[Certificate, ...]
 
 
 class _LedgerSegment(Record, frozen=True):
@@ -107,6 +114,10 @@ class ExportDirectory:
         return self.root / CERTIFICATE_NAME
 
     @property
+    def ancestors_path(self) -> Path:
+        return self.root / "ancestors.bin"
+
+    @property
     def dataset_path(self) -> Path:
         return self.root / "dataset.bin"
 
@@ -121,15 +132,18 @@ class ExportDirectory:
     def get_segment_path(self, first_index: int) -> Path:
         return self.ledger_path / f"{first_index:012}.bin"
 
+    def list_segment_paths(self) -> list[Path]:
+        return list(self.ledger_path.glob(f"{'[0-9]' * 12}.bin"))
+
     def get_updates_path(self, round_number: int, stripe_index: int) -> Path:
-        return self.root / "updates" / f"{round_number:08}-{stripe_index:04}.bin"
+        return self.root / UPDATES_NAME / f"{round_number:08}-{stripe_index:04}.bin"
 
     def get_pruned_path(self, round_number: int) -> Path:
         """Return the empty file which says that the servers have deleted a round's updates."""
-        return self.root / "updates" / f"{round_number:08}.pruned"
+        return self.root / UPDATES_NAME / f"{round_number:08}.pruned"
 
     def has_pruned_rounds(self) -> bool:
-        return any(self.root.glob("updates/*.pruned"))
+        return any(self.root.glob(f"{UPDATES_NAME}/*.pruned"))
 
     def get_struck_path(self, update_digest: Digest) -> Path:
         return self.root / "struck" / f"{update_digest.hex()}.bin"
@@ -167,6 +181,18 @@ class ExportDirectory:
             ):
                 raise VerificationError(f"it is not a certificate of the run in {MANIFEST_NAME}")
             return verify_certificate(evidence.certificate, self.run.manifest.owner_key)
+
+    def write_ancestry(self, ancestry: Ancestry) -> None:
+        certificates = tuple(item.certificate for item in ancestry.certificates)
+        write_record_file(self.ancestors_path, "ancestors", _AncestorsFile(certificates))
+
+    def read_ancestry(self) -> Ancestry:
+        path, manifest = require_regular_file(self.ancestors_path), self.run.manifest
+        if not path.exists():
+            return Ancestry(unchecked=manifest.parent)
+        certificates = read_record_file(path, "ancestors", _AncestorsFile).certificates
+        with label_errors(path):
+            return verify_ancestry(manifest, certificates)
 
     @property
     def stored_dataset(self) -> StoredDataset:

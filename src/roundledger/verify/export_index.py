@@ -15,12 +15,13 @@ from roundledger.network.runtime import count_usable_cores
 from roundledger.protocol.digests import Digest, hash_values
 from roundledger.protocol.encoding import Record
 from roundledger.storage.local_files import read_record_file, write_record_file
-from roundledger.verify.export_directory import ExportDirectory
+from roundledger.verify.export_directory import UPDATES_NAME, ExportDirectory
 from roundledger.verify.reporting import require_regular_file
 from roundledger.verify.snapshots import Snapshot
 
 INDEX_NAME = "index.bin"
 MAX_HASHING_THREADS = 8
+_SNAPSHOT_PATTERN = f"{'[0-9]' * 12}-{'[0-9a-f]' * 64}.bin"
 
 
 class ExportIndex(Record, frozen=True):
@@ -31,14 +32,17 @@ class ExportIndex(Record, frozen=True):
     content_digest: Digest
 
 
-def iterate_files(directory: Path | str) -> Iterator[os.DirEntry[str]]:
-    """Walk in order of name. `Path.rglob` takes longer than hashing small files."""
+def iterate_files(directory: Path | str, is_root: bool = True) -> Iterator[os.DirEntry[str]]:
+    """Walk in order of name. `Path.rglob` takes longer than hashing small files.
+
+    Only `UPDATES_NAME` may be a link to a directory, so no other link is followed.
+    """
     with os.scandir(directory) as entries:
         ordered = sorted(entries, key=attrgetter("name"))
     for entry in ordered:
-        if entry.is_dir(follow_symlinks=False):
-            yield from iterate_files(entry.path)
-        elif entry.is_file():
+        if entry.is_dir(follow_symlinks=is_root and entry.name == UPDATES_NAME):
+            yield from iterate_files(entry.path, is_root=False)
+        else:
             yield entry
 
 
@@ -56,7 +60,7 @@ def hash_content(directory: ExportDirectory) -> Digest:
     files = [
         (entry.path, entry.stat().st_size)
         for entry in iterate_files(root)
-        if entry.name != INDEX_NAME and not entry.name.startswith(".")
+        if entry.is_file() and entry.name != INDEX_NAME and not entry.name.startswith(".")
     ]
     with ThreadPoolExecutor(min(MAX_HASHING_THREADS, count_usable_cores())) as pool:
         jobs = {
@@ -87,7 +91,8 @@ def read_snapshot_index(directory: ExportDirectory) -> list[Snapshot]:
 def write_index(directory: ExportDirectory, snapshots: list[Snapshot]) -> None:
     """Also delete every other snapshot: a repaired ledger can have other segment boundaries."""
     retained_paths = {snapshot.get_path(directory) for snapshot in snapshots}
-    for path in set(directory.snapshots_path.glob("*.bin")) - retained_paths:
+    for path in set(directory.snapshots_path.glob(_SNAPSHOT_PATTERN)) - retained_paths:
         path.unlink()
+    (directory.snapshots_path / INDEX_NAME).unlink(missing_ok=True)  # That of release 0.1.0.
     index = ExportIndex(compute_layout_digest(), snapshots, hash_content(directory))
     write_record_file(directory.root / INDEX_NAME, "index", index)

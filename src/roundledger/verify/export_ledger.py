@@ -2,11 +2,11 @@
 
 import asyncio
 import shutil
-from collections.abc import Iterator, Sequence
+from collections.abc import AsyncIterator, Iterator, Sequence
 from contextlib import contextmanager
 
-from roundledger.client.reader import Reader
 from roundledger.client.session import Session
+from roundledger.protocol.api.reads import READ_ENTRIES, EntriesRead, EntriesReply
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.entries import extend_chain
 from roundledger.protocol.errors import ConfigurationError, ForkError, VerificationError
@@ -97,12 +97,30 @@ def _delete_afterwards(staging: ExportDirectory) -> Iterator[None]:
         shutil.rmtree(staging.root, ignore_errors=True)
 
 
+async def _fetch_entries(
+    session: Session, first_index: int, last_index: int
+) -> AsyncIterator[bytes]:
+    """A certificate proves that the entries exist, so a reply without any is a failure."""
+
+    def verify_reply(reply: EntriesReply) -> None:
+        if not reply.entries:
+            raise VerificationError(f"the server lacks the certified log_index={first_index}")
+
+    while first_index <= last_index:
+        request = EntriesRead(first_index, min_log_index=last_index)
+        names = session.replica_names
+        reply = await session.call(names, READ_ENTRIES, request, verify_reply=verify_reply)
+        for entry in reply.entries[: last_index - first_index + 1]:
+            yield entry
+        first_index += len(reply.entries)
+
+
 async def _download_segments(
     session: Session, staging: ExportDirectory, chain: _Chain, last_index: int
 ) -> None:
     entries: list[bytes] = []
     byte_count = 0
-    async for entry in Reader(session).follow_entries(chain.link.log_index + 1, last_index):
+    async for entry in _fetch_entries(session, chain.link.log_index + 1, last_index):
         entries.append(entry)
         byte_count += len(entry) or 1
         if byte_count >= SEGMENT_BYTES or chain.link.log_index + len(entries) == last_index:
@@ -115,7 +133,7 @@ def _install_segments(
     staging: ExportDirectory, directory: ExportDirectory, retained_index: int
 ) -> None:
     first_path, disk = directory.get_segment_path(retained_index + 1), FileDisk(directory.root)
-    for path in list(directory.ledger_path.glob("*.bin")):
+    for path in directory.list_segment_paths():
         if path >= first_path:
             path.unlink()
     for path in sorted(staging.ledger_path.iterdir()):

@@ -2,8 +2,7 @@
 
 import asyncio
 from collections.abc import Sequence
-from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from roundledger.client.reader import Reader
@@ -21,7 +20,6 @@ from roundledger.protocol.identifiers import (
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.orders import Withdraw
 from roundledger.protocol.recipe import WEIGHT_BYTES
-from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport
 from roundledger.storage.staging import check_unused
 from roundledger.training.dataset import PartialDataset
@@ -29,8 +27,12 @@ from roundledger.verify.ancestry import AncestorSources, Ancestry, fetch_ancestr
 from roundledger.verify.certificates import VerifiedCertificate
 from roundledger.verify.checkpoint_directory import list_file_names, write_checkpoint_directory
 from roundledger.verify.checkpoint_files import LoadedCheckpoint
-from roundledger.verify.downloads import fetch_verified_certificate, refresh_certificate
-from roundledger.verify.model_card import describe_first_fake, describe_withdrawal
+from roundledger.verify.downloads import fetch_newest_certificate, fetch_verified_certificate
+from roundledger.verify.model_card import (
+    describe_advisory,
+    describe_first_fake,
+    describe_withdrawal,
+)
 from roundledger.verify.reporting import ProgressCallback, ignore_progress
 
 
@@ -55,14 +57,15 @@ class Selection:
 
 @dataclass(frozen=True)
 class FetchedCheckpoint(LoadedCheckpoint):
-    ancestry: Ancestry
+    # One sentence for each advisory and withdrawal of a round that has no certificate.
+    notices: Sequence[str] = ()
 
     @property
     def checks_not_run(self) -> tuple[str, ...]:
         """Those of `findings.CHECK_DESCRIPTIONS` that need a server and that none answered."""
-        is_current = self.certificate and self.certificate.attestation
-        own_checks = () if is_current else ("newer_advisories",)
-        return own_checks + (("ancestors",) if self.ancestry.unchecked else ())
+        certificate = self.certificate
+        own_checks = certificate.list_unanswered_checks() if certificate else ("newer_advisories",)
+        return own_checks + self.ancestry.list_unanswered_checks()
 
 
 @dataclass
@@ -100,7 +103,9 @@ async def fetch_checkpoint(
     check_unused(output_directory, list_file_names(run.manifest.recipe))
     ancestry = await fetch_ancestry(run.manifest, selection.ancestors)
     _check_ancestry(ancestry, selection)
-    round_number, checkpoint, certificate = await _select_checkpoint(session, run, selection)
+    round_number, checkpoint, certificate, notices = await _select_checkpoint(
+        session, run, selection
+    )
     recipe = run.manifest.recipe
     transport = _MeteredTransport(
         session.transport, WEIGHT_BYTES * recipe.parameter_count, report_progress
@@ -118,8 +123,10 @@ async def fetch_checkpoint(
     )
     await Downloader(metered_session, run.manifest).fill_dataset(dataset, byte_ranges)
     files = list(map(dataset.read_range, byte_ranges))
-    fetched = FetchedCheckpoint(run, round_number, checkpoint, certificate, weights, ancestry)
-    await asyncio.to_thread(write_checkpoint_directory, output_directory, fetched, files)
+    fetched = FetchedCheckpoint(
+        run, round_number, checkpoint, certificate, weights, ancestry, notices
+    )
+    await asyncio.to_thread(write_checkpoint_directory, output_directory, fetched, files, notices)
     return fetched
 
 
@@ -140,7 +147,7 @@ def _check_ancestry(ancestry: Ancestry, selection: Selection) -> None:
 
 async def _select_checkpoint(
     session: Session, run: Run, selection: Selection
-) -> tuple[int, Checkpoint, VerifiedCertificate | None]:
+) -> tuple[int, Checkpoint, VerifiedCertificate | None, list[str]]:
     reader, round_number = Reader(session), selection.round_number
     if round_number is None and selection.allow_non_final:
         round_number = (await reader.fetch_status()).head_round or None
@@ -153,22 +160,27 @@ async def _select_checkpoint(
         incidents = await reader.fetch_incidents()
         # Every advisory concerns a final round, so it is in this round's lineage.
         _check_advisories(round_number, incidents.advisories, selection)
-        _check_withdrawals(
-            run,
-            [
-                item
-                for item in incidents.withdrawals
-                if item.includes_round(RoundNumber(round_number))
-            ],
-            selection,
-        )
-        return round_number, build_checkpoint(commit.results), None
+        withdrawals = [
+            item for item in incidents.withdrawals if item.includes_round(RoundNumber(round_number))
+        ]
+        _check_withdrawals(run, withdrawals, selection)
+        notices = [
+            *map(describe_advisory, incidents.advisories),
+            *map(describe_withdrawal, withdrawals),
+        ]
+        return round_number, build_checkpoint(commit.results), None, notices
 
-    certificate = await fetch_verified_certificate(session, run, round_number)
-    if selection.fully_verified and round_number is None:
-        certificate = await _find_fully_verified(session, certificate)
-    with suppress(UnavailableError):  # `FetchedCheckpoint.checks_not_run` then says so.
-        certificate = await refresh_certificate(session, certificate)
+    certificate = await fetch_newest_certificate(session, run, round_number)
+    if (
+        selection.fully_verified
+        and round_number is None
+        and certificate.finalization.unaudited_count
+    ):
+        found = (await _find_fully_verified(session, certificate)).finalization.round_number
+        certificate = replace(
+            await fetch_newest_certificate(session, run, found),
+            may_be_superseded=certificate.may_be_superseded,
+        )
     finalization = certificate.finalization
     if selection.fully_verified and finalization.unaudited_count:
         raise CheckpointRefusedError(
@@ -178,7 +190,7 @@ async def _select_checkpoint(
         )
     _check_advisories(finalization.round_number, finalization.advisories, selection)
     _check_withdrawals(run, finalization.withdrawals, selection)
-    return finalization.round_number, finalization.checkpoint, certificate
+    return finalization.round_number, finalization.checkpoint, certificate, []
 
 
 def _check_advisories(

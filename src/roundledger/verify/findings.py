@@ -42,10 +42,18 @@ CHECK_DESCRIPTIONS = {
     "conflict": "the two headers are different results for one slot",
     "conviction": "the ledger convicted the signer, and had enrolled that key for the participant",
     "newer_advisories": "advisories logged after the file was written (with --url)",
+    "replica_keys": "the owner had not replaced the keys of the replicas that signed",
+    "ledger": "the current ledger contains the certified one (with --url)",
+    "latest_round": "no later round is final",
     "ancestors": "the advisories and audits of the runs that this one continues (--ancestor-url)",
     "derivation": "the checkpoint follows from the signed updates (replay an export)",
     "contributions": "every contribution is correct (replay an export with --reexecute)",
 }
+_ONLINE_CHECKS = ("newer_advisories", "replica_keys", "ledger")
+
+
+class UnenrolledKeyError(VerificationError):
+    """The replicas signed another key for the participant that a proof accuses."""
 
 
 @dataclass(frozen=True)
@@ -59,14 +67,14 @@ class Findings:
     checks_not_run: tuple[str, ...]
     certificate: VerifiedCertificate | None = None
     ancestry: Ancestry = field(default_factory=Ancestry)
-    # The offence of a proof of release 0.1.0, which does not show whose key committed it.
+    # An offence whose signer the current replicas can confirm. A proof of release 0.1.0 does not
+    # show whose key committed it, and replaced keys may have signed the notice of a later one.
     unattributed: proof_files.FraudEvidence | proof_files.EquivocationEvidence | None = None
 
     @property
     def has_advisory(self) -> bool:
-        certificates = filter(None, (self.certificate, *self.ancestry.certificates))
-        return any(
-            item.finalization.advisories or item.finalization.withdrawals for item in certificates
+        return (
+            bool(self.certificate and self.certificate.has_advisory) or self.ancestry.has_advisory
         )
 
     def add_check(self, name: str) -> "Findings":
@@ -75,19 +83,25 @@ class Findings:
 
     def add_ancestry(self, ancestry: Ancestry) -> "Findings":
         is_checked = ancestry.certificates and not ancestry.unchecked
-        return replace(self.add_check("ancestors") if is_checked else self, ancestry=ancestry)
+        return replace(
+            self.add_check("ancestors") if is_checked else self,
+            ancestry=ancestry.add_stored(self.ancestry),
+        )
 
 
 async def refresh_findings(session: Session, findings: Findings) -> Findings:
     """Add what only the replicas can say. Raise `RequestError` unless a majority signs it."""
     if findings.certificate:
         current = await refresh_certificate(session, findings.certificate)
-        return replace(findings.add_check("newer_advisories"), certificate=current)
+        for name in _ONLINE_CHECKS:
+            findings = findings.add_check(name)
+        return replace(findings, certificate=current)
     if offence := findings.unattributed:
         participant_index = offence.enrollment.invite.body.participant_index
         notice = await fetch_conviction_notice(session, participant_index)
         evidence = proof_files.ConvictionEvidence(offence, notice)
-        return verify_evidence(evidence, findings.run.manifest.owner_key)
+        current_findings = verify_evidence(evidence, findings.run.manifest.owner_key)
+        return current_findings.add_check("replica_keys")
     return findings
 
 
@@ -105,7 +119,7 @@ def _verify_checkpoint(path: Path, owner_key: PublicKey) -> Findings:
     if path.is_dir():
         verify_companion_files(path, loaded)
         findings = findings.add_check("companion_files")
-    return replace(findings, kind="checkpoint")
+    return replace(findings, kind="checkpoint", ancestry=loaded.ancestry)
 
 
 def verify_evidence(evidence: proof_files.Evidence, owner_key: PublicKey) -> Findings:
@@ -141,7 +155,9 @@ def _verify_credit(evidence: proof_files.CreditEvidence, run: Run) -> Findings:
         f"{notice.credited_round_count} of the first {notice.final_round} rounds"
         f"{', and is convicted' if notice.is_convicted else ''}."
     )
-    return Findings("credit", run, statement, ("manifest", "credit"), ("contributions",))
+    return Findings(
+        "credit", run, statement, ("manifest", "credit"), ("replica_keys", "contributions")
+    )
 
 
 def _verify_conviction(evidence: proof_files.ConvictionEvidence, owner_key: PublicKey) -> Findings:
@@ -150,10 +166,12 @@ def _verify_conviction(evidence: proof_files.ConvictionEvidence, owner_key: Publ
     findings = _verify_offence(evidence.offence, owner_key, f"Participant {index}")
     verify_cosignatures(findings.run, evidence.notice, notice.key_replacements)
     if (notice.conviction.participant_index, notice.public_key) != (index, enrollment.public_key):
-        raise VerificationError(
+        raise UnenrolledKeyError(
             f"the ledger did not enroll key {enrollment.public_key.hex()} for participant {index}"
         )
-    return findings.add_check("conviction")
+    findings = findings.add_check("conviction")
+    not_run = (*findings.checks_not_run, "replica_keys")
+    return replace(findings, checks_not_run=not_run, unattributed=evidence.offence)
 
 
 def _verify_offence(
@@ -184,7 +202,7 @@ def _describe_slot(slot: Slot) -> str:
 
 def _describe_certificate(certificate: VerifiedCertificate) -> Findings:
     finalization, parent = certificate.finalization, certificate.run.manifest.parent
-    online_checks = ("newer_advisories", "ancestors") if parent else ("newer_advisories",)
+    online_checks = (*_ONLINE_CHECKS, "ancestors") if parent else _ONLINE_CHECKS
     return Findings(
         "certificate",
         certificate.run,

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 from roundledger.protocol.certificates import Finalization
 from roundledger.protocol.history import Advisory
-from roundledger.protocol.losses import describe_loss
+from roundledger.protocol.losses import DIVERGENCE_NOTE, describe_loss
 from roundledger.protocol.orders import Withdraw
 from roundledger.protocol.recipe import LICENSE_NAME
 from roundledger.verify.ancestry import Ancestry
@@ -66,7 +66,12 @@ def describe_ancestry(ancestry: Ancestry) -> list[str]:
         for item in ancestry.certificates
         for text in describe_audits(item.finalization)
     ]
-    if link := ancestry.unchecked:
+    known_ids = [item.run.run_id for item in ancestry.certificates]
+    if (link := ancestry.unchecked) and link.run_id in known_ids:
+        sentences.append(
+            f"Ancestor run {link.run_id.hex()} did not answer, and can have a newer advisory."
+        )
+    elif link:
         sentences.append(
             f"This does not account for ancestor run {link.run_id.hex()}. Its round "
             f"{link.round_number} had {link.unaudited_count:,} unaudited contributions when it was "
@@ -92,13 +97,24 @@ def _describe_attestation(certificate: VerifiedCertificate) -> list[str]:
     return [
         f"No other advisory existed at ledger entry {certificate.attestation.body.log_index}.",
         *describe_losses(certificate),
-        *describe_ancestry(Ancestry(unchecked=certificate.run.manifest.parent)),
     ]
 
 
-def _describe_trust(loaded: LoadedCheckpoint) -> list[str]:
+def _describe_ancestors(loaded: LoadedCheckpoint) -> list[str]:
+    if loaded.ancestry.certificates:
+        return [
+            *describe_ancestry(loaded.ancestry),
+            "An ancestor can have a newer advisory by now.",
+        ]
+    if loaded.certificate and loaded.certificate.attestation:
+        return describe_ancestry(Ancestry(unchecked=loaded.run.manifest.parent))
+    return []
+
+
+def _describe_trust(loaded: LoadedCheckpoint, notices: Sequence[str]) -> list[str]:
     if loaded.certificate is None:
-        return [f"**{NON_FINAL_WARNING}**"]
+        sentences = (*notices, *_describe_ancestors(loaded))
+        return [f"**{NON_FINAL_WARNING}**", *(f"- {sentence}" for sentence in sentences)]
     finalization, manifest = loaded.certificate.finalization, loaded.run.manifest
     return [
         f"Final: cosigned by {len(loaded.certificate.certificate.cosignatures)} of "
@@ -107,6 +123,7 @@ def _describe_trust(loaded: LoadedCheckpoint) -> list[str]:
         "",
         *(f"- {sentence}" for sentence in describe_audits(finalization)),
         *(f"- {sentence}" for sentence in _describe_attestation(loaded.certificate)),
+        *(f"- {sentence}" for sentence in _describe_ancestors(loaded)),
         "",
         "A contribution that nobody re-executed can be a fake. Obtain the owner's key from the",
         "owner, and add `--url` to look for newer advisories:",
@@ -115,7 +132,31 @@ def _describe_trust(loaded: LoadedCheckpoint) -> list[str]:
     ]
 
 
-def format_model_card(loaded: LoadedCheckpoint) -> str:
+def is_model_card(text: str, loaded: LoadedCheckpoint) -> bool:
+    """Return whether `fetch` of any release, on any Python, wrote `text` for `loaded`."""
+    cards = [format_model_card(loaded)]
+    attestation = loaded.get_certificate().attestation
+    if attestation and (loss := attestation.body.loss):
+        description = describe_loss(loss, attestation.body.best_loss)
+        if loss.exceeds_best(attestation.body.best_loss):
+            # Release 0.2.0 also compared the loss with that of a later round.
+            released = description.removesuffix(DIVERGENCE_NOTE) + DIVERGENCE_NOTE
+            cards.append(
+                cards[0].replace(f"- Held-out loss: {description}", f"- Held-out loss: {released}")
+            )
+    return _split_escaped(text) in map(_split_escaped, cards)
+
+
+def _split_escaped(text: str) -> list[str]:
+    """Which characters `_format_code` escapes depends on the interpreter's version of Unicode."""
+    return [
+        "".join(item if item.isascii() else json.dumps(item)[1:-1] for item in word)
+        for word in text.split()
+    ]
+
+
+def format_model_card(loaded: LoadedCheckpoint, notices: Sequence[str] = ()) -> str:
+    """`notices` describes the advisories of a round that has no certificate to hold them."""
     manifest = loaded.run.manifest
     recipe = manifest.recipe
     facts = {
@@ -147,6 +188,6 @@ def format_model_card(loaded: LoadedCheckpoint) -> str:
         "",
         "## Trust",
         "",
-        *_describe_trust(loaded),
+        *_describe_trust(loaded, notices),
     ]
     return "\n".join(lines) + "\n"

@@ -46,8 +46,9 @@ from roundledger.protocol.signatures import PublicKey, parse_public_key
 from roundledger.protocol.takedowns import NO_REMOVED_CHUNKS
 from roundledger.training.exclusions import reads_chunks
 from roundledger.verify import spans
+from roundledger.verify.ancestry import Ancestry
 from roundledger.verify.bases import TaintCheck
-from roundledger.verify.checkpoint_files import load_checkpoint
+from roundledger.verify.checkpoint_files import LoadedCheckpoint, load_checkpoint
 from roundledger.verify.export_directory import ExportDirectory, open_export
 from roundledger.verify.export_index import read_snapshot_index
 from roundledger.verify.job_runner import JobRunner, choose_process_count
@@ -79,6 +80,7 @@ class ReexecutionMismatchError(VerificationError):
 class ReplayReport:
     run_id: Digest
     owner_key: PublicKey
+    # The round of the export's certificate. The next two fields describe its checkpoint.
     final_rounds: int
     final_checkpoint_digest: Digest
     # The final contributions without a standing pass.
@@ -93,6 +95,10 @@ class ReplayReport:
     checked_counts: dict[str, int]
     # The slots that it could not re-execute, because the owner has removed data that they read.
     skipped_slots: tuple[Slot, ...]
+    # The draws for those rounds whose secret the ledger does not reveal: they used a beacon chain
+    # that the owner then replaced, or followed a challenge after the last reveal.
+    unchecked_draw_count: int
+    ancestry: Ancestry
 
 
 def replay_export(
@@ -152,21 +158,34 @@ def replay_export(
     if replay.recomputation.mismatches:
         load_verified_program(state.manifest)
         raise ReexecutionMismatchError(replay.recomputation.mismatches)
+    advisories, withdrawals = list(state.advisories), list(list_withdrawals(state))
+    ancestry = directory.read_ancestry()
+    if fetched:
+        # It can be newer than the export.
+        advisories += fetched.get_certificate().finalization.advisories
+        withdrawals += fetched.get_certificate().finalization.withdrawals
+        ancestry = ancestry.select_newer(fetched.ancestry)
     report = ReplayReport(
         run_id=state.run_id,
         owner_key=state.manifest.owner_key,
-        final_rounds=state.final_round,
-        final_checkpoint_digest=state.build_checkpoint(state.final_commit).compute_digest(),
+        final_rounds=finalization.round_number,
+        final_checkpoint_digest=finalization.checkpoint.compute_digest(),
         unaudited_count=finalization.unaudited_count,
         checkpoint_round=fetched.round_number if fetched else None,
         epoch=state.epoch,
         convictions=tuple(state.convictions.values()),
-        advisories=tuple(state.advisories),
-        withdrawals=list_withdrawals(state),
+        advisories=tuple(dict.fromkeys(advisories)),
+        withdrawals=tuple(dict.fromkeys(withdrawals)),
         checked_counts={"entries": state.log_index, **replay.counts},
         skipped_slots=tuple(
             sorted(replay.skipped_slots, key=lambda slot: (slot.round_number, slot.host_index))
         ),
+        unchecked_draw_count=sum(
+            count
+            for number, count in replay.unchecked_draw_counts.items()
+            if number <= finalization.round_number
+        ),
+        ancestry=ancestry,
     )
     _check_uncertified_entries(directory, state)
     return report
@@ -174,7 +193,7 @@ def replay_export(
 
 def _load_fetched(
     directory: ExportDirectory, path: Path | str, certified: Finalization
-) -> Finalization:
+) -> LoadedCheckpoint:
     loaded = load_checkpoint(path, directory.run.manifest.owner_key)
     if loaded.run.run_id != directory.run.run_id:
         raise VerificationError(f"{path} is a checkpoint of another run, {loaded.run.run_id.hex()}")
@@ -183,14 +202,14 @@ def _load_fetched(
             f"{path} is of round {loaded.round_number}, but the export ends with round "
             f"{certified.round_number}; repeat `roundledger export`"
         )
-    return loaded.get_certificate().finalization
+    return loaded
 
 
 def _check_uncertified_entries(directory: ExportDirectory, state: LedgerState) -> None:
     """Advance `state` beyond the certificate. An older certificate must not hide an advisory."""
     certified_index, certificate_link = state.log_index, state.certificate_link
     next_path = directory.get_segment_path(certified_index + 1)
-    paths = directory.ledger_path.glob(f"{'[0-9]' * len(next_path.stem)}.bin")
+    paths = directory.list_segment_paths()
     first_index = int(max(path for path in paths if path <= next_path).stem)
     while directory.get_segment_path(first_index).exists():
         segment = directory.read_segment(first_index)
@@ -267,6 +286,7 @@ class _Replay:
             equivocation_proofs=0,
         )
         self.skipped_slots: set[Slot] = set()
+        self.unchecked_draw_counts: Counter[int] = Counter()
         self._certified = certified
         self._window = window
         self._reexecute = reexecute
@@ -292,6 +312,7 @@ class _Replay:
     def check_span(self, job: spans.SpanJob, result: spans.SpanResult) -> None:
         self.counts["participant_signatures"] += result.signature_count
         self.counts["audit_draws"] += result.draw_count
+        self.unchecked_draw_counts.update(result.unchecked_draw_counts)
         for event in result.events:
             match event:
                 case spans.RoundCommitted(commit):

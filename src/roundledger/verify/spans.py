@@ -1,7 +1,7 @@
 """Applies the entries between two snapshots of an export, and reports the remaining checks."""
 
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from itertools import chain
 
 from msgspec import Raw, Struct, field
@@ -34,6 +34,7 @@ from roundledger.protocol.signatures import PublicKey
 from roundledger.protocol.takedowns import Exclusion
 from roundledger.verify.bases import RoundBases, describe_bases
 from roundledger.verify.draws import SpanDraws
+from roundledger.verify.export_directory import ExportDirectory
 from roundledger.verify.jobs import JobContext, SignatureJob
 from roundledger.verify.ledger_scan import ScannedEntry, scan_ledger
 from roundledger.verify.reporting import label_errors
@@ -114,6 +115,8 @@ class SpanResult(Struct):
     signature_jobs: list[Raw] = field(default_factory=list)
     signature_count: int = 0
     draw_count: int = 0
+    # By round number.
+    unchecked_draw_counts: dict[int, int] = field(default_factory=dict)
     # The encoded state after the last span. Empty for every other span.
     last_state: bytes = b""
 
@@ -132,11 +135,9 @@ class SpanJob(Struct, frozen=True, tag=True):
         directory, run = context.directory, context.directory.run
         state = self.start.read_state(directory) if self.start else create_state(run)
         first_index = state.log_index + 1
-        segments = directory.iterate_segments(first_index, (self.end or self.as_of).log_index)
+        segments = self._iterate_segments(directory, first_index)
         result, signatures = SpanResult(), SignatureJob()
-        draws = SpanDraws(
-            directory, state, (self.end or self.as_of).log_index, self.as_of.log_index
-        )
+        draws = SpanDraws(directory, state, self.as_of.log_index)
         for entry in scan_ledger(state, draws.check_entries(chain.from_iterable(segments))):
             if command := entry.outcome.command:
                 result.signature_count += _collect_signatures(run, state, command, signatures)
@@ -146,6 +147,7 @@ class SpanJob(Struct, frozen=True, tag=True):
                 signatures = SignatureJob()
         result.signature_jobs.append(Raw(encode(signatures)))
         result.draw_count = draws.checker.checked_count
+        result.unchecked_draw_counts = dict(draws.checker.unchecked_counts)
         encoded_state = encode_canonical_state(state)
         if self.end is None:
             directory.verify_chain_end(state.chain_digest, self.as_of)
@@ -156,6 +158,22 @@ class SpanJob(Struct, frozen=True, tag=True):
                 f"{self.end.log_index} produce another state; `export` replaces false snapshots"
             )
         return result
+
+    def _iterate_segments(
+        self, directory: ExportDirectory, first_index: int
+    ) -> Iterator[Sequence[bytes]]:
+        """No span would authenticate the rest of a segment, where `SpanDraws` looks for reveals."""
+        last_index = (self.end or self.as_of).log_index
+        segments = directory.iterate_segments(first_index, self.as_of.log_index)
+        while first_index <= last_index:
+            segment = next(segments)
+            if first_index + len(segment) > last_index + 1:
+                raise VerificationError(
+                    f"{directory.get_segment_path(first_index)} continues after the snapshot at "
+                    f"log_index={last_index}; repeat `roundledger export`"
+                )
+            first_index += len(segment)
+            yield segment
 
     def _iterate_events(self, entry: ScannedEntry) -> Iterator[Event]:
         state = entry.state

@@ -14,8 +14,8 @@ from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.replies import RequestError
 from roundledger.protocol.rpc import Transport
-from roundledger.verify.export import UPDATES_RANGE_BYTES
 from roundledger.verify.export_directory import ExportDirectory
+from roundledger.verify.export_updates import UPDATES_RANGE_BYTES
 
 REPAIR_TIMEOUT_MS = 60_000
 # A node must answer even if one of these is never undone.

@@ -1,6 +1,6 @@
 """Replica endpoints whose replies a majority signs anew for each request."""
 
-from roundledger.protocol.api.common import Reply
+from roundledger.protocol.api.common import Read, Reply
 from roundledger.protocol.api.reads import ParticipantRead, RoundRead, build_read_route
 from roundledger.protocol.certificates import (
     Attestation,
@@ -8,8 +8,10 @@ from roundledger.protocol.certificates import (
     ConvictionNotice,
     Cosigned,
     CreditNotice,
+    LedgerNotice,
     Nonce,
 )
+from roundledger.protocol.encoding import Positive
 from roundledger.protocol.rpc import Endpoint
 
 
@@ -20,6 +22,16 @@ class AttestationRead(RoundRead, frozen=True):
 class AttestationReply(Reply, frozen=True):
     certificate: Certificate
     attestation: Cosigned[Attestation]
+
+
+class LedgerNoticeRead(Read, frozen=True):
+    nonce: Nonce
+    # None: the last committed entry.
+    log_index: Positive | None = None
+
+
+class LedgerNoticeReply(Reply, frozen=True):
+    notice: Cosigned[LedgerNotice]
 
 
 class ConvictionReply(Reply, frozen=True):
@@ -36,6 +48,13 @@ GET_ATTESTATION = Endpoint(
     AttestationReply,
     "A certificate, and signatures over the reader's nonce which show that it is current.",
     build_read_route("/v1/rounds/{round_number}/attestations/{nonce}"),
+)
+GET_LEDGER_NOTICE = Endpoint(
+    "get_ledger_notice",
+    LedgerNoticeRead,
+    LedgerNoticeReply,
+    "The chain digest and the latest final round at an entry, signed with the reader's nonce.",
+    build_read_route("/v1/ledger-notices/{nonce}"),
 )
 GET_CONVICTION = Endpoint(
     "get_conviction",

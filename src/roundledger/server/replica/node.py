@@ -18,6 +18,7 @@ from roundledger.server.replica.api.browsing import BrowsingService
 from roundledger.server.replica.api.certificates import CertificateService
 from roundledger.server.replica.api.duties import DutyService
 from roundledger.server.replica.api.feed import FeedService
+from roundledger.server.replica.api.ledger_notices import LedgerNoticeService
 from roundledger.server.replica.api.ownership import OwnershipService
 from roundledger.server.replica.api.permissions import check_reporter
 from roundledger.server.replica.api.reads import ReadService
@@ -114,6 +115,7 @@ class Replica:
         self._reads = ReadService(context, applier, history, final_rounds, voided)
         self._status = StatusService(cluster, applier, self._liveness)
         self._certificates = CertificateService(run, keys, cluster, applier, final_rounds, voided)
+        self._notices = LedgerNoticeService(keys, cluster, applier, history)
         self._browsing = BrowsingService(self.log, applier, history, self._liveness.presence)
         self._feed = FeedService(cluster, applier, checker, self._liveness)
         applier.entry_listeners.append(EventLogger(self.state, self.log.is_ready_leader).log_entry)
@@ -226,6 +228,7 @@ class Replica:
         bind(reads.GET_INCIDENTS, self._reads.get_incidents)
         bind(reads.READ_ENTRIES, self._feed.read_entries)
         self._certificates.bind_endpoints(self.service)
+        self._notices.bind_endpoints(self.service)
         OwnershipService(self._context, self.applier).bind_endpoints(self.service)
         bind(browsing.LIST_PARTICIPANTS, self._browsing.list_participants)
         bind(browsing.LIST_ROUND_SLOTS, self._browsing.list_round_slots)

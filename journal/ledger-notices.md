@@ -1,0 +1,36 @@
+# Old replies, short forks and replaced keys passed online checks (N29, N54, K13)
+
+**Found by** independent tests of verification, recovery and keys, by models that had not written the code.
+
+| Trigger | Result |
+|---|---|
+| A mirror repeats an old `/v1/certificate` | `fetch` and `export` took it for the latest |
+| A restored cluster has a shorter log | `export` reported an outage |
+| A fork differs only in entries that change no certificate | `verify --url` passed |
+| Keys that were replaced at different times sign a certificate and omit the replacements | `verify --url` passed |
+
+**Cause.** The attestation says only that one round's certificate is current. Nothing signed the latest round, or
+the ledger at the file's own position.
+
+**Fix.** A cosigned `LedgerNotice` holds the reader's nonce, the chain digest at a requested index, the latest
+final round there, and the key replacements up to it. It also holds the requested index: otherwise a mirror could
+forward the nonce with a lower index and show a fork that does not exist, or an old round.
+
+| Rejected option | Why |
+|---|---|
+| More fields in `Attestation` | Released checkpoints store it |
+| The client hashes the entries between two certificates | That can be the whole ledger |
+
+A forger with old keys can backdate `as_of` to before the replacements. The notice's final round then contradicts
+any later round, and for an earlier round the checkpoint and the sizes must equal the current certificate's.
+
+**No fix exists** for a reader who has only the owner's key and talks only to a forger with a majority of former
+keys: the replacement is a signed order that the forger omits, and the owner's key signs nothing fresh. `verify`
+lists the keys as not checked offline. `fetch` still accepts a mirror's plain certificate and lists what it could not
+check, because a mirror with the right bytes is useful. A forged conviction proof of a version 1 run is byte for byte
+like a genuine one; it names nobody offline, and now exits with 1 online.
+
+**Tests.** `tests/verify/test_ledger_notices.py`.
+
+**Cost.** One more endpoint, and one more round of cosignatures per `fetch`, `export` and `verify --url`. Each
+signer reads the log from the latest finalization before the index. `verify --url` needs upgraded replicas.

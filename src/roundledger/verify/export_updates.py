@@ -1,0 +1,157 @@
+"""Stores the updates of final rounds in an export: only those that the signed headers name."""
+
+import asyncio
+from collections.abc import Sequence
+from contextlib import suppress
+from itertools import islice, product
+from pathlib import Path
+from typing import BinaryIO, TypeVar
+
+from msgspec.structs import replace
+
+from roundledger.client.session import Session
+from roundledger.concurrency import run_concurrently
+from roundledger.protocol.api.stripes import GET_UPDATES, ByteRange, ObjectRead, UpdatesRead
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.errors import ConfigurationError, VerificationError
+from roundledger.protocol.history import CommittedRound, FinalRound
+from roundledger.protocol.merkle import compute_merkle_root
+from roundledger.protocol.replies import NotFoundError
+from roundledger.protocol.rpc import Endpoint
+from roundledger.storage.local_files import replace_file
+from roundledger.training.layout import get_update_bytes
+from roundledger.verify.export_directory import ExportDirectory, sum_update_file
+
+MAX_PARALLEL_FILES = 8
+UPDATES_RANGE_BYTES = 4 * 1024 * 1024
+# The combinations of the members' copies grow exponentially with the stripes that have wrong ones.
+MAX_COMBINATION_COUNT = 4096
+
+_ReadT = TypeVar("_ReadT", ObjectRead, UpdatesRead)
+# The digests of the payloads in one stripe's file.
+_Copy = tuple[Digest, ...]
+
+
+class _DiscardedCopyError(Exception):
+    """Keeps `replace_file` from storing a download."""
+
+
+def _match_headers(copies: Sequence[_Copy], update_digests: Sequence[Digest]) -> bool:
+    rows = zip(zip(*copies, strict=True), update_digests, strict=True)
+    return all(compute_merkle_root(list(leaves)) == digest for leaves, digest in rows)
+
+
+class UpdateExporter:
+    def __init__(self, session: Session, directory: ExportDirectory) -> None:
+        self._session = session
+        self._directory = directory
+        self._manifest = directory.run.manifest
+        self._permits = asyncio.Semaphore(MAX_PARALLEL_FILES)
+
+    async def ensure_round(self, final_round: FinalRound, update_digests: Sequence[Digest]) -> None:
+        """The servers may have deleted the updates, if audits re-executed them all."""
+        pruned_path = self._directory.get_pruned_path(final_round.commit.round_number)
+        try:
+            await self._ensure_updates(final_round.commit, update_digests)
+        except NotFoundError:
+            if not all(item.is_reexecuted for item in final_round.contributions):
+                raise
+            pruned_path.parent.mkdir(exist_ok=True)
+            pruned_path.touch()
+        else:
+            pruned_path.unlink(missing_ok=True)
+
+    async def _ensure_updates(
+        self, commit: CommittedRound, update_digests: Sequence[Digest]
+    ) -> None:
+        indexes = range(self._manifest.recipe.stripe_count)
+        stored = await run_concurrently(self._ensure_stripe(commit, index) for index in indexes)
+        if await asyncio.to_thread(_match_headers, stored, update_digests):
+            return
+        # A header covers all stripes of an update, so it does not show which file is wrong.
+        served = await run_concurrently(self._list_copies(commit, index) for index in indexes)
+        choices = (
+            dict.fromkeys([own, *others]) for own, others in zip(stored, served, strict=True)
+        )
+        for copies in islice(product(*choices), MAX_COMBINATION_COUNT):
+            if _match_headers(copies, update_digests):
+                for index in indexes:
+                    if copies[index] != stored[index]:
+                        await self._replace_stripe(commit, index, copies[index])
+                return
+        raise VerificationError(
+            f"no aggregator sent the updates that the headers of round {commit.round_number} name"
+        )
+
+    async def _ensure_stripe(self, commit: CommittedRound, stripe_index: int) -> _Copy:
+        path = self._directory.get_updates_path(commit.round_number, stripe_index)
+        with suppress(VerificationError):
+            async with self._permits:
+                return await asyncio.to_thread(self._verify_sum, path, commit, stripe_index)
+        return await self._replace_stripe(commit, stripe_index)
+
+    async def _replace_stripe(
+        self, commit: CommittedRound, stripe_index: int, expected: _Copy | None = None
+    ) -> _Copy:
+        path = self._directory.get_updates_path(commit.round_number, stripe_index)
+        if path.parent.is_symlink() and path.exists():
+            raise ConfigurationError(
+                f"{path} is not this run's file, and `export` replaces nothing through a symbolic "
+                "link; if it is only damaged, delete it and repeat the command"
+            )
+        for rotation in self._list_rotations(commit, stripe_index):
+            with suppress(VerificationError, _DiscardedCopyError), replace_file(path) as target:
+                copy = await self._download_stripe(target, commit, stripe_index, rotation)
+                if expected not in (None, copy):
+                    raise _DiscardedCopyError
+                return copy
+        raise VerificationError(f"no aggregator sent the committed updates for {path}")
+
+    async def _list_copies(self, commit: CommittedRound, stripe_index: int) -> list[_Copy]:
+        """Return what each member serves, if it has the committed sum."""
+        path, copies = self._directory.get_updates_path(commit.round_number, stripe_index), []
+        for rotation in self._list_rotations(commit, stripe_index):
+            with suppress(VerificationError, _DiscardedCopyError), replace_file(path) as target:
+                copies.append(await self._download_stripe(target, commit, stripe_index, rotation))
+                raise _DiscardedCopyError
+        return copies
+
+    def _list_rotations(self, commit: CommittedRound, stripe_index: int) -> range:
+        """Return the rotations that prefer each member of the group once."""
+        member_count = len(self._manifest.stripe_groups[stripe_index])
+        return range(commit.round_number, commit.round_number + member_count)
+
+    async def _download_stripe(
+        self, path: Path, commit: CommittedRound, stripe_index: int, rotation: int
+    ) -> _Copy:
+        update_bytes = get_update_bytes(self._manifest.recipe, stripe_index)
+        total_bytes = commit.contribution_count * update_bytes
+        aggregate = commit.results[stripe_index].aggregate
+        request = UpdatesRead(stripe_index, commit.round_number, aggregate)
+        async with self._permits:
+            with path.open("wb") as file:
+                await self.download_ranges(file, GET_UPDATES, request, total_bytes, rotation)
+            return await asyncio.to_thread(self._verify_sum, path, commit, stripe_index)
+
+    async def download_ranges(
+        self,
+        file: BinaryIO,
+        endpoint: Endpoint[_ReadT, ByteRange],
+        request: _ReadT,
+        total_bytes: int,
+        rotation: int,
+    ) -> None:
+        """Write range by range, because a round's updates can be larger than memory."""
+        names = self._manifest.list_group_names(request.stripe_index)
+        for offset in range(0, total_bytes, UPDATES_RANGE_BYTES):
+            byte_count = min(UPDATES_RANGE_BYTES, total_bytes - offset)
+            request = replace(request, offset=offset, max_bytes=byte_count)
+            reply = await self._session.call(names, endpoint, request, rotation=rotation)
+            await asyncio.to_thread(file.write, reply.data[:byte_count])
+
+    def _verify_sum(self, path: Path, commit: CommittedRound, stripe_index: int) -> _Copy:
+        recipe, count = self._manifest.recipe, commit.contribution_count
+        stripe_sum, digests = sum_update_file(path, recipe, stripe_index, count)
+        if stripe_sum.compute_digest() != commit.results[stripe_index].aggregate:
+            raise VerificationError(f"{path} does not sum to the committed aggregate")
+        return tuple(digests)

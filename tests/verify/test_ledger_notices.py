@@ -1,0 +1,119 @@
+"""Online checks notice an old reply, a fork at any index, and keys that were replaced."""
+
+import asyncio
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
+from roundledger.protocol.api.reads import GET_CERTIFICATE
+from roundledger.protocol.certificates import Cosignature
+from roundledger.protocol.errors import ForkError
+from roundledger.protocol.history import ChainLink
+from roundledger.protocol.orders import Order, ReplaceReplicaKey
+from roundledger.protocol.replies import NotFoundError
+from roundledger.verify.certificates import verify_certificate
+from roundledger.verify.downloads import fetch_verified_certificate, refresh_certificate
+from roundledger.verify.export import export_run
+from roundledger.verify.export_directory import open_export
+from roundledger.verify.fetch import Selection, fetch_checkpoint
+from roundledger.verify.findings import verify_evidence
+from roundledger.verify.proof_files import CertificateEvidence, write_proof_file
+from tests.client.scenarios import create_cluster, start_auditors
+from tests.support.runs import derive_key
+from tests.verify.conftest import ROUND_COUNT
+
+
+def sign_again(keyed_run, certificate, **changes):
+    """Return the changed certificate, signed by the replica keys of the manifest."""
+    finalization = replace(certificate.finalization, **changes)
+    cosignatures = tuple(
+        Cosignature(index, key.sign(keyed_run.run.run_id, finalization).signature)
+        for index, key in enumerate(keyed_run.replica_keys)
+    )
+    certificate = replace(certificate, finalization=finalization, cosignatures=cosignatures)
+    return verify_certificate(certificate, keyed_run.run.manifest.owner_key)
+
+
+@pytest.mark.parametrize("can_sign", [True, False])
+def test_old_reply_is_not_taken_for_the_latest_round(finished_run, tmp_path, can_sign):
+    old = finished_run.query_cluster(fetch_verified_certificate, 1).certificate
+
+    def repeat_certificate(endpoint, request, reply):
+        if endpoint.name == "get_ledger_notice" and not can_sign:
+            raise NotFoundError("a mirror")
+        return replace(reply, certificate=old) if endpoint is GET_CERTIFICATE else reply
+
+    selection = Selection(allow_advisory=True)
+    fetched = finished_run.query_mirror(repeat_certificate, fetch_checkpoint, tmp_path, selection)
+    exported = finished_run.query_mirror(repeat_certificate, export_run, tmp_path / "export")
+    expected = (ROUND_COUNT, ()) if can_sign else (1, ("latest_round",))
+    assert (fetched.round_number, fetched.checks_not_run) == expected
+    assert (exported.finalization.round_number, exported.list_unanswered_checks()) == expected
+
+
+@pytest.mark.parametrize("round_number", [ROUND_COUNT, ROUND_COUNT + 9])
+def test_shorter_ledger_is_a_fork(finished_run, export_copy, round_number):
+    directory = open_export(export_copy, None)
+    changes = {"as_of": ChainLink(10**6, bytes(32)), "round_number": round_number}
+    held = sign_again(
+        finished_run.cluster.keyed_run, directory.read_certificate().certificate, **changes
+    )
+    write_proof_file(directory.certificate_path, CertificateEvidence(held.certificate))
+
+    async def export_with_timeout(session, run):
+        session.retry_timeout_ms = 15_000
+        await export_run(session, run, export_copy)
+
+    for query in (export_with_timeout, lambda session, _: refresh_certificate(session, held)):
+        with pytest.raises(ForkError, match="lacks the certified log_index"):
+            finished_run.query_cluster(query)
+
+
+def test_fork_that_differs_only_in_other_entries_is_found(finished_run, tmp_path):
+    root = shutil.copytree(finished_run.early_export, tmp_path / "export")
+    early = open_export(root, None).read_certificate()
+    as_of = replace(early.finalization.as_of, chain_digest=bytes(32))
+    fork = sign_again(finished_run.cluster.keyed_run, early.certificate, as_of=as_of)
+    finished_run.query_cluster(lambda session, _: refresh_certificate(session, early))
+    with pytest.raises(ForkError, match="differs up to"):
+        finished_run.query_cluster(lambda session, _: refresh_certificate(session, fork))
+
+
+def test_certificate_of_replaced_keys_is_refused_online():
+    cluster = create_cluster(replica_count=5, start_host_count=1, last_round=3)
+    keyed_run = cluster.keyed_run
+
+    async def replace_key(session, index):
+        order = Order(index + 1, ReplaceReplicaKey(index, derive_key(f"new {index}").public_key))
+        signed = derive_key("owner").sign(cluster.run.run_id, order)
+        await session.call_replica(SUBMIT_ORDER, OrderRequest(signed))
+
+    async def play_scenario():
+        cluster.start_nodes()
+        start_auditors(cluster)
+        cluster.start_participant(0)
+        session = cluster.create_session("user")
+        await cluster.wait_for_state(lambda state: state.final_round)
+        await asyncio.sleep(0.1)
+        first = await fetch_verified_certificate(session, cluster.run, 1)
+        await replace_key(session, 0)
+        await cluster.wait_for_state(lambda state: state.is_run_complete)
+        await asyncio.sleep(1)
+        last = await fetch_verified_certificate(session, cluster.run)
+        await replace_key(session, 1)
+        for genuine in (first, last):
+            assert len((await refresh_certificate(session, genuine)).finalization.orders) == 2
+        for changes in ({}, {"as_of": first.finalization.as_of}):
+            forged = sign_again(keyed_run, last.certificate, orders=(), **changes)
+            evidence = CertificateEvidence(forged.certificate)
+            with pytest.raises(ForkError):
+                await refresh_certificate(session, forged)
+            findings = verify_evidence(evidence, cluster.run.manifest.owner_key)
+            assert "replica_keys" in findings.checks_not_run
+        backdated = sign_again(keyed_run, first.certificate, lineage_contribution_count=777)
+        with pytest.raises(ForkError, match="two sizes"):
+            await refresh_certificate(session, backdated)
+
+    cluster.loop.run(play_scenario())

@@ -1,0 +1,175 @@
+"""Every report is about one round of one run, and shows each advisory that its command knows."""
+
+import dataclasses
+import json
+from functools import partial
+
+import pytest
+from msgspec.structs import replace
+
+from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.losses import RoundLoss, describe_loss
+from roundledger.protocol.manifest import ParentLink, sign_manifest
+from roundledger.verify import export as export_module
+from roundledger.verify import fetch as fetch_module
+from roundledger.verify.ancestry import Ancestry
+from roundledger.verify.checkpoint_directory import verify_companion_files
+from roundledger.verify.checkpoint_files import load_checkpoint
+from roundledger.verify.downloads import fetch_verified_certificate
+from roundledger.verify.export import export_run
+from roundledger.verify.fetch import Selection, fetch_checkpoint
+from roundledger.verify.model_card import format_model_card
+from roundledger.verify.replay import replay_export
+from tests.client.scenarios import start_auditors, wait_for_completion
+from tests.simulation.cluster import SimulatedCluster
+from tests.simulation.loop import SimulatedLoop
+from tests.support.commands import run_command
+from tests.support.runs import build_test_run, derive_key
+from tests.verify.conftest import FAKE_ROUND, LATE_CHEATER, FinishedRun
+
+
+@pytest.fixture
+def run_online(finished_run, monkeypatch):
+    """Run a command whose server is the simulated cluster."""
+    for name in ("exports", "proofs"):
+        query_run = lambda url, key, query: finished_run.query_cluster(query)  # noqa: E731
+        monkeypatch.setattr(f"roundledger.cli.{name}.query_run", query_run)
+    return lambda *arguments: run_command(*arguments, "--owner-key", finished_run.owner_key.hex())
+
+
+@pytest.mark.parametrize(("round_number", "exit_status"), [(FAKE_ROUND - 1, 0), (FAKE_ROUND, 3)])
+def test_export_and_proof_show_an_advisory(run_online, tmp_path, round_number, exit_status):
+    for arguments in (
+        ("export", tmp_path / "export", "--url", "url"),
+        ("proof", "url", "--participant", LATE_CHEATER, "--output", tmp_path / "proof"),
+    ):
+        result = run_online(*arguments, "--round", round_number)
+        assert (result.returncode, "proved fake" in result.stdout) == (
+            exit_status,
+            exit_status == 3,
+        )
+
+
+def test_proof_refuses_an_index_that_no_file_can_hold(run_online, tmp_path):
+    options = "--absent", "--round", 1, "--output", tmp_path / "proof"
+    assert run_online("proof", "url", "--participant", 2**53 + 1, *options).returncode == 2
+
+
+def test_replay_shows_the_advisory_of_a_newer_checkpoint(finished_run, tmp_path):
+    finished_run.query_cluster(fetch_checkpoint, tmp_path, Selection(allow_advisory=True))
+    result = run_command("replay", finished_run.early_export, "--checkpoint", tmp_path)
+    assert result.returncode == 3 and "proved fake" in result.stdout
+
+
+def test_replay_reports_the_certified_round_throughout(finished_run, tmp_path):
+    certified = finished_run.query_cluster(partial(export_run, round_number=2), tmp_path)
+    report, expected = replay_export(tmp_path), certified.finalization
+    assert (report.final_rounds, report.unaudited_count) == (2, expected.unaudited_count)
+    assert report.final_checkpoint_digest == expected.checkpoint.compute_digest()
+
+
+@pytest.fixture(scope="module")
+def successor(finished_run, tmp_path_factory):
+    """Yield a run that continues the round with the advisory, and that round's certificate."""
+    parent = finished_run.query_cluster(fetch_verified_certificate, FAKE_ROUND)
+    digest = parent.finalization.checkpoint.compute_digest()
+    policy = replace(parent.run.manifest.policy, start_host_count=1, last_round=1)
+    keyed_run = build_test_run(policy)
+    link = ParentLink(parent.run.run_id, FAKE_ROUND, digest, unaudited_count=0)
+    run = sign_manifest(replace(keyed_run.run.manifest, parent=link), derive_key("owner"))
+    cluster = SimulatedCluster(SimulatedLoop(0), dataclasses.replace(keyed_run, run=run))
+
+    async def play_scenario():
+        cluster.start_nodes()
+        start_auditors(cluster)
+        cluster.start_participant(0)
+        await wait_for_completion(cluster)
+
+    cluster.loop.run_until_complete(play_scenario())
+    yield FinishedRun(cluster, None, None), parent
+    cluster.loop.close()
+
+
+def answer_for_ancestors(monkeypatch, ancestry):
+    async def fetch_ancestry(*_):
+        return ancestry
+
+    for module in (fetch_module, export_module):
+        monkeypatch.setattr(module, "fetch_ancestry", fetch_ancestry, raising=False)
+
+
+def test_files_of_a_successor_keep_the_advisory_of_its_parent(successor, tmp_path, monkeypatch):
+    child, parent = successor
+    checkpoint, export = tmp_path / "checkpoint", tmp_path / "export"
+    answer_for_ancestors(monkeypatch, Ancestry((parent,)))
+    child.query_cluster(fetch_checkpoint, checkpoint, Selection(allow_advisory=True))
+    child.query_cluster(export_run, export)
+    answer_for_ancestors(monkeypatch, Ancestry(unchecked=child.cluster.run.manifest.parent))
+    child.query_cluster(export_run, export)
+    assert "proved fake" in (checkpoint / "README.md").read_text()
+    key = "--owner-key", child.owner_key.hex()
+    for arguments in (("verify", checkpoint), ("replay", export)):
+        result = run_command(*arguments, *key)
+        assert result.returncode == 3 and "proved fake" in result.stdout
+        report = json.loads(run_command(*arguments, *key, "--json").stdout)
+        assert report["ancestors"][parent.run.run_id.hex()]["advisories"]
+
+
+def test_replay_names_an_ancestor_that_did_not_answer(successor, tmp_path):
+    child, parent = successor
+    child.query_cluster(export_run, tmp_path)
+    expected = f"does not account for ancestor run {parent.run.run_id.hex()}"
+    assert expected in run_command("replay", tmp_path).stdout
+
+
+def test_stored_certificate_must_be_that_of_the_parent(
+    finished_run, successor, tmp_path, monkeypatch
+):
+    earlier = finished_run.query_cluster(fetch_verified_certificate, FAKE_ROUND - 1)
+    answer_for_ancestors(monkeypatch, Ancestry((earlier,)))
+    successor[0].query_cluster(fetch_checkpoint, tmp_path, Selection())
+    with pytest.raises(VerificationError, match="is not the next ancestor"):
+        load_checkpoint(tmp_path, None)
+
+
+@pytest.mark.parametrize(("best_round", "is_diverged"), [(1, True), (3, False)])
+def test_only_an_earlier_better_loss_suggests_divergence(best_round, is_diverged):
+    assert ("diverged" in describe_loss(RoundLoss(2, 200), RoundLoss(best_round, 1))) == is_diverged
+
+
+@pytest.fixture
+def loaded(finished_run, tmp_path):
+    finished_run.query_cluster(fetch_checkpoint, tmp_path, Selection(1))
+    return load_checkpoint(tmp_path, None)
+
+
+def test_card_that_release_0_2_0_wrote_of_an_early_round_verifies(loaded, tmp_path):
+    attestation = loaded.certificate.attestation
+    body = replace(
+        attestation.body, loss=RoundLoss(1, 9_000_000), best_loss=RoundLoss(2, 1_000_000)
+    )
+    certificate = dataclasses.replace(
+        loaded.certificate, attestation=replace(attestation, body=body)
+    )
+    loaded = dataclasses.replace(loaded, certificate=certificate)
+    card = format_model_card(loaded)
+    released = card.replace("in round 2.", "in round 2; training may have diverged.")
+    assert released != card
+    for text in (card, released):
+        (tmp_path / "README.md").write_text(text)
+        verify_companion_files(tmp_path, loaded)
+
+
+def test_card_verifies_whichever_characters_its_python_escaped(loaded, tmp_path):
+    """U+1FA77 is printable from Python 3.12 on."""
+    run = sign_manifest(replace(loaded.run.manifest, name="\U0001fa77"), derive_key("owner"))
+    loaded = dataclasses.replace(loaded, run=run)
+    card = format_model_card(loaded).replace("\U0001fa77", r"\ud83e\ude77")
+    for text in (card, card.replace(r"\ud83e\ude77", "\U0001fa77")):
+        (tmp_path / "README.md").write_text(text, encoding="utf-8")
+        verify_companion_files(tmp_path, loaded)
+
+
+def test_attested_checkpoint_of_a_version_1_run_has_a_version_that_0_1_0_names(loaded, tmp_path):
+    assert loaded.certificate.attestation and loaded.run.manifest.format_version == 1
+    assert b'"roundledger":"9202' in (tmp_path / "model.safetensors").read_bytes()
