@@ -84,6 +84,12 @@ def parse_header(data: bytes, start: int, offset: int) -> Header | None:
     return Header(payload_bytes, checksum, marker == _MARKER_AFTER_SYNC)
 
 
+def find_header(data: bytes, offset: int) -> int | None:
+    """Return the index of the first header in `data`, which was read from `offset`."""
+    starts = (start for start, marker in enumerate(data) if marker // 2 == FORMAT_VERSION)
+    return next((start for start in starts if parse_header(data, start, offset + start)), None)
+
+
 def contains_header_after_sync(data: bytes, offset: int) -> bool:
     """Return whether `data`, read from `offset`, shows that its first byte was once durable."""
     start = 0

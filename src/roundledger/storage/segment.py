@@ -10,11 +10,14 @@ from roundledger.storage.framing import (
     HEADER_BYTES,
     Payload,
     contains_header_after_sync,
+    find_header,
     frame_record,
     parse_header,
 )
 
 READ_AHEAD_BYTES = 1024 * 1024
+# Small, so that an unreadable sector hides few other records.
+SEARCH_BLOCK_BYTES = 4096
 
 
 class ScannedRecord(NamedTuple):
@@ -120,6 +123,29 @@ class SegmentFile:
             yield ScannedRecord(offset, end, intact_payload, header.follows_sync)
             offset = end
 
+    def has_intact_headers(self) -> bool:
+        """Return whether `recover` would reach the last record. This reads no payload."""
+        offset = 0
+        while offset < self.get_size():
+            if (header := parse_header(self._read_intact(offset, HEADER_BYTES), 0, offset)) is None:
+                return False
+            offset += HEADER_BYTES + header.payload_bytes
+        return offset == self.get_size()
+
+    def salvage_payloads(self) -> Iterator[bytes]:
+        """Yield every intact payload, also those after a damaged header.
+
+        A payload can imitate records, so the caller must authenticate each that it uses.
+        """
+        offset = 0
+        while offset < self.get_size():
+            for record in self.scan(offset):
+                if record.payload is None:
+                    break
+                yield record.payload
+                offset = record.end_offset
+            offset = self._find_header(offset + 1)
+
     def recover(self, offset: int = 0, *, is_only_copy: bool = False) -> Iterator[ScannedRecord]:
         """Yield the records from `offset`, then remove a torn tail and sync what remains.
 
@@ -156,6 +182,14 @@ class SegmentFile:
             return self._file.read(offset, size)
         except DamagedRecordError:
             return b""
+
+    def _find_header(self, offset: int) -> int:
+        """Return the offset of the first header from `offset` on, or else the file's size."""
+        for block_offset in range(offset, self.get_size(), SEARCH_BLOCK_BYTES):
+            data = self._read_intact(block_offset, SEARCH_BLOCK_BYTES + HEADER_BYTES - 1)
+            if (start := find_header(data, block_offset)) is not None:
+                return block_offset + start
+        return self.get_size()
 
     def _read_run(self, ranges: Sequence[range]) -> list[memoryview | None]:
         first_offset = ranges[0].start

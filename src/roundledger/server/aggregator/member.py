@@ -125,6 +125,7 @@ class GroupMember:
             store, self._keeper, self.deriver, self._restorer, context.problems
         )
         reconcilers = [
+            scrubber.repair_segments,
             states.reconcile_snapshots,
             self._sums.reconcile_files,
             self._weights.reconcile_files,

@@ -2,22 +2,31 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import contextmanager
-from typing import NoReturn
+from typing import Generic, NamedTuple, NoReturn, TypeVar
 
+from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import RequestError, UnavailableError
+from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.server.waiting import ChangeNotifier
 from roundledger.storage.disk import StorageError
 
-logger = logging.getLogger(__name__)
+ItemT = TypeVar("ItemT")
 
+logger = logging.getLogger(__name__)
 
 # Failures of a peer or a disk. Any other exception is a bug, and ends the process.
 RECOVERABLE_ERRORS = (RequestError, StorageError, VerificationError)
 # Fewer consecutive failures than this are normal during a failover.
 LOGGED_FAILURE_COUNT = 10
+# A failing item is attempted again after up to this many retry intervals.
+MAX_RETRY_INTERVALS = 16
+
+
+class BackoffError(UnavailableError):
+    """A request was not sent, because its server is failing. That says nothing about its item."""
 
 
 @contextmanager
@@ -27,6 +36,56 @@ def convert_storage_errors() -> Iterator[None]:
         yield
     except StorageError as error:
         raise UnavailableError(str(error)) from error
+
+
+class ItemFailure(NamedTuple):
+    error: Exception
+    attempt_count: int
+    attempt_ms: int
+    retry_ms: int
+
+
+class RetrySchedule(Generic[ItemT]):
+    """Delays each failing item by itself, so that it neither blocks nor starves the others."""
+
+    def __init__(self, settings: AggregatorSettings) -> None:
+        self._retry_interval_ms = settings.retry_interval_ms
+        self.failures: dict[ItemT, ItemFailure] = {}
+
+    def record_failure(self, item: ItemT, error: Exception, min_delay_ms: int = 0) -> None:
+        previous, now_ms = self.failures.get(item), get_monotonic_ms()
+        count = previous.attempt_count + 1 if previous else 1
+        delay_ms = max(min_delay_ms, min(count, MAX_RETRY_INTERVALS) * self._retry_interval_ms)
+        # The traceback would keep a sum and a batch of payloads in memory.
+        error.__context__ = error.__cause__ = None
+        self.failures[item] = ItemFailure(
+            error.with_traceback(None), count, now_ms, now_ms + delay_ms
+        )
+
+    def is_due(self, item: ItemT) -> bool:
+        return item not in self.failures or self.failures[item].retry_ms <= get_monotonic_ms()
+
+    def get_attempt_ms(self, item: ItemT) -> int:
+        """Return the time of the item's latest failure, or -1."""
+        return self.failures[item].attempt_ms if item in self.failures else -1
+
+    async def attempt_all(
+        self, items: Iterable[ItemT], attempt: Callable[[ItemT], Awaitable[object]]
+    ) -> None:
+        """Attempt the due items, the latest failures last. Raise while any item has failed."""
+        ordered = sorted(items, key=self.get_attempt_ms)
+        self.failures = {item: self.failures[item] for item in ordered if item in self.failures}
+        for item in filter(self.is_due, ordered):
+            try:
+                await attempt(item)
+            except BackoffError:
+                raise
+            except RECOVERABLE_ERRORS as error:
+                self.record_failure(item, error)
+            else:
+                self.failures.pop(item, None)
+        for failure in self.failures.values():
+            raise UnavailableError(f"{len(self.failures)} items have failed: {failure.error}")
 
 
 class ChangeSignal(ChangeNotifier):

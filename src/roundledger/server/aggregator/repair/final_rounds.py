@@ -12,6 +12,7 @@ from heapq import nsmallest
 from typing import NamedTuple
 
 from roundledger.concurrency import get_monotonic_ms, run_concurrently
+from roundledger.protocol.digests import Digest
 from roundledger.protocol.identifiers import (
     RoundNumber,
 )
@@ -146,13 +147,14 @@ class HistoryKeeper:
         if stored := await history.find_index(round_number):
             self._guard.require_agreement(stored.commit, commit, "this disk")
         result = await collect_result(store, self._peers, commit)
-        if extents := await self._find_reusable_extents(round_number):
-            index = FinalIndex(commit, Location.UPLOADS, extents)
+        if reusable := await self._find_reusable_extents(round_number):
+            index = FinalIndex(commit, Location.UPLOADS, tuple(extent for _, extent in reusable))
             await history.write_result(index, result)
             await store.rounds.retire(
-                round_number, history.format_name(round_number, index.location)
+                round_number, history.format_name(round_number, index.location), dict(reusable)
             )
         else:
+            extents: tuple[Extent, ...] = ()
             if (remote_index := await self._find_remote_index(commit, stored)) is None:
                 extents = await write_compacted(store, self._peers, commit, temporary_name)
                 name = history.format_name(round_number, Location.COMPACTED)
@@ -165,11 +167,11 @@ class HistoryKeeper:
         if store.archive and index.location in LOCAL_LOCATIONS:
             store.unarchived_rounds.add(round_number)
 
-    async def _find_reusable_extents(self, round_number: int) -> tuple[Extent, ...]:
+    async def _find_reusable_extents(self, round_number: int) -> list[tuple[Digest, Extent]]:
         """Return the updates' extents, if the upload segment is complete and needs no rewrite."""
         store, rounds = self._store, self._store.rounds
         if round_number not in rounds.list_rounds():
-            return ()
+            return []
         digests = (await store.ledger.fetch_round(round_number)).list_update_digests()
         with suppress(MissingFileError):
             extents = rounds.get_extents(round_number, digests)
@@ -180,8 +182,8 @@ class HistoryKeeper:
             )
             max_bytes = byte_count * (1 + MAX_OVERHEAD_PERCENT / 100)
             if extents and not (may_rewrite and rounds.get_file_bytes(round_number) > max_bytes):
-                return tuple(extents)
-        return ()
+                return list(zip(digests, extents, strict=True))
+        return []
 
     async def _find_remote_index(
         self, commit: StripeCommit, stored: FinalIndex | None

@@ -13,7 +13,7 @@ from roundledger.server.aggregator.store.states import StateStore
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.store.weights_store import WeightsStore
 from roundledger.server.aggregator.stripe import StripeCommit
-from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS
+from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS, RetrySchedule
 from roundledger.storage.disk import StorageError
 
 # Each read is charged this much on top of its size, which paces the scrubbing of small files.
@@ -47,6 +47,7 @@ class Scrubber:
         self._random = random
         # Bit n is set once this process has compared the index of round n with the ledger.
         self._compared_rounds = 0
+        self._segment_retries: RetrySchedule[int] = RetrySchedule(store.stripe.settings)
 
     async def scrub_caches(self) -> NoReturn:
         """Clients check what they download, so a wrong cached value only costs them a retry."""
@@ -73,12 +74,20 @@ class Scrubber:
                 with suppress(*RECOVERABLE_ERRORS):
                     await self._scrub_final_round(round_number)
 
+    async def repair_segments(self) -> None:
+        rounds = self._store.rounds
+        await self._segment_retries.attempt_all(
+            sorted(rounds.suspect_rounds), rounds.repair_segment
+        )
+
     async def _wait_for_rate_limit(self, byte_count: int) -> None:
         rate = self._stripe.settings.scrub_bytes_per_second / self._stripe.held_stripe_count
         await asyncio.sleep((byte_count + READ_OVERHEAD_BYTES) / rate)
 
     async def _scrub_open_round(self, round_number: int) -> None:
         rounds = self._store.rounds
+        with suppress(StorageError):
+            await rounds.check_headers(round_number)
         for digests in self._stripe.split_batches(rounds.list_digests(round_number)):
             if round_number not in rounds.list_rounds():
                 return

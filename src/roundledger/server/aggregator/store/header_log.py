@@ -41,9 +41,10 @@ class HeaderLog:
         def read_file() -> list[KeptHeader]:
             headers = []
             with suppress(MissingFileError), SegmentFile(self._disk, self._file_name) as segment:
-                for record in segment.scan():
+                # A header's signature is verified again before it becomes part of a proof.
+                for payload in segment.salvage_payloads():
                     with suppress(DamagedRecordError):
-                        headers.append(decode_stored(record.payload or b"", KeptHeader))
+                        headers.append(decode_stored(payload, KeptHeader))
             return headers
 
         return await asyncio.to_thread(read_file)

@@ -1,11 +1,12 @@
 """The records of updates and deltas: a two-byte label size, a label and the object's bytes."""
 
 from collections.abc import Sequence
+from itertools import groupby
 from typing import NamedTuple, TypeVar
 
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.encoding import Buffer, Record, decode, encode
+from roundledger.protocol.encoding import MEBIBYTE, Buffer, Record, decode, encode
 from roundledger.protocol.errors import DecodingError
 from roundledger.storage.disk import DamagedRecordError
 from roundledger.storage.framing import HEADER_BYTES, compute_checksum
@@ -15,6 +16,7 @@ ValueT = TypeVar("ValueT")
 _LABEL_SIZE_BYTES = 2
 # With its size: a signed header of at most 199 bytes, and the proof of one of 2**24 stripes.
 _MAX_LABEL_BYTES = 1024
+_COPY_BATCH_BYTES = MEBIBYTE
 
 # Those of the Merkle proof of a payload under its update digest. Format version 1 stored none.
 Siblings = tuple[Digest, ...] | None
@@ -88,3 +90,18 @@ def read_records(segment: SegmentFile, extents: Sequence[Extent]) -> list[memory
     return segment.read_records(
         [range(offset, offset + overhead_bytes + size) for offset, size in extents]
     )
+
+
+def copy_records(
+    source: SegmentFile, target: SegmentFile, extents: Sequence[Extent]
+) -> list[tuple[Label, Extent]]:
+    """Make the intact records of `extents` durable in `target`, and return their new extents."""
+    copied = []
+    for _, batch in groupby(extents, lambda extent: extent.offset // _COPY_BATCH_BYTES):
+        records = list(filter(None, read_records(source, list(batch))))
+        for record, offset in zip(records, target.append(records), strict=True):
+            label, data = parse_record(record)
+            copied.append((label, Extent(offset, len(data))))
+        # Recovery removes the last batch if it is damaged, so that must not be the whole file.
+        target.sync()
+    return copied

@@ -6,9 +6,8 @@ A segment spans rollbacks, so it can hold updates on several bases.
 import asyncio
 import re
 from collections import Counter
-from collections.abc import AsyncIterator, Callable, Iterable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
 from contextlib import asynccontextmanager, suppress
-from functools import partial
 from itertools import islice
 
 from roundledger.protocol.contributions import Header, SignedHeader
@@ -22,6 +21,7 @@ from roundledger.server.aggregator.store.records import (
     Label,
     StoredObject,
     append_objects,
+    copy_records,
     parse_record,
     read_records,
 )
@@ -29,6 +29,7 @@ from roundledger.server.aggregator.tasks import ChangeSignal, convert_storage_er
 from roundledger.server.waiting import ChangeNotifier
 from roundledger.storage.disk import DamagedRecordError, Disk, MissingFileError, StorageError
 from roundledger.storage.segment import SegmentFile
+from roundledger.storage.snapshot import TEMPORARY_SUFFIX
 
 _SEGMENT_NAME = re.compile(r"([0-9]{10})\.uploads")
 
@@ -38,7 +39,7 @@ class _RoundFile:
         self, segment: SegmentFile, on_stored: Callable[[list[StoredObject]], None]
     ) -> None:
         self.segment = segment
-        self.writer = GroupCommit(partial(append_objects, segment), self._add_objects)
+        self.writer = GroupCommit(self._append_objects, self._add_objects)
         # By update digest or delta digest. It lists durable records only.
         self.extents: dict[Digest, Extent] = {}
         # By base digest: the update digests in the order of their arrival.
@@ -58,6 +59,19 @@ class _RoundFile:
             header = label.identity.body
             self.headers.add(header)
             self.arrivals.setdefault(header.slot.base_digest, []).append(header.update_digest)
+
+    def replace_segment(self, segment: SegmentFile, records: list[tuple[Label, Extent]]) -> None:
+        """Index a copy of the segment. `arrivals` stays, because running sums hold its indexes."""
+        self.segment.close()
+        self.segment, self.held_seal_index = segment, None
+        self.extents = {
+            label.digest: extent for label, extent in records if label.digest in self.extents
+        }
+        identities = (label.identity for label, _ in records)
+        self.headers = {item.body for item in identities if not isinstance(item, bytes)}
+
+    def _append_objects(self, objects: list[StoredObject]) -> list[int]:
+        return append_objects(self.segment, objects)
 
     def _add_objects(self, objects: list[StoredObject], offsets: list[int]) -> None:
         for stored, offset in zip(objects, offsets, strict=True):
@@ -88,6 +102,8 @@ class RoundStore:
         # one of the waiting writes per iteration of the event loop.
         self._locked_rounds: set[int] = set()
         self._lock_changes = ChangeNotifier()
+        # Rounds whose segments may have a damaged record header, at which a restart would truncate.
+        self.suspect_rounds: set[int] = set()
 
     async def recover(self) -> list[SignedHeader]:
         """Index the segments on the disk, and return the headers of their updates."""
@@ -97,6 +113,8 @@ class RoundStore:
             if match := _SEGMENT_NAME.fullmatch(name):
                 number = int(match[1])
                 self._files[number] = await asyncio.to_thread(self._open_file, number, headers)
+            elif _SEGMENT_NAME.fullmatch(name.removesuffix(TEMPORARY_SUFFIX)):
+                await asyncio.to_thread(self._disk.delete_file, f"{self._directory}/{name}")
         return headers
 
     async def run(self) -> None:
@@ -172,8 +190,9 @@ class RoundStore:
         if not (extents := self.get_extents(round_number, digests)):
             return []
         file = self._files[round_number]
+        segment = file.segment
         try:
-            objects = await asyncio.to_thread(self._read_objects, file.segment.name, extents)
+            objects = await asyncio.to_thread(self._read_objects, segment.name, extents)
         except MissingFileError:
             async with self._lock_round(round_number):
                 if self._files.get(round_number) is file:  # Otherwise `retire` removed it.
@@ -182,6 +201,9 @@ class RoundStore:
             raise
         pairs = zip(digests, objects, strict=True)
         if damaged := [digest for digest, item in pairs if not item or item[0].digest != digest]:
+            await self._wait_until_unlocked(round_number)
+            if file.segment is not segment:  # A rewrite has moved the records.
+                return await self.read_labelled(round_number, digests)
             self.discard(round_number, damaged)
             raise DamagedRecordError(f"{file.segment.name} has damaged records")
         return list(filter(None, objects))
@@ -209,12 +231,44 @@ class RoundStore:
             file.held_seal_index = None
             for digest in digests:
                 file.extents.pop(digest, None)
+            self.suspect_rounds.add(round_number)
+            self._changes.notify()
         self._on_damage(round_number)
 
-    async def retire(self, round_number: int, new_name: str | None = None) -> None:
-        """Rename a final round's segment to `new_name`, or delete it."""
+    async def check_headers(self, round_number: int) -> None:
+        """Find damage in the headers of records that nothing reads, such as replaced ones."""
+        if not (file := self._files.get(round_number)):
+            return
+        if not await asyncio.to_thread(self._is_recoverable, file.segment):
+            # A concurrent append has the same effect, so `repair_segment` checks again.
+            self.suspect_rounds.add(round_number)
+            self._changes.notify()
+
+    async def repair_segment(self, round_number: int) -> None:
+        """Rewrite a suspect segment if a restart would drop some of its records."""
+        async with self._lock_round(round_number):
+            if file := self._files.get(round_number):
+                try:
+                    if not await asyncio.to_thread(self._is_recoverable, file.segment):
+                        await self._rewrite_segment(round_number, file)
+                except MissingFileError:
+                    self._close_file(round_number)
+                    self._on_damage(round_number)
+            self.suspect_rounds.discard(round_number)
+
+    async def retire(
+        self,
+        round_number: int,
+        new_name: str | None = None,
+        indexed_extents: Mapping[Digest, Extent] | None = None,
+    ) -> None:
+        """Delete a final round's segment, or rename it if it still has `indexed_extents`."""
         name = self._format_name(round_number)
         async with self._lock_round(round_number):
+            if indexed_extents:
+                extents = self.get_extents(round_number, list(indexed_extents))
+                if extents != list(indexed_extents.values()):
+                    raise DamagedRecordError(f"{name} was rewritten after it was indexed")
             try:
                 if new_name:
                     await asyncio.to_thread(self._disk.rename_file, name, new_name)
@@ -250,6 +304,7 @@ class RoundStore:
     def _close_file(self, round_number: int) -> None:
         # A payload that was never summed keeps the buffer of its whole relay batch alive.
         self.release_payloads(round_number)
+        self.suspect_rounds.discard(round_number)
         if file := self._files.pop(round_number, None):
             file.close()
 
@@ -280,6 +335,39 @@ class RoundStore:
     ) -> list[tuple[Label, memoryview] | None]:
         with SegmentFile(self._disk, name, is_cached=False) as segment:
             return [parse_record(item) if item else None for item in read_records(segment, extents)]
+
+    def _is_recoverable(self, segment: SegmentFile) -> bool:
+        with SegmentFile(self._disk, segment.name) as current:
+            return current.get_size() == segment.get_size() and current.has_intact_headers()
+
+    async def _rewrite_segment(self, round_number: int, file: _RoundFile) -> None:
+        """Copy the indexed records. Scanning past a damaged header would trust hosts' payloads."""
+        name, extents = file.segment.name, dict(file.extents)
+        temporary_name = name + TEMPORARY_SUFFIX
+
+        def write_copy() -> list[tuple[Label, Extent]]:
+            self._disk.delete_file(temporary_name)
+            try:
+                with SegmentFile(self._disk, temporary_name, create=True) as target:
+                    return copy_records(file.segment, target, sorted(extents.values()))
+            except StorageError:
+                self._disk.delete_file(temporary_name)
+                raise
+
+        def replace_file() -> SegmentFile:
+            self._disk.rename_file(temporary_name, name)
+            return SegmentFile(self._disk, name, is_cached=False)
+
+        records = await asyncio.to_thread(write_copy)
+        try:
+            file.replace_segment(await asyncio.to_thread(replace_file), records)
+            await asyncio.to_thread(file.segment.sync)
+        except StorageError:
+            # The name may refer to either file, so the next write indexes it again.
+            self._close_file(round_number)
+            raise
+        finally:
+            self._on_damage(round_number)
 
     async def _write_objects(self, round_number: int, objects: list[StoredObject]) -> None:
         await self._wait_until_unlocked(round_number)
