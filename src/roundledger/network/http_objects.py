@@ -4,6 +4,8 @@ import re
 from collections.abc import Awaitable, Callable
 from http import HTTPStatus
 
+from msgspec.structs import replace
+
 from roundledger.network.http_connections import ClientConnection
 from roundledger.network.http_stream import format_headers
 from roundledger.protocol.api.stripes import ByteRange
@@ -17,11 +19,13 @@ _SINGLE_RANGE = re.compile(r"bytes=(?:([0-9]{1,15})-([0-9]{1,15})?|-([0-9]{1,15}
 _OBJECT_HEADERS = format_headers(
     {
         "Content-Type": "application/octet-stream",
-        "Cache-Control": "public, max-age=31536000, immutable",
         "Accept-Ranges": "bytes",
         "X-Content-Type-Options": "nosniff",
     }
 )
+
+_PERMANENT_HEADERS = format_headers({"Cache-Control": "public, max-age=31536000, immutable"})
+_TEMPORARY_HEADERS = format_headers({"Cache-Control": "no-store"})
 
 # Takes an offset and a maximum size.
 RangeReader = Callable[[int, int], Awaitable[ByteRange]]
@@ -42,10 +46,10 @@ class ObjectReply:
 
     async def send(self) -> None:
         validators = self._connection.get_header(b"if-none-match")
-        if self._etag in validators or validators == "*":
-            await self._read_range(0, 1)
+        has_validator = self._etag in validators or validators == "*"
+        if has_validator and (segment := await self._read_range(0, 1)).is_permanent:
             await self._connection.send_response(
-                HTTPStatus.NOT_MODIFIED, self._build_headers(), b""
+                HTTPStatus.NOT_MODIFIED, self._build_headers(segment), b""
             )
             return
         if requested_range := await self._parse_range():
@@ -67,7 +71,7 @@ class ObjectReply:
             segment = await self._read_range(self._start, held_bytes)
             if memoryview(segment.data.obj).nbytes > 2 * SEGMENT_BYTES:
                 # A view would keep the whole object in memory, even after its cache evicts it.
-                segment = ByteRange(memoryview(bytes(segment.data)), segment.total_bytes)
+                segment = replace(segment, data=memoryview(bytes(segment.data)))
             share.release(address, held_bytes - len(segment.data))
             held_bytes = len(segment.data)
             limits.counters["object_bytes"] += held_bytes
@@ -84,7 +88,7 @@ class ObjectReply:
     async def _send_first_segment(self, segment: ByteRange) -> None:
         total_bytes, start = segment.total_bytes, self._start
         stop = self._stop = max(start, min(self._stop, total_bytes))
-        status, headers = HTTPStatus.OK, self._build_headers()
+        status, headers = HTTPStatus.OK, self._build_headers(segment)
         if self._is_partial and start == stop:
             status = HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE
             headers = b"Content-Range: bytes */%d\r\n" % total_bytes
@@ -93,8 +97,10 @@ class ObjectReply:
             headers += b"Content-Range: bytes %d-%d/%d\r\n" % (start, stop - 1, total_bytes)
         await self._connection.send_response(status, headers, segment.data, stop - start)
 
-    def _build_headers(self) -> bytes:
-        return b"%bETag: %b\r\n" % (_OBJECT_HEADERS, self._etag.encode())
+    def _build_headers(self, segment: ByteRange) -> bytes:
+        if not segment.is_permanent:
+            return _OBJECT_HEADERS + _TEMPORARY_HEADERS
+        return b"%b%bETag: %b\r\n" % (_OBJECT_HEADERS, _PERMANENT_HEADERS, self._etag.encode())
 
     async def _parse_range(self) -> tuple[int, int] | None:
         """Return the requested start and stop offsets, or None for the whole object."""

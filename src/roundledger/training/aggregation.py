@@ -32,6 +32,8 @@ from roundledger.training.optimizer import (
 
 # Keeps the scaled sum of the largest valid updates within the optimizer's exact range.
 MAX_UPDATE_COUNT = 2**24
+# The possible sizes of one total of a serialized sum, in bytes.
+TOTAL_WIDTHS = (1, 2, 4, 8)
 OPTIMIZER_FORMAT_VERSION = 1
 # The format version, the number of int16 rows that follow, and the step count.
 _OPTIMIZER_HEADER = struct.Struct("<IIQ")
@@ -148,6 +150,31 @@ class StripeSum:
         self.totals: Accumulator = allocate_array(parameter_count, np.int32)
         self.totals.fill(0)
         self.update_count = 0
+
+    @classmethod
+    def from_buffer(
+        cls, recipe: Recipe, stripe_index: int, data: Buffer, update_count: int
+    ) -> Self:
+        """Invert `to_buffer`. The caller compares the sum's digest with the ledger."""
+        stripe_sum = cls(recipe, stripe_index)
+        width, remainder = divmod(len(data), len(stripe_sum.totals))
+        if remainder or width not in TOTAL_WIDTHS:
+            raise DecodingError(
+                f"a sum of {len(data)} bytes does not match "
+                f"parameter_count={len(stripe_sum.totals)}"
+            )
+        if width > stripe_sum.totals.itemsize:
+            stripe_sum.totals = stripe_sum.totals.astype(np.int64)
+        np.copyto(stripe_sum.totals, np.frombuffer(data, f"<i{width}"))
+        stripe_sum.update_count = update_count
+        stripe_sum.add_payloads(())  # Widens the totals if a subtraction could overflow them.
+        return stripe_sum
+
+    def to_buffer(self) -> memoryview:
+        """Return the totals as little-endian integers of the smallest width that holds them."""
+        magnitude = max(-int(self.totals.min()), int(self.totals.max()))
+        width = np.min_scalar_type(-magnitude - 1).itemsize
+        return self.totals.astype(f"<i{width}", copy=False).view(np.uint8).data
 
     def add_payloads(self, payloads: Sequence[Buffer]) -> None:
         """Add payloads that passed `Codec.validate` under the recipe's norm cap.

@@ -52,6 +52,8 @@ class ByteRange(Message, frozen=True):
 
     data: memoryview
     total_bytes: Unsigned
+    # False if a rollback can change the bytes, or a takedown remove them. Caches must skip those.
+    is_permanent: bool = True
 
 
 class ObjectRead(RangeRead, frozen=True):
@@ -66,6 +68,8 @@ class UpdatesRead(RangeRead, frozen=True):
     round_number: PositiveRoundField
     # The stripe's aggregate digest in that round.
     digest: Digest
+    # Names the commit. Two commits of a round can have different updates with the same sum.
+    seal_index: Unsigned | None = None
 
 
 class DatasetRead(RangeRead, frozen=True):
@@ -109,6 +113,13 @@ GET_UPDATES = Endpoint(
     ByteRange,
     "One stripe of every update of a committed round, concatenated in order of host index.",
     _build_route("/v1/stripes/{stripe_index}/rounds/{round_number}/updates/{digest}"),
+)
+GET_SUM = Endpoint(
+    "get_sum",
+    ObjectRead,
+    ByteRange,
+    "One stripe of the sum that replaced a final round's updates, by its aggregate digest.",
+    _build_route("/v1/stripes/{stripe_index}/rounds/{round_number}/sum/{digest}"),
 )
 GET_STRUCK_UPDATE = Endpoint(
     "get_struck_update",

@@ -28,7 +28,13 @@ from roundledger.server.aggregator.store.verified import verify_update
 from roundledger.server.key_limits import BYTES_PER_REQUEST, KeyLimiter, TrackedRequest
 
 # A node that is behind the ledger can reach these wrongly.
-_PROVISIONAL_ADMISSIONS = (Admission.ROUND_NOT_OPEN, Admission.STALE_BASE, Admission.NOT_ELIGIBLE)
+_PROVISIONAL_ADMISSIONS = (
+    Admission.ROUND_NOT_OPEN,
+    Admission.STALE_BASE,
+    Admission.NOT_ELIGIBLE,
+    Admission.CONVICTED,
+    Admission.EQUIVOCATION,
+)
 _REFUSALS: dict[Admission, tuple[type[RequestError], str]] = {
     Admission.EQUIVOCATION: (InvalidRequestError, "the executor signed another header for it"),
     Admission.CONVICTED: (InvalidRequestError, "the executor is convicted"),
@@ -107,10 +113,7 @@ class UploadHandler:
         update = None
         if (payload_bytes := len(upload.payload)) or not upload.omits_payload:
             update = await compute_by_size(payload_bytes, partial(self._verify_payload, upload))
-        admission = judge_header(ledger.state, header)
-        if admission in _PROVISIONAL_ADMISSIONS:
-            await ledger.synchronize()
-            admission = judge_header(ledger.state, header)
+        admission = await self._judge_header(header)
         if admission is Admission.ADMISSIBLE:
             tracked.has_effect = not self._replicator.has_payload(header)
             if tracked.has_effect and not update:
@@ -126,6 +129,12 @@ class UploadHandler:
                 ledger.forget_round(header.slot.round_number)
                 raise UnavailableError("this node's copy of the accepted header was damaged")
         return self._get_status(header, admission)
+
+    async def _judge_header(self, header: Header) -> Admission:
+        if (admission := judge_header(self._ledger.state, header)) not in _PROVISIONAL_ADMISSIONS:
+            return admission
+        await self._ledger.synchronize()
+        return judge_header(self._ledger.state, header)
 
     def _request_payload(self, header: Header) -> NoReturn:
         """Ask for the bytes only if they would fit, because they may take the host minutes."""
@@ -144,7 +153,7 @@ class UploadHandler:
         if pending is None:
             return Admission.EQUIVOCATION
         await self._replicator.replicate(pending, update, wait_ms)
-        admission = judge_header(self._ledger.state, header.body)
+        admission = await self._judge_header(header.body)
         # A resolved header is admissible again only if a rollback has reopened its round.
         if admission is Admission.ADMISSIBLE and pending.stage is not Stage.DURABLE:
             raise UnavailableError(

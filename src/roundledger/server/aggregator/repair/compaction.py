@@ -108,6 +108,7 @@ class _Compaction:
             self._store.stripe.index,
             RoundNumber(commit.round_number),
             commit.result.aggregate,
+            commit.seal_index,
             offset=start,
             max_bytes=stop - start,
         )

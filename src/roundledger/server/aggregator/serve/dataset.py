@@ -17,7 +17,13 @@ from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.server.node import NodeContext
 from roundledger.storage.dataset_shards import ShardedDataset
 from roundledger.storage.stored_dataset import StoredDataset
-from roundledger.training.dataset import Dataset, WholeDataset, count_chunks, verify_text
+from roundledger.training.dataset import (
+    Dataset,
+    DatasetChunk,
+    WholeDataset,
+    count_chunks,
+    verify_text,
+)
 
 DatasetSource = bytes | Dataset | StoredDataset
 
@@ -94,13 +100,16 @@ class DatasetService:
             )
         if self._is_removed(request.chunk_index):
             raise NotFoundError(f"the owner has removed chunk_index={request.chunk_index}")
+        # A takedown, which only a version 1 run lacks, cannot erase a cache's copy.
+        is_permanent = self._context.run.manifest.format_version == 1
+        chunk = await self._load_chunk(request.chunk_index)
+        return select_range(request, encode(chunk), is_permanent=is_permanent)
+
+    async def _load_chunk(self, chunk_index: int) -> DatasetChunk:
         if self._repairer is None:
-            return select_range(request, encode(self._dataset.get_chunk(request.chunk_index)))
+            return self._dataset.get_chunk(chunk_index)
         try:
-            chunk = await asyncio.to_thread(self._dataset.get_chunk, request.chunk_index)
+            return await asyncio.to_thread(self._dataset.get_chunk, chunk_index)
         except VerificationError as error:
-            self._repairer.record_damage(request.chunk_index)
-            raise NotFoundError(
-                f"chunk_index={request.chunk_index} is absent or damaged here"
-            ) from error
-        return select_range(request, encode(chunk))
+            self._repairer.record_damage(chunk_index)
+            raise NotFoundError(f"chunk_index={chunk_index} is absent or damaged here") from error

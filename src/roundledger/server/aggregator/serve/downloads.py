@@ -26,9 +26,9 @@ def resolve_range(request: RangeRead, total_bytes: int) -> tuple[int, int]:
     return start, min(total_bytes, start + (request.max_bytes or total_bytes))
 
 
-def select_range(request: RangeRead, data: Buffer) -> ByteRange:
+def select_range(request: RangeRead, data: Buffer, *, is_permanent: bool = True) -> ByteRange:
     start, stop = resolve_range(request, len(data))
-    return ByteRange(memoryview(data)[start:stop], len(data))
+    return ByteRange(memoryview(data)[start:stop], len(data), is_permanent)
 
 
 class DownloadHandler:
@@ -72,14 +72,19 @@ class DownloadHandler:
     async def get_updates(self, request: UpdatesRead) -> ByteRange:
         """Only a commit names an aggregate digest, so updates are unreadable before the seal."""
         store = self._store
-        commit = await self._resolve_commit(request, lambda result: result.aggregate)
+        commit = await self._resolve_commit(
+            request, lambda result: result.aggregate, request.seal_index
+        )
         if store.ledger.is_abandoned(commit):
             raise NotFoundError(f"that commit of round {request.round_number} was abandoned")
         total_bytes = commit.update_count * store.stripe.payload_bytes
         start, stop = resolve_range(request, total_bytes)
         async with self._update_permits:
             data = await store.read_updates(commit, start, stop)
-        return ByteRange(memoryview(data), total_bytes)
+        is_final = commit.round_number <= store.ledger.state.final_round
+        return ByteRange(
+            memoryview(data), total_bytes, is_final and not store.ledger.is_abandoned(commit)
+        )
 
     async def get_struck_update(self, request: ObjectRead) -> ByteRange:
         store, number, digest = self._store, request.round_number, request.digest
@@ -114,7 +119,10 @@ class DownloadHandler:
             await self._deriver.wait_for_commit(commit)
 
     async def _resolve_commit(
-        self, request: ObjectRead | UpdatesRead, get_digest: Callable[[StripeResult], Digest]
+        self,
+        request: ObjectRead | UpdatesRead,
+        get_digest: Callable[[StripeResult], Digest],
+        seal_index: int | None = None,
     ) -> StripeCommit:
         """Return the commit, of any lineage, that produced the requested object."""
         store, round_number = self._store, request.round_number
@@ -128,7 +136,8 @@ class DownloadHandler:
                 store.stripe.extract_commit, store.ledger.list_abandoned_commits(round_number)
             )
             for commit in commits:
-                if get_digest(commit.result) == request.digest:
+                is_requested = seal_index in (None, commit.seal_index)
+                if is_requested and get_digest(commit.result) == request.digest:
                     return commit
         raise NotFoundError(
             f"round {round_number} of stripe {store.stripe.index} has no object "

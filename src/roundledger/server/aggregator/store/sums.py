@@ -6,8 +6,6 @@ from collections import Counter
 from contextlib import suppress
 from typing import NamedTuple
 
-import numpy as np
-
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Record, encode
 from roundledger.server.aggregator.store.records import decode_stored
@@ -32,23 +30,6 @@ class RoundSum(NamedTuple):
 class _SumLabel(Record, frozen=True):
     commit: StripeCommit
     update_digests: tuple[Digest, ...]
-
-
-def _serialize_totals(stripe_sum: StripeSum) -> memoryview:
-    """Return the totals as little-endian integers of the smallest width that holds them."""
-    totals = stripe_sum.totals
-    magnitude = max(-int(totals.min()), int(totals.max()))
-    width = np.min_scalar_type(-magnitude - 1).itemsize
-    return totals.astype(f"<i{width}", copy=False).view(np.uint8).data
-
-
-def _restore_totals(stripe_sum: StripeSum, data: bytes, update_count: int) -> None:
-    totals = np.frombuffer(data, f"<i{len(data) // len(stripe_sum.totals)}")
-    if totals.itemsize > stripe_sum.totals.itemsize:
-        stripe_sum.totals = stripe_sum.totals.astype(np.int64)
-    np.copyto(stripe_sum.totals, totals)
-    stripe_sum.update_count = update_count
-    stripe_sum.add_payloads(())  # Widens the totals if a subtraction could overflow them.
 
 
 class SumStore:
@@ -79,7 +60,7 @@ class SumStore:
         def write_file() -> None:
             name = self._format_name(commit.round_number, commit.seal_index)
             with replace_segment(store.disk, name, is_cached=False) as segment:
-                segment.append([encode(label), _serialize_totals(round_sum.stripe_sum)])
+                segment.append([encode(label), round_sum.stripe_sum.to_buffer()])
 
         await self.delete_sum(commit.round_number)
         store.space.allocate_bytes(store.stripe.weights_bytes, SpaceUse.OPTIONAL)
@@ -117,8 +98,8 @@ class SumStore:
             match [record.payload for record in segment.scan()]:
                 case [bytes(encoded_label), bytes(totals)]:
                     label = decode_stored(encoded_label, _SumLabel)
-                    stripe_sum = StripeSum(stripe.recipe, stripe.index)
-                    _restore_totals(stripe_sum, totals, label.commit.update_count)
+                    count = label.commit.update_count
+                    stripe_sum = StripeSum.from_buffer(stripe.recipe, stripe.index, totals, count)
                     expected_digest = label.commit.result.aggregate
                     if not checks_digest or stripe_sum.compute_digest() == expected_digest:
                         return RoundSum(label.commit, Counter(label.update_digests), stripe_sum)

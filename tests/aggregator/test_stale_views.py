@@ -1,0 +1,83 @@
+"""A member whose ledger state lags behind a rollback or a pardon."""
+
+import asyncio
+
+import pytest
+
+from roundledger.protocol.api.stripes import (
+    GET_DATASET_CHUNK,
+    GET_UPDATES,
+    DatasetRead,
+    UpdatesRead,
+)
+from roundledger.protocol.orders import Pardon
+from roundledger.protocol.replies import UnavailableError
+from tests.aggregator.cluster import Cluster, run_simulated
+from tests.aggregator.test_selective_rollback import SELECTIVE
+from tests.ledger.script import POLICY
+from tests.simulation.loop import wait_until
+
+
+@run_simulated
+async def test_repair_copies_no_updates_of_another_commit_with_the_same_sum():
+    cluster = await Cluster().start()
+    await cluster.run_rounds(1)
+
+    async def commit_second_round(payloads):
+        round_ = cluster.state.open_round or cluster.replica.open_round()
+        for host_index, item in enumerate(payloads, 1):
+            await cluster.submit_uploads(cluster.build_uploads(host_index, payloads=item))
+        await wait_until(lambda: len(round_.contributions) == len(payloads))
+        await cluster.close_round()
+
+    payloads = list(cluster.payloads.values())[:3]
+    await commit_second_round(payloads)
+    abandoned = cluster.state.head_commit
+    await asyncio.sleep(1)
+    # The repair of round 2 asks this member first.
+    cluster.network.partition(["aggregator-1"], ["replica-0"])
+    cluster.nodes[1].is_ready = lambda: False
+    cluster.replica.convict_participant(0)
+    await cluster.run_rounds(1)
+    await commit_second_round(payloads[::-1])
+    await cluster.finalize_rounds()
+    assert cluster.state.final_commit.results[0].aggregate == abandoned.results[0].aggregate
+
+    cluster.crash_node(0)
+    cluster.disks[0].wipe()
+    cluster.start_node(0)
+    await asyncio.sleep(10)
+    await cluster.check_updates(0, 2)
+
+
+@run_simulated
+async def test_only_final_updates_may_be_cached():
+    cluster = await Cluster().start()
+    await cluster.run_rounds(1)
+    request = UpdatesRead(0, 1, cluster.state.head_commit.results[0].aggregate)
+    assert not (await cluster.call(0, GET_UPDATES, request)).is_permanent
+    await cluster.finalize_rounds()
+    await cluster.wait_for_history()
+    assert (await cluster.call(0, GET_UPDATES, request)).is_permanent
+
+
+@pytest.mark.parametrize("format_version", [1, 2])
+@run_simulated
+async def test_chunks_that_a_takedown_can_remove_may_not_be_cached(format_version):
+    cluster = await Cluster(policy={1: POLICY, 2: SELECTIVE}[format_version]).start()
+    reply = await cluster.call(0, GET_DATASET_CHUNK, DatasetRead(cluster.recipe.dataset.root, 0))
+    assert reply.is_permanent == (format_version == 1)
+
+
+@run_simulated
+async def test_a_lagging_member_does_not_call_a_pardoned_executor_convicted():
+    cluster = await Cluster(policy=SELECTIVE).start()
+    cluster.replica.convict_participant(0)
+    await asyncio.sleep(1)
+    cluster.network.partition(["aggregator-2"], ["replica-0"])
+    cluster.replica.apply_order(Pardon((0,)))
+    cluster.replica.open_round()
+    [upload] = cluster.build_uploads(0)
+    assert await cluster.send_upload(0, upload, wait_ms=1_000) == "accepted"
+    with pytest.raises(UnavailableError):
+        await cluster.send_upload(2, upload)
