@@ -2,8 +2,9 @@
 
 import math
 from bisect import bisect_left
+from collections.abc import Callable
 from contextlib import suppress
-from typing import NamedTuple, Protocol
+from typing import NamedTuple, Protocol, TypeVar
 
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.ledger.admission import Admission
@@ -14,7 +15,9 @@ from roundledger.protocol.api.reads import (
     GET_ROUND,
     LIST_ROUNDS,
     RoundRead,
+    RoundReply,
     RoundsRead,
+    RoundsReply,
     RoundSummary,
 )
 from roundledger.protocol.contributions import Header, SignedHeader
@@ -26,12 +29,14 @@ from roundledger.protocol.identifiers import (
     ParticipantIndex,
     RoundNumber,
 )
-from roundledger.protocol.replies import Assignment, NotFoundError, UnavailableError
-from roundledger.protocol.rpc import NodeRole
+from roundledger.protocol.replies import Assignment, NotFoundError, RequestError, UnavailableError
+from roundledger.protocol.rpc import Endpoint, NodeRole, ReplyT, RequestT
 from roundledger.protocol.signatures import verify_signature
 from roundledger.server.caching import LruCache, SingleFlight
-from roundledger.server.follower import LedgerFollower
+from roundledger.server.follower import CALL_TIMEOUT_MS, LedgerFollower
 from roundledger.server.node import NodeContext
+
+ValueT = TypeVar("ValueT")
 
 MAX_CACHED_FINAL_ROUNDS = 8
 MAX_CONCURRENT_ROUND_READS = 128
@@ -151,14 +156,38 @@ class LedgerView(LedgerFollower):
             return commit
         if round_number > self.state.final_round or self._final_rounds.get(round_number):
             return (await self.fetch_round(round_number)).commit
-        return _require_commit(await self.fetch_summary(round_number), round_number)
 
-    async def fetch_summary(self, round_number: int) -> RoundSummary:
+        def extract_commit(reply: RoundsReply) -> CommittedRound:
+            if not reply.rounds:
+                raise UnavailableError(f"a replica did not list round {round_number}")
+            return _require_commit(reply.rounds[0], round_number)
+
         request = RoundsRead(round_number, max_count=1, min_log_index=self.state.log_index)
-        for summary in (await self.call_replica(LIST_ROUNDS, request)).rounds:
-            if summary.round_number == round_number:
-                return summary
-        raise UnavailableError(f"a replica did not list round {round_number}")
+        return await self.read_confirmed(LIST_ROUNDS, request, extract_commit)
+
+    async def read_confirmed(
+        self,
+        endpoint: Endpoint[RequestT, ReplyT],
+        request: RequestT,
+        extract_value: Callable[[ReplyT], ValueT],
+    ) -> ValueT:
+        """Return a value of the final history on which two replicas agree, if the run has two.
+
+        Until its next state check, a replica with a wrong value can finalize other contributions.
+        """
+        if len(self._replica_names) == 1 or not self._is_anchored:
+            return extract_value(await self.call_replica(endpoint, request))
+        values: list[ValueT] = []
+        failures = []
+        for name in dict.fromkeys([*self._rank_replicas(), *self._replica_names]):
+            try:
+                reply = await self._calls.call(name, endpoint, request, timeout_ms=CALL_TIMEOUT_MS)
+                if (value := extract_value(reply)) in values:
+                    return value
+                values.append(value)
+            except RequestError as error:
+                failures.append(str(error))
+        raise UnavailableError(f"no two replicas agree on {endpoint.name}: {'; '.join(failures)}")
 
     async def fetch_struck_headers(self, round_number: int) -> tuple[SignedHeader, ...]:
         """Return those of a committed round. Only rounds near a rollback can have any."""
@@ -217,17 +246,21 @@ class LedgerView(LedgerFollower):
                 self._final_rounds.put(round_number, content)
 
     async def _read_final_round(self, round_number: int) -> RoundContent:
+        def extract_content(reply: RoundReply) -> RoundContent:
+            content = RoundContent(
+                _require_commit(reply.summary, round_number),
+                reply.headers,
+                reply.summary.base_digest,
+                reply.base_commit,
+                tuple(item.header for item in reply.struck),
+            )
+            is_other_commit = self.find_commit(round_number) not in (None, content.commit)
+            if is_other_commit or len(content.headers) != content.commit.contribution_count:
+                raise UnavailableError(
+                    f"a replica has other content for final round {round_number}"
+                )
+            return content
+
         request = RoundRead(RoundNumber(round_number), min_log_index=self.state.log_index)
-        reply = await self.call_replica(GET_ROUND, request)
-        content = RoundContent(
-            _require_commit(reply.summary, round_number),
-            reply.headers,
-            reply.summary.base_digest,
-            reply.base_commit,
-            tuple(item.header for item in reply.struck),
-        )
-        # Until its next state check, a replica with a wrong value can finalize other contributions.
-        is_other_commit = self.find_commit(round_number) not in (None, content.commit)
-        if is_other_commit or len(content.headers) != content.commit.contribution_count:
-            raise UnavailableError(f"a replica has other content for final round {round_number}")
+        content = await self.read_confirmed(GET_ROUND, request, extract_content)
         return self._final_rounds.put(round_number, content)

@@ -9,7 +9,9 @@ import asyncio
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 
+from roundledger.concurrency import get_monotonic_ms
 from roundledger.ledger.admission import Admission, is_eligible, judge_header
+from roundledger.ledger.audits.pardons import can_convict_equivocator
 from roundledger.ledger.transition import Outcome
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.api.reads import Phase
@@ -22,13 +24,15 @@ from roundledger.server.aggregator.ledger_view import LedgerView
 from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.server.aggregator.store.header_log import HeaderLog, KeptHeader
-from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS, ChangeSignal
+from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS, ChangeSignal, RetrySchedule
 from roundledger.server.node import NodeContext
 
 FILE_NAME = "headers.segment"
 # Slots that an executor may fill in a non-final round do not count: the ledger bounds those.
 MAX_HEADERS_PER_EXECUTOR = 16
 MAX_FORWARDED_HEADERS = 1024
+# During an outage of the peers, the unsettled headers' signatures are verified at most this often.
+VERIFICATION_INTERVAL_MS = 5_000
 
 
 class EquivocationDetector:
@@ -44,9 +48,10 @@ class EquivocationDetector:
         self._headers: dict[int, dict[Slot, SignedHeader]] = {}
         # Those that have yet to be compared with the up-to-date ledger and forwarded.
         self._unsettled: dict[Header, SignedHeader] = {}
-        # By executor index. One proof convicts, so later headers of that executor are ignored.
-        self._proofs: dict[int, EquivocationProof] = {}
-        self._epoch = self._final_round = 0
+        # By executor index and slot, because a pardon exempts only some of an executor's slots.
+        self._proofs: dict[tuple[int, Slot], EquivocationProof] = {}
+        self._proof_retries: RetrySchedule[tuple[int, Slot]] = RetrySchedule(settings)
+        self._epoch = self._final_round = self._next_verification_ms = 0
 
     async def recover(self) -> None:
         """Load the stored headers. The ledger must be current."""
@@ -68,14 +73,13 @@ class EquivocationDetector:
         state = self._ledger.state
         for signed in headers:
             header, executor_index = signed.body, signed.body.executor_index
-            if executor_index in state.convictions or executor_index in self._proofs:
-                continue
             if self._compare_header(signed) or judge_header(state, header) is Admission.ACCEPTED:
                 continue
             kept = self._headers.setdefault(executor_index, {})
             self._evict_settled_headers(kept)
             kept[header.slot] = signed
-            if not is_settled:
+            # This state may lack a pardon, so a convicted key's header awaits a read barrier.
+            if not is_settled or executor_index in state.convictions:
                 self._unsettled[header] = signed
             self._log.add_header(signed)
             self._compare_with_state(header)
@@ -157,8 +161,8 @@ class EquivocationDetector:
         kept = self._headers.get(header.executor_index)
         if not kept or (other := kept.get(header.slot)) is None:
             return False
-        if other.body != header and header.executor_index not in self._proofs:
-            self._proofs[header.executor_index] = EquivocationProof(other, signed)
+        if other.body != header and (header.executor_index, header.slot) not in self._proofs:
+            self._proofs[header.executor_index, header.slot] = EquivocationProof(other, signed)
             self._log.add_header(signed)
             self._changes.notify()
         return True
@@ -183,22 +187,36 @@ class EquivocationDetector:
         ]
 
     async def _propose_proofs(self) -> None:
-        for executor_index, proof in list(self._proofs.items()):
-            if executor_index not in self._ledger.state.participants:
-                await self._ledger.synchronize()
-            # Relayed, forwarded and cached headers can have changed since they were verified.
-            pair = proof.first, proof.second
-            if damaged := list(filter(self._ledger.has_wrong_signature, pair)):
-                del self._proofs[executor_index]
-                kept = self._headers.get(executor_index, {})
-                for slot in [slot for slot, signed in kept.items() if signed in damaged]:
-                    del kept[slot]
-                self.add_headers(signed for signed in pair if signed not in damaged)
-                continue
-            if executor_index not in self._ledger.state.convictions:
-                await self._ledger.propose(RecordEquivocation(proof))
-            del self._proofs[executor_index]
-            self._headers.pop(executor_index, None)
+        if keys := list(self._proofs):
+            await self._ledger.synchronize()
+            await self._proof_retries.attempt_all(keys, self._propose_proof)
+
+    async def _propose_proof(self, key: tuple[int, Slot]) -> None:
+        ledger, proof, executor_index = self._ledger, self._proofs[key], key[0]
+        # Relayed, forwarded and cached headers can have changed since they were verified.
+        pair = proof.first, proof.second
+        if damaged := list(filter(ledger.has_wrong_signature, pair)):
+            del self._proofs[key]
+            self._drop_headers(damaged)
+            self.add_headers(signed for signed in pair if signed not in damaged)
+            return
+        if can_convict_equivocator(ledger.state, proof.first.body):
+            await ledger.propose(RecordEquivocation(proof))
+        del self._proofs[key]
+        if executor_index in ledger.state.convictions:
+            kept = self._headers.get(executor_index, {})
+            for slot in [slot for slot, item in kept.items() if item.body not in self._unsettled]:
+                del kept[slot]
+
+    def _drop_headers(self, damaged: Sequence[SignedHeader]) -> None:
+        """Search by value, because a wrong value also changes a header's keys."""
+        self._unsettled = {
+            item.body: item for item in self._unsettled.values() if item not in damaged
+        }
+        self._headers = {
+            index: {slot: item for slot, item in kept.items() if item not in damaged}
+            for index, kept in self._headers.items()
+        }
 
     async def _settle_headers(self) -> None:
         # In this order, each final round is fetched once.
@@ -206,19 +224,47 @@ class EquivocationDetector:
             self._unsettled.values(), key=lambda signed: signed.body.slot.round_number
         ):
             await self._ledger.synchronize()
+            failed: list[SignedHeader] = []
             for start in range(0, len(headers), MAX_FORWARDED_HEADERS):
-                await self._settle_batch(headers[start : start + MAX_FORWARDED_HEADERS])
-            await self._log.discard_stale_records(len(headers), self.count_headers())
+                failed += await self._settle_batch(headers[start : start + MAX_FORWARDED_HEADERS])
+            await self._log.discard_stale_records(len(headers) - len(failed), self.count_headers())
+            if failed:
+                await self._drop_damaged_headers(failed)
+                raise UnavailableError(f"{len(failed)} headers are not settled")
 
-    async def _settle_batch(self, batch: Sequence[SignedHeader]) -> None:
-        if forwarded := [signed for signed in batch if await self._compare_with_ledger(signed)]:
-            await self._forward_headers(forwarded)
+    async def _drop_damaged_headers(self, headers: Sequence[SignedHeader]) -> None:
+        """Peers cannot decode a batch in which one header has a value that is out of range."""
+        if get_monotonic_ms() >= self._next_verification_ms:
+            self._next_verification_ms = get_monotonic_ms() + VERIFICATION_INTERVAL_MS
+            is_damaged = self._ledger.has_wrong_signature
+            self._drop_headers(await asyncio.to_thread(list, filter(is_damaged, headers)))
+
+    async def _settle_batch(self, batch: Sequence[SignedHeader]) -> list[SignedHeader]:
+        """Return the headers that remain unsettled."""
+        forwarded, failed, failed_round = [], [], None
         for signed in batch:
-            del self._unsettled[signed.body]
+            try:
+                if signed.body.slot.round_number == failed_round:
+                    failed.append(signed)
+                elif await self._compare_with_ledger(signed):
+                    forwarded.append(signed)
+                else:
+                    self._unsettled.pop(signed.body, None)
+            except RECOVERABLE_ERRORS:
+                failed_round = signed.body.slot.round_number
+                failed.append(signed)
+        if forwarded and not await self._forward_headers(forwarded):
+            return failed + forwarded
+        for signed in forwarded:
+            self._unsettled.pop(signed.body, None)
+        return failed
 
     async def _compare_with_ledger(self, signed: SignedHeader) -> bool:
-        """Return whether the header remains evidence, which it does unless it is final."""
+        """Return whether the header remains evidence: it is not final, nor its key convicted."""
         header, slot = signed.body, signed.body.slot
+        if header.executor_index in self._ledger.state.convictions:
+            self._headers.get(header.executor_index, {}).pop(slot, None)
+            return False
         self._compare_with_state(header)
         if slot.round_number <= self._ledger.state.final_round:
             content = await self._ledger.fetch_round(slot.round_number)
@@ -229,7 +275,8 @@ class EquivocationDetector:
                     return False
         return True
 
-    async def _forward_headers(self, headers: Sequence[SignedHeader]) -> None:
+    async def _forward_headers(self, headers: Sequence[SignedHeader]) -> bool:
+        """Return whether a majority has stored `headers`."""
         group, request = self._group, ForwardedHeaders(tuple(headers))
 
         async def send_headers(name: str) -> bool:
@@ -241,6 +288,4 @@ class EquivocationDetector:
                 return True
             return False
 
-        stored_count = sum(await asyncio.gather(*map(send_headers, group.member_names)))
-        if stored_count < group.majority:
-            raise UnavailableError(f"only {stored_count} members stored {len(headers)} headers")
+        return sum(await asyncio.gather(*map(send_headers, group.member_names))) >= group.majority

@@ -1,0 +1,74 @@
+"""Evidence of equivocation around pardons, and beside headers that cannot be settled."""
+
+import asyncio
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from roundledger.protocol.contributions import Slot
+from roundledger.protocol.orders import Pardon
+from roundledger.protocol.replies import RequestError
+from tests.aggregator.cluster import Cluster, run_simulated
+from tests.aggregator.test_selective_rollback import SELECTIVE
+
+CHEATER = 3
+
+
+def build_conflict(cluster, round_number):
+    slot = Slot(round_number, bytes([1]) * 32, CHEATER)
+    return [cluster.build_uploads(CHEATER, variant, slot)[0].header for variant in "ab"]
+
+
+def get_detector(cluster, index):
+    return cluster.nodes[index].members[0].uploads._detector
+
+
+async def start_with_conviction():
+    cluster = await Cluster(policy=SELECTIVE).start()
+    cluster.replica.open_round()
+    cluster.replica.convict_participant(CHEATER)
+    await asyncio.sleep(1)
+    return cluster
+
+
+@run_simulated
+async def test_a_pardoned_equivocation_hides_no_new_one_and_is_not_logged():
+    cluster = await start_with_conviction()
+    cluster.replica.apply_order(Pardon((CHEATER,)))
+    await asyncio.sleep(1)
+    log_index = cluster.state.log_index
+    get_detector(cluster, 0).add_headers([*build_conflict(cluster, 1), *build_conflict(cluster, 2)])
+    await asyncio.sleep(5)
+    assert cluster.state.convictions[CHEATER].slot.round_number == 2
+    assert cluster.state.log_index == log_index + 1
+
+
+@run_simulated
+async def test_a_member_that_has_yet_to_see_a_pardon_keeps_the_evidence():
+    cluster = await start_with_conviction()
+    cluster.replica.apply_order(Pardon((CHEATER,)))
+    get_detector(cluster, 0).add_headers(build_conflict(cluster, 2), is_settled=True)
+    await asyncio.sleep(5)
+    assert CHEATER in cluster.state.convictions
+
+
+@run_simulated
+async def test_the_headers_of_a_convicted_key_are_dropped():
+    cluster = await start_with_conviction()
+    with suppress(RequestError):
+        await cluster.send_upload(0, cluster.build_uploads(CHEATER)[0])
+    await asyncio.sleep(5)
+    assert not any(cluster.get_metric(index, "evidence_headers") for index in cluster.indexes)
+
+
+@run_simulated
+async def test_an_undecodable_header_blocks_no_other():
+    cluster = await Cluster().start()
+    first, second = build_conflict(cluster, 2)
+    damaged = replace(first, body=replace(first.body, slot=Slot(2, bytes(32), -1)))
+    get_detector(cluster, 0).add_headers([damaged, first])
+    await asyncio.sleep(5)
+    cluster.crash_node(0)
+    get_detector(cluster, 1).add_headers([second])
+    await asyncio.sleep(5)
+    assert CHEATER in cluster.state.convictions

@@ -1,0 +1,40 @@
+"""One replica's wrong history must not reach an aggregator's cache."""
+
+import pytest
+from msgspec.structs import replace
+
+from roundledger.protocol.api.reads import RoundReply, RoundsReply
+from tests.aggregator.test_wrong_values import corrupt_next_message
+from tests.client.scenarios import create_cluster, wait_for_completion
+
+
+def remove_contribution(summary):
+    count = summary.commit.contribution_count - 1
+    return replace(summary, commit=replace(summary.commit, contribution_count=count))
+
+
+@pytest.mark.parametrize("reply_type", [RoundReply, RoundsReply])
+def test_an_earlier_final_round_needs_two_replicas(reply_type):
+    cluster = create_cluster(start_host_count=2, last_round=3)
+
+    def corrupt_reply(reply):
+        if reply_type is RoundsReply:
+            return replace(reply, rounds=tuple(map(remove_contribution, reply.rounds)))
+        return replace(reply, summary=remove_contribution(reply.summary), headers=reply.headers[1:])
+
+    async def run_scenario():
+        cluster.start_nodes()
+        cluster.start_participant(0)
+        cluster.start_participant(1)
+        await wait_for_completion(cluster)
+        ledger = cluster.nodes["aggregator-0"].ledger
+        await ledger.synchronize()
+        expected = (await ledger.fetch_round(1)).commit
+        ledger.forget_round(1)
+        corrupt_next_message(cluster, reply_type, corrupt_reply)
+        if reply_type is RoundReply:
+            await ledger.fetch_round(1)
+        assert await ledger.fetch_commit(1) == expected
+        assert not cluster.network.message_editors
+
+    cluster.loop.run(run_scenario())
