@@ -34,6 +34,8 @@ class StripeUpload(Message, frozen=True):
     wait_ms: Unsigned = 0
     # A retry with an empty `payload`. The answer is not_found if this aggregator needs the bytes.
     omits_payload: bool = False
+    # Of the exclusions under which the update was computed. Another digest gets stale_base.
+    exclusions_digest: Digest | None = None
 
 
 class UploadReply(Reply, frozen=True):
