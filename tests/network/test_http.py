@@ -148,7 +148,6 @@ def test_unavailable_has_retry_after():
         ({"Range": "bytes=7-"}, 206, b"789", "bytes 7-9/10"),
         ({"Range": "bytes=7-99"}, 206, b"789", "bytes 7-9/10"),
         ({"Range": "bytes=-2"}, 206, b"89", "bytes 8-9/10"),
-        ({"Range": "bytes=10-"}, 416, b"", "bytes */10"),
         ({"Range": "bytes=4-2"}, 200, b"0123456789", None),
         ({"Range": "bytes=0-1,3-4"}, 200, b"0123456789", None),
         ({"Range": "bytes=2-4", "If-Range": ETAG}, 206, b"234", "bytes 2-4/10"),
@@ -161,9 +160,15 @@ def test_immutable_object(headers, status, body, content_range):
     response, _ = exchange_once(build_request("GET", OBJECT_PATH, headers))
     assert (response.status, response.body) == (status, body)
     assert response.headers.get("Content-Range") == content_range
-    if status != 416:
-        assert response.headers["ETag"] == ETAG
-        assert response.headers["Cache-Control"] == "public, max-age=31536000, immutable"
+    assert response.headers["ETag"] == ETAG
+    assert response.headers["Cache-Control"] == "public, max-age=31536000, immutable"
+
+
+def test_range_beyond_an_object_is_an_error():
+    response, _ = exchange_once(build_request("GET", OBJECT_PATH, {"Range": "bytes=10-"}))
+    assert (response.status, response.headers["Content-Range"]) == (416, "bytes */10")
+    assert response.headers["Cache-Control"] == "no-store"
+    assert json.loads(response.body)["code"] == "invalid"
 
 
 def test_request_that_arrives_byte_by_byte_and_keep_alive():

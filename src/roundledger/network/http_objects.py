@@ -7,10 +7,11 @@ from http import HTTPStatus
 from msgspec.structs import replace
 
 from roundledger.network.http_connections import ClientConnection
+from roundledger.network.http_pages import encode_reply
 from roundledger.network.http_stream import format_headers
 from roundledger.protocol.api.stripes import ByteRange
 from roundledger.protocol.encoding import MAX_INTEGER, MEBIBYTE
-from roundledger.protocol.replies import UnavailableError
+from roundledger.protocol.replies import ErrorReply, InvalidRequestError, UnavailableError
 
 # The most that one reader keeps in memory, however large the object is.
 SEGMENT_BYTES = 4 * MEBIBYTE
@@ -90,12 +91,20 @@ class ObjectReply:
         stop = self._stop = max(start, min(self._stop, total_bytes))
         status, headers = HTTPStatus.OK, self._build_headers(segment)
         if self._is_partial and start == stop:
-            status = HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE
-            headers = b"Content-Range: bytes */%d\r\n" % total_bytes
-        elif self._is_partial:
+            await self._refuse_range(total_bytes)
+            return
+        if self._is_partial:
             status = HTTPStatus.PARTIAL_CONTENT
             headers += b"Content-Range: bytes %d-%d/%d\r\n" % (start, stop - 1, total_bytes)
         await self._connection.send_response(status, headers, segment.data, stop - start)
+
+    async def _refuse_range(self, total_bytes: int) -> None:
+        message = f"offset={self._start} is not within the object's {total_bytes} bytes"
+        page = encode_reply(self._connection, ErrorReply(InvalidRequestError.code, message))
+        headers = page.header_lines + b"Content-Range: bytes */%d\r\n" % total_bytes
+        await self._connection.send_response(
+            HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE, headers, page.body
+        )
 
     def _build_headers(self, segment: ByteRange) -> bytes:
         if not segment.is_permanent:
