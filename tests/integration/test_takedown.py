@@ -57,6 +57,8 @@ async def train_and_take_down(path):
         assert state.removed_chunks.ranges == (ChunkRange(FIRST_CHUNK, STOP_CHUNK),)
         assert sorted(state.convictions) == sorted(BEHAVIORS)
         shutil.copytree(path / "before", path / "extended")
+        with (path / "extended" / "dataset.bin").open("ab") as file:
+            file.write(b"\n")  # The erasure must not stop at a file that needs a repair.
         await asyncio.to_thread(export_run, path, "extended", url, manifest)
     return manifest, listed["rounds"]
 

@@ -1,10 +1,13 @@
 // Open disputes, convictions and advisories, and the evidence behind one conviction.
 
+import { RequestError, fetchIncidents } from "./api.js";
 import {
   PAGE_SIZE,
+  checkOffset,
   createCode,
   createDetails,
   createElement,
+  createInlineList,
   createLink,
   createNote,
   createPager,
@@ -19,7 +22,14 @@ import {
 const MAX_LATER_ROLLBACKS = 8;
 
 export function createOffenceLink(conviction) {
-  return createLink(`disputes/${conviction.log_index}`, formatName(conviction.offence));
+  const link = createLink(`disputes/${conviction.log_index}`, formatName(conviction.offence));
+  return conviction.isPardoned ? createInlineList(link, createNote("pardoned")) : link;
+}
+
+export function filterWithdrawals(withdrawals, number) {
+  return withdrawals.filter(
+    ({ first_round: first, last_round: last }) => first <= number && number <= (last ?? number),
+  );
 }
 
 /** Return the committed rounds that `rollback` summed again, and those that it recomputed. */
@@ -88,7 +98,8 @@ export function createWithdrawalSection(withdrawals) {
 }
 
 export async function renderDisputes({ read, manifest, offset }) {
-  const [{ disputes }, incidents] = await Promise.all([read("disputes"), read("incidents")]);
+  const [{ disputes }, incidents] = await Promise.all([read("disputes"), fetchIncidents(read)]);
+  checkOffset(offset, incidents.convictions.length, "convictions");
   const disputeTable = createTable(disputes, "No dispute is open.", {
     Round: (dispute) => createRoundLink(dispute.header.slot.round_number),
     Accused: (dispute) => createParticipantLink(dispute.header.executor_index),
@@ -146,7 +157,7 @@ function createOperationSection(operation, exchangeCount) {
 function judgeExecutor({ header, reexecution, ...evidence }) {
   const isExecutor = (operation) => operation.party_index === header.executor_index;
   const isConfirmed = (name) => reexecution[name] === header[name];
-  if (evidence.conflicting_header) return ["failed", "signed two different updates for one slot."];
+  if (evidence.conflicting_header) return ["failed", "signed two different headers for one slot."];
   if (evidence.is_varying) return ["delayed", "is not at fault: the referee's own result varies."];
   if (reexecution && ["update_digest", "trace_commitment"].every(isConfirmed)) {
     return ["active", "was right: the referee's re-execution gave the same result."];
@@ -183,9 +194,12 @@ async function findLaterRollbacks(read, logIndex, { rollbacks, convictions }) {
 }
 
 export async function renderEvidence({ read, manifest, number }) {
+  if (number === 0) {
+    throw new RequestError({ code: "not_found", message: "no conviction has log_index=0" });
+  }
   const [{ evidence }, incidents] = await Promise.all([
     read(`evidence/${number}`),
-    read("incidents"),
+    fetchIncidents(read),
   ]);
   const { header, exchange_count: exchangeCount } = evidence;
   const convictions = incidents.convictions.filter((item) => item.log_index === number);

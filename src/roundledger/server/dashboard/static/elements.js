@@ -1,5 +1,7 @@
 // Building blocks of the pages. Strings only ever become text nodes or attribute values.
 
+import { RequestError } from "./api.js";
+
 export const PAGE_SIZE = 50;
 export const NO_VALUE = "–";
 
@@ -86,6 +88,13 @@ export function createDetails(valuesByLabel) {
     createElement("dd", {}, value),
   ]);
   return createElement("dl", {}, items);
+}
+
+/** A page beyond the end must not claim that the list is empty. */
+export function checkOffset(offset, totalCount, itemsName) {
+  if (offset === 0 || offset < totalCount) return;
+  const message = `offset=${offset} is beyond the ${formatCount(totalCount)} ${itemsName}`;
+  throw new RequestError({ code: "not_found", message });
 }
 
 /** Return links that set the `offset` parameter of `path` to the neighbouring pages. */

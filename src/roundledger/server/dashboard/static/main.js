@@ -1,4 +1,4 @@
-// Routes `#/SECTION[/NUMBER][?offset=N]` to a page, and keeps that page up to date.
+// Routes `#/SECTION[/NUMBER][?offset=N or ?last_round=N]` to a page, and keeps that page up to date.
 
 import { RequestError, createPinnedReader, fetchJson } from "./api.js";
 import { renderDisputes, renderEvidence } from "./dispute_pages.js";
@@ -11,7 +11,7 @@ import { restoreView, saveView, updateChildren, updateMain } from "./updates.js"
 
 const REFRESH_INTERVAL_MS = 1000;
 const RUN_REFRESH_INTERVAL_MS = 60_000;
-const ROUTE_PATTERN = /^#\/([a-z]*)(?:\/(\d{1,15}))?(?:\?offset=(\d{1,15}))?$/;
+const ROUTE_PATTERN = /^#\/([a-z]*)(?:\/(\d{1,15}))?(?:\?(offset|last_round)=(\d{1,15}))?$/;
 // By section: the page without a number, and the page with one.
 const RENDERERS = new Map([
   ["", [renderOverview]],
@@ -29,10 +29,12 @@ let refreshTimer = null;
 let refreshCount = 0;
 
 function parseRoute() {
-  const [, section, number, offset] = ROUTE_PATTERN.exec(location.hash || "#/") ?? [];
+  const [, section, number, name, value] = ROUTE_PATTERN.exec(location.hash || "#/") ?? [];
   const render = RENDERERS.get(section)?.[number ? 1 : 0];
   if (!render) throw new RequestError({ code: "not_found", message: `no page ${location.hash}` });
-  return { render, section, number: Number(number), offset: Number(offset ?? 0) };
+  const offset = name === "offset" ? Number(value) : 0;
+  const lastRound = name === "last_round" ? Number(value) : null;
+  return { render, section, number: Number(number), offset, lastRound };
 }
 
 async function loadPage() {
@@ -78,11 +80,17 @@ function markPageStale(error) {
   }
 }
 
+/** A rollback can remove what the page has shown so far. */
+function showMissingPage(error) {
+  main.replaceChildren();
+  showError(error.message);
+}
+
 function showPage({ section, status, manifest, content, errorText = "" }) {
   lastUpdate = { time: new Date(), nodeName: status.node_name };
   showError(errorText && [`${errorText}.`, createReplicaLinks()]);
   main.classList.remove("stale");
-  updateMain(main, createElement("main", {}, content));
+  updateMain(main, createElement("main", {}, content), `${status.run_id} ${status.position.epoch}`);
   for (const link of document.querySelectorAll("nav a")) {
     link.setAttribute("aria-current", link.hash === `#/${section}`);
   }
@@ -104,7 +112,7 @@ async function refreshPage() {
   if (!document.hidden) refreshTimer = setTimeout(refreshPage, REFRESH_INTERVAL_MS);
   if (page) showPage(page);
   else if (error.code === "epoch_superseded") refreshPage();
-  else if (["not_found", "invalid"].includes(error.code)) showError(error.message);
+  else if (["not_found", "invalid"].includes(error.code)) showMissingPage(error);
   else markPageStale(error);
 }
 

@@ -1,10 +1,11 @@
 // The overview: warnings, figures, loss, the latest checkpoint, rounds, nodes and convictions.
 
-import { fetchRounds, getLastOpenedRound } from "./api.js";
+import { fetchIncidents, fetchRounds, getLastOpenedRound } from "./api.js";
 import {
   createAdvisorySection,
   createConvictionTable,
   createWithdrawalSection,
+  filterWithdrawals,
 } from "./dispute_pages.js";
 import {
   createCode,
@@ -36,7 +37,8 @@ function formatOnline(onlineCount, enrolledCount) {
   return `${onlineCount === null ? "?" : formatCount(onlineCount)} of ${enrolled}`;
 }
 
-function createFigures(status, measured) {
+function createFigures(status, measured, { pardons }) {
+  const pardonNote = pardons.length > 0 ? `${pardons.length} pardoned, ` : "";
   const latest = measured.at(-1);
   const figures = [
     ["Final round", formatCount(status.final_round), `${status.non_final_round_count} not final`],
@@ -51,7 +53,11 @@ function createFigures(status, measured) {
       `auditors: ${formatOnline(status.online_auditor_count, status.auditor_count)}`,
     ],
     ["Open disputes", status.open_dispute_count, `pending audits: ${status.pending_audit_count}`],
-    ["Convictions", status.conviction_count, `lineage epoch ${status.position.epoch}`],
+    [
+      "Convictions",
+      status.conviction_count + pardons.length,
+      `${pardonNote}lineage epoch ${status.position.epoch}`,
+    ],
   ];
   const createFigure = ([label, value, note]) =>
     createElement(
@@ -65,14 +71,19 @@ function createFigures(status, measured) {
 }
 
 /** The figures are those of the certificate, which `fetch` reports too. */
-function createCheckpointSection(status, manifest, finalization) {
+function createCheckpointSection(status, manifest, finalization, withdrawals) {
   const title = "Latest checkpoint";
   if (status.final_round === 0) return createSection(title, {}, createNote("No round is final."));
   if (!finalization) return createSection(title, {}, createNote("Its certificate is unavailable."));
   const { lineage_reexecuted_count: value, lineage_contribution_count: max } = finalization;
   const url = new URL(".", location).href.slice(0, -1);
   const counts = `${formatCount(value)} of ${formatCount(max)} contributions since round 1`;
-  const hasAdvisory = finalization.advisories.length > 0;
+  const objections = [
+    finalization.advisories.length > 0 && "It holds a proved fake",
+    filterWithdrawals(withdrawals, finalization.round_number).length > 0 &&
+      "The owner has withdrawn it",
+  ].filter(Boolean);
+  const refusal = `${objections.join(". ")}. So fetch refuses it without --allow-advisory.`;
   return createSection(
     title,
     { aside: createNote("Confirm the owner key with the owner: it is all that fetch trusts.") },
@@ -80,7 +91,7 @@ function createCheckpointSection(status, manifest, finalization) {
       Round: createRoundLink(finalization.round_number),
       Download: createInlineList(
         createCode(`roundledger fetch ${url} --owner-key ${manifest.owner_key}`),
-        hasAdvisory && createNote("It holds a proved fake, so fetch needs --allow-advisory."),
+        objections.length > 0 && createNote(refusal),
       ),
       "Owner key": createCode(manifest.owner_key),
       "Lineage re-executed": createInlineList(
@@ -99,7 +110,7 @@ export async function renderOverview({ read, status, manifest }) {
   const [sampled, recent, incidents, certified] = await Promise.all([
     fetchRounds(read, 1, lastOldRound, stride),
     fetchRounds(read, lastOldRound + 1, lastRound),
-    read("incidents"),
+    fetchIncidents(read),
     status.final_round > 0 ? read("certificate").catch(() => null) : null,
   ]);
   const measured = [...sampled, ...recent].filter((round) => round.loss_micronats !== null);
@@ -107,14 +118,19 @@ export async function renderOverview({ read, status, manifest }) {
     createWarningSection(status),
     createAdvisorySection(incidents.advisories),
     createWithdrawalSection(incidents.withdrawals),
-    createFigures(status, measured),
+    createFigures(status, measured, incidents),
     createSection(
       "Held-out loss",
       { width: "two-thirds", aside: createNote("nats per token, by round") },
       createLossChart(measured),
     ),
     createProgressSection(status, manifest.policy),
-    createCheckpointSection(status, manifest, certified?.certificate.finalization),
+    createCheckpointSection(
+      status,
+      manifest,
+      certified?.certificate.finalization,
+      incidents.withdrawals,
+    ),
     createLineageSection(recent.slice(-countGraphRounds()), incidents),
     createSection(
       "Recent rounds",

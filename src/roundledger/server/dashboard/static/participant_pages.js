@@ -1,10 +1,11 @@
 // The list of participants, and the page of one host or auditor.
 
-import { getLastOpenedRound } from "./api.js";
+import { fetchIncidents, getLastOpenedRound } from "./api.js";
 import { createOffenceLink } from "./dispute_pages.js";
 import {
   NO_VALUE,
   PAGE_SIZE,
+  checkOffset,
   createBadge,
   createCode,
   createDetails,
@@ -40,6 +41,7 @@ function formatLastSeen({ absenceMs }) {
 
 export async function renderParticipants({ read, offset }) {
   const page = await read("participants", { offset, max_count: PAGE_SIZE });
+  checkOffset(offset, page.total_count, "participants");
   const rows = page.participants.map((item, index) => ({
     ...item,
     absenceMs: page.absences_ms[index],
@@ -56,20 +58,19 @@ export async function renderParticipants({ read, offset }) {
   return [createSection("Participants", { aside }, table)];
 }
 
-export async function renderParticipant({ read, status, offset, number }) {
+export async function renderParticipant({ read, status, lastRound, number }) {
   const path = `participants/${number}`;
-  const roundCount = getLastOpenedRound(status);
-  const [participant, page, { advisories }] = await Promise.all([
+  const pageEnd = Math.max(1, lastRound ?? getLastOpenedRound(status));
+  const [participant, page, { advisories, convictions }] = await Promise.all([
     read(path),
-    read(`${path}/slots`, { last_round: Math.max(1, roundCount - offset), skips_idle_rounds: 1 }),
-    read("incidents"),
+    read(`${path}/slots`, { last_round: pageEnd, skips_idle_rounds: 1 }),
+    fetchIncidents(read),
   ]);
   participant.absenceMs = page.absence_ms;
   const pager = createInlineList(
-    offset > 0 && createLink(path, "Latest"),
+    lastRound !== null && createLink(path, "Latest"),
     page.last_round > 0 && createNote(`rounds ${page.first_round} to ${page.last_round}`),
-    page.first_round > 1 &&
-      createLink(`${path}?offset=${roundCount - page.first_round + 1}`, "Earlier"),
+    page.first_round > 1 && createLink(`${path}?last_round=${page.first_round - 1}`, "Earlier"),
   );
   const emptyText = "None in these rounds.";
   const slotTable = createSlotTable(page.slots.toReversed(), advisories, emptyText, {
@@ -77,9 +78,14 @@ export async function renderParticipant({ read, status, offset, number }) {
   });
   const auditTable = createTable(page.audits.toReversed(), emptyText, {
     Round: (item) => createRoundLink(item.round_number),
-    Passed: (item) => formatCount(item.passed_count),
+    "Counted passes": (item) => formatCount(item.passed_count),
     Pending: (item) => formatCount(item.pending_count),
   });
+  const auditNote = createNote(
+    "join also counts passes that add no assurance: late, duplicate and best-effort ones, ",
+    "and those of abandoned work.",
+  );
+  const offences = convictions.filter((item) => item.participant_index === number);
   return [
     createElement("h1", {}, `Participant ${number}`, createStateBadge(participant)),
     createSection(
@@ -90,12 +96,13 @@ export async function renderParticipant({ read, status, offset, number }) {
         "Last seen": formatLastSeen(participant),
         "Latest round of its work": page.active_round ? createRoundLink(page.active_round) : NO_VALUE,
         "Credited rounds": formatCount(participant.credited_round_count),
-        Conviction: participant.conviction ? createOffenceLink(participant.conviction) : NO_VALUE,
+        Conviction: offences.length > 0 ? createInlineList(offences.map(createOffenceLink)) : NO_VALUE,
         "Enrolled at log index": formatCount(participant.enroll_index),
         "Public key": createCode(participant.public_key),
       }),
     ),
     participant.is_host && createSection("Contributions", { aside: pager }, slotTable),
-    participant.is_auditor && createSection("Audits", { aside: pager.cloneNode(true) }, auditTable),
+    participant.is_auditor &&
+      createSection("Audits", { aside: pager.cloneNode(true) }, auditTable, auditNote),
   ];
 }

@@ -1,9 +1,10 @@
 // The list of rounds, and the page of one round.
 
-import { RequestError, fetchRounds, getLastOpenedRound } from "./api.js";
+import { RequestError, fetchIncidents, fetchRounds, getLastOpenedRound } from "./api.js";
 import {
   NO_VALUE,
   PAGE_SIZE,
+  checkOffset,
   createBadge,
   createCode,
   createDetails,
@@ -25,6 +26,7 @@ import {
   createAdvisorySection,
   createWithdrawalSection,
   createConvictionTable,
+  filterWithdrawals,
   findRollbackRanges,
 } from "./dispute_pages.js";
 import { countGraphRounds, createLineageSection } from "./lineage_graph.js";
@@ -117,6 +119,7 @@ function describeBase({ base_digest: base, commit }) {
 
 export async function renderRounds({ read, status, offset }) {
   const roundCount = getLastOpenedRound(status);
+  checkOffset(offset, roundCount, "rounds");
   const rounds = await fetchRounds(read, roundCount - offset - PAGE_SIZE + 1, roundCount - offset);
   const aside = createPager("rounds", offset, roundCount);
   return [createSection("Rounds", { aside }, createRoundTable(rounds))];
@@ -132,19 +135,16 @@ export async function renderRound({ read, status, manifest, offset, number }) {
   const [page, rounds, incidents] = await Promise.all([
     read(`rounds/${number}/slots`, { offset, max_count: PAGE_SIZE }),
     fetchRounds(read, lastRound - graphCount + 1, Math.max(number, lastRound)),
-    read("incidents"),
+    fetchIncidents(read),
   ]);
+  checkOffset(offset, page.total_count, "contributions");
   const round = rounds.find((summary) => summary.round_number === number);
   const convictions = incidents.convictions.filter(({ slot }) => slot.round_number === number);
   const certificate = { href: `v1/certificate?round_number=${number}` };
   return [
     createElement("h1", {}, `Round ${number}`, createBadge(round.phase)),
     createAdvisorySection(incidents.advisories.filter(({ slot }) => slot.round_number <= number)),
-    createWithdrawalSection(
-      incidents.withdrawals.filter(
-        ({ first_round: first, last_round: last }) => first <= number && number <= (last ?? number),
-      ),
-    ),
+    createWithdrawalSection(filterWithdrawals(incidents.withdrawals, number)),
     createSection(
       "Summary",
       { aside: round.phase === "final" && createElement("a", certificate, "Certificate") },

@@ -1,6 +1,7 @@
 // Updates the page in place, without moving what the user points at, has focused or has selected.
 
 const MAX_SAVED_VIEW_COUNT = 20;
+const HOLDABLE_SELECTOR = "tbody, .graph";
 // By the id in `history.state`.
 const savedViews = new Map();
 
@@ -29,17 +30,19 @@ function updateNode(current, next) {
     current.data = next.data;
     return;
   }
+  // Rows of two lineages must never stand side by side.
+  const canHold = current.dataset.lineage === next.dataset.lineage;
   for (const name of current.getAttributeNames()) {
     if (!next.hasAttribute(name)) current.removeAttribute(name);
   }
   for (const { name, value } of next.attributes) current.setAttribute(name, value);
-  updateChildren(current, next);
+  updateChildren(current, next, canHold);
 }
 
-export function updateChildren(current, next) {
+export function updateChildren(current, next, canHold = false) {
   const [children, nextChildren] = [current, next].map(mapChildrenByKey);
   const hasOtherKeys = String([...children.keys()]) !== String([...nextChildren.keys()]);
-  const section = current.matches("tbody, .graph") && current.closest("section");
+  const section = canHold && current.matches(HOLDABLE_SELECTOR) && current.closest("section");
   if (hasOtherKeys && section && isInUse(section)) {
     section.classList.add("held");
     for (const [key, child] of children) updateNode(child, nextChildren.get(key) ?? child);
@@ -55,7 +58,8 @@ export function updateChildren(current, next) {
 }
 
 /** If content above the section in use changes its height, scroll by the difference. */
-export function updateMain(main, next) {
+export function updateMain(main, next, lineage) {
+  for (const element of next.querySelectorAll(HOLDABLE_SELECTOR)) element.dataset.lineage = lineage;
   const sections = [...main.querySelectorAll("section")];
   const anchor = main.querySelector("section:hover") ?? sections.find(isInUse);
   const top = anchor?.getBoundingClientRect().top;

@@ -1,0 +1,104 @@
+"""What the dashboard says after a pardon, a withdrawal and a rollback under a table in use."""
+
+import asyncio
+import shutil
+
+import pytest
+from playwright.async_api import async_playwright, expect
+
+from roundledger.harness.behaviors import Equivocate
+from roundledger.owner.requests import issue_orders
+from roundledger.protocol.orders import Pardon, Withdraw
+from tests.cluster.support import start_test_run
+from tests.integration.test_dashboard import get_rows, get_section
+
+EQUIVOCATOR, HOST_COUNT, ROUND_COUNT = 1, 3, 15
+
+
+async def check_pardon(page, url, test_run):
+    log_index = test_run.observer.state.convictions[EQUIVOCATOR].log_index
+    await issue_orders(test_run.owner, [Pardon((EQUIVOCATOR,))])
+    for fragment, title in [
+        ("", "Recent convictions"),
+        ("disputes", "Convictions"),
+        ("rounds/2", "Offences in this round"),
+        (f"participants/{EQUIVOCATOR}", "Summary"),
+        (f"disputes/{log_index}", "Convictions"),
+    ]:
+        await page.goto(f"{url}/#/{fragment}")
+        await expect(get_section(page, title)).to_contain_text("equivocationpardoned")
+    await expect(get_section(page, "Verdict")).to_contain_text("two different headers")
+
+
+async def check_withdrawal(page, url, test_run):
+    await issue_orders(test_run.owner, [Withdraw(ROUND_COUNT, None, "reason", None, None)])
+    await page.goto(f"{url}/#/")
+    await expect(get_section(page, "Latest checkpoint")).to_contain_text("owner has withdrawn it")
+
+
+async def check_missing_pages(page, url, test_run):
+    for fragment, expected in [
+        ("rounds?offset=5000", f"beyond the {ROUND_COUNT} rounds"),
+        ("participants?offset=50", f"beyond the {HOST_COUNT} participants"),
+        ("disputes?offset=50", "beyond the 1 convictions"),
+        ("disputes/0", "no conviction has log_index=0"),
+    ]:
+        await page.goto(f"{url}/#/{fragment}")
+        await expect(page.get_by_role("alert")).to_contain_text(expected)
+
+
+async def check_earlier_rounds(page, url, test_run):
+    """The address of an earlier page names a round, so it does not move as rounds open."""
+    await page.goto(f"{url}/#/participants/0")
+    await expect(get_section(page, "Audits")).to_contain_text("Counted passes")
+    await get_section(page, "Contributions").get_by_role("link", name="Earlier").click()
+    await expect(page).to_have_url(f"{url}/#/participants/0?last_round=3")
+    await expect(get_section(page, "Contributions")).to_contain_text("rounds 1 to 3")
+
+
+async def check_table_in_use(page, url, test_run):
+    """Edits the replies, so that the rollback comes exactly while the table has the focus."""
+
+    async def strike_first_slot(route):
+        # The replica refuses a read that is pinned to an epoch which it has not reached.
+        response = await route.fetch(
+            url=route.request.url.replace("&epoch=99", "").replace("epoch=99", "")
+        )
+        reply = await response.json()
+        reply["position"]["epoch"] = 99
+        if "slots" in reply:
+            del reply["slots"][0]
+        await route.fulfill(json=reply)
+
+    await page.goto(f"{url}/#/rounds/{ROUND_COUNT}")
+    rows = get_rows(page, "Contributions")
+    await expect(rows).to_have_count(HOST_COUNT - 1)
+    await rows.last.get_by_role("link").first.focus()
+    await page.route("**/v1/{status,rounds,incidents}**", strike_first_slot)
+    await page.route("**/v1/rounds/**", strike_first_slot)
+    await expect(page.locator("footer")).to_contain_text("epoch 99")
+    await expect(rows).to_have_count(HOST_COUNT - 2)
+    await page.unroute_all(behavior="wait")
+
+
+async def browse_run(path, check_pages):
+    async with (
+        start_test_run(path, HOST_COUNT, replica_count=1, last_round=ROUND_COUNT) as test_run,
+        async_playwright() as playwright,
+    ):
+        behaviors = {EQUIVOCATOR: [Equivocate("committed", first_round=2, last_round=2)]}
+        await test_run.start_hosts(HOST_COUNT, behaviors, is_auditor=True)
+        await test_run.wait_for_state(lambda state: state.is_run_complete and state.convictions)
+        browser = await playwright.chromium.launch(executable_path=shutil.which("chromium"))
+        page, errors = await browser.new_page(), []
+        page.on("pageerror", lambda error: errors.append(error))
+        await check_pages(page, test_run.cluster.node_urls["replica-0"], test_run)
+        assert errors == []
+
+
+@pytest.mark.parametrize(
+    "check_pages",
+    [check_pardon, check_withdrawal, check_missing_pages, check_earlier_rounds, check_table_in_use],
+)
+def test_dashboard_is_true_after_incidents(tmp_path, check_pages):
+    asyncio.run(browse_run(tmp_path / "run", check_pages))
