@@ -24,9 +24,11 @@ from roundledger.protocol.errors import ConfigurationError
 if TYPE_CHECKING:
     from roundledger.owner.settings import RunSettings
     from roundledger.owner.signing import Owner
+    from roundledger.protocol.manifest import Manifest
 
 _UNCHECKED_PARENT = (
-    "Not checked: advisories that the parent run logged after the download (--parent-url). "
+    "Not checked: the data that the parent run has excluded, and the advisories that it logged "
+    "after the download (--parent-url). "
     "`fetch` and `verify` will say that they cannot account for that run."
 )
 
@@ -177,6 +179,17 @@ def _apply_overrides(defaults: RunSettings, overrides: dict[str, object]) -> Run
     return convert_settings(document, type(defaults), "options")
 
 
+def _describe_schedule(manifest: Manifest) -> str:
+    from roundledger.protocol.manifest import MILLION
+
+    (schedule,), shift = manifest.recipe.schedules, manifest.recipe.optimizer.rate_shift
+    rate_ppm = schedule.compute_rate_ppm(manifest.initial_step_count + 1)
+    return (
+        f"The learning rate starts at {rate_ppm / MILLION:g} x 2^-{shift}, with "
+        f"peak_rate = {schedule.peak_ppm / MILLION:g}."
+    )
+
+
 def report_run(owner: Owner, as_json: bool) -> None:
     from roundledger.ledger.audits.explanations import describe_assurance, describe_demand
 
@@ -194,6 +207,7 @@ def report_run(owner: Owner, as_json: bool) -> None:
         f"  owner key  {manifest.owner_key.hex()}",
         *(f"  {name:<13} {url}" for name, url in urls.items()),
         *([_UNCHECKED_PARENT] if manifest.parent and not manifest.parent_urls else []),
+        *([_describe_schedule(manifest)] if manifest.parent else []),
         describe_assurance(manifest.policy.audit),
         describe_demand(manifest.policy),
         "The training data will be public: anyone who reaches the servers can download it.",

@@ -1,7 +1,5 @@
 """`hand-over`."""
 
-import sys
-from functools import partial
 from pathlib import Path
 from typing import Annotated
 
@@ -14,7 +12,7 @@ from roundledger.cli.downstream import (
     parse_ancestor_sources,
 )
 from roundledger.cli.options import JsonOption, RunDirectoryArgument
-from roundledger.cli.orders import YesOption, confirm_end
+from roundledger.cli.orders import YesOption, confirm_end, print_notes, query_cluster
 from roundledger.cli.output import print_report
 
 
@@ -24,6 +22,12 @@ def hand_over_run(
     draft: Annotated[
         bool, typer.Option("--draft", help="Only write the new run.toml, to edit it first.")
     ] = False,
+    round_number: Annotated[
+        int | None,
+        typer.Option(
+            "--round", min=1, help="Continue from this final round, with an empty optimizer state."
+        ),
+    ] = None,
     ancestor_urls: AncestorUrlsOption = None,
     ancestor_keys: AncestorKeysOption = None,
     skip_ancestors: Annotated[
@@ -38,7 +42,7 @@ def hand_over_run(
     """
     from roundledger.owner.creation import create_run, format_run_file
     from roundledger.owner.directory import RunDirectory
-    from roundledger.owner.handover import Predecessor, build_successor_settings
+    from roundledger.owner.handover import Predecessor, fetch_successor_draft
     from roundledger.owner.settings import RunSettings
     from roundledger.owner.signing import Owner
     from roundledger.storage.local_files import write_file
@@ -47,7 +51,12 @@ def hand_over_run(
     owner, successor = Owner(directory), RunDirectory(successor_directory)
     successor.check_unused()
     if not (path := successor.run_file_path).exists():
-        write_file(path, format_run_file(build_successor_settings(owner)).encode())
+        settings, files = query_cluster(
+            owner.directory, lambda session: fetch_successor_draft(session, owner)
+        )
+        for name, data in files.items():
+            write_file(successor.path / name, data)
+        write_file(path, format_run_file(settings).encode())
     if draft:
         message = f"Edit {path}, then repeat the command without --draft."
         print_report({"run_file": str(path)}, message, as_json=as_json)
@@ -55,5 +64,5 @@ def hand_over_run(
     settings = read_settings(path, RunSettings)
     ancestors = parse_ancestor_sources(ancestor_urls, ancestor_keys)
     confirm_end(directory, is_confirmed)
-    predecessor = Predecessor(owner, partial(print, file=sys.stderr), ancestors, skip_ancestors)
+    predecessor = Predecessor(owner, print_notes, ancestors, skip_ancestors, round_number)
     report_run(create_run(successor_directory, settings, predecessor=predecessor), as_json)

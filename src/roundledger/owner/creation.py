@@ -13,22 +13,25 @@ from msgspec.structs import replace
 from roundledger.network.certificates import RunAuthority
 from roundledger.owner.credentials import issue_peer_identities, issue_server_identities
 from roundledger.owner.directory import ClusterUrls, RunDirectory
-from roundledger.owner.handover import Predecessor
+from roundledger.owner.handover import Predecessor, Successor
+from roundledger.owner.inheritance import write_inherited_invites
 from roundledger.owner.models import prepare_model
 from roundledger.owner.parent import ParentCheckpoint, ParentRun, load_parent_checkpoint
 from roundledger.owner.placement import Placement, plan_placement
 from roundledger.owner.program_trial import verify_plugin
 from roundledger.owner.settings import RunSettings
 from roundledger.owner.signing import Owner, create_owner_directory, generate_seed
-from roundledger.protocol.api.ownership import InheritedInvite
 from roundledger.protocol.beacon import SEGMENT_LENGTH, BeaconChain, build_beacon_chain
-from roundledger.protocol.enrollment import Enrollment
+from roundledger.protocol.checkpoints import Checkpoint
+from roundledger.protocol.digests import DIGEST_BYTES
+from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import Manifest, ManifestV2, Run, sign_manifest
 from roundledger.protocol.recipe import Recipe, RecipeV2
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import KeySeed, SigningKey, parse_public_key
 from roundledger.server.config import NodeConfig, TlsSettings, write_manifest
+from roundledger.storage.dataset_shards import ShardedDataset
 from roundledger.storage.installed_programs import compute_installed_digest
 from roundledger.storage.local_files import read_file, write_file
 from roundledger.storage.settings_files import convert_settings, format_settings
@@ -38,7 +41,7 @@ from roundledger.training.aggregation import (
     build_initial_state,
     compute_initial_checkpoint,
 )
-from roundledger.training.dataset import load_default_text
+from roundledger.training.dataset import Dataset, WholeDataset, load_default_text
 from roundledger.training.program import create_initial_stripe
 from roundledger.training.registry import find_program_class, load_program
 
@@ -101,6 +104,7 @@ def create_run(
     directory = RunDirectory(path)
     directory.check_unused()
     settings = convert_settings(msgspec.to_builtins(settings), RunSettings, "run settings")
+    settings.check_schedule()
     parent = None
     if settings.parent:
         parent_key = parse_public_key(settings.parent.owner_key, "parent.owner_key")
@@ -114,6 +118,8 @@ def create_run(
         prepare_model(path, settings),
         path / STAGING_NAME / directory.shards_path.name,
     )
+    if model and parent and settings.parent:
+        parent.verify_model_files(path / settings.parent.checkpoint, model.source_files)
     if model:
         plan_placement(settings.cluster, model.draft.stripe_count)  # Fails before the long part.
         shutil.rmtree(shards_path, ignore_errors=True)
@@ -130,27 +136,37 @@ def create_run(
     replica_seeds = [generate_seed() for _ in range(settings.cluster.replica_count)]
     segment_count = -(-settings.cluster.beacon_length // SEGMENT_LENGTH)
     beacon = build_beacon_chain(generate_seed(), segment_count)
-    program_digest = compute_installed_digest(load_program(recipe))
-    if predecessor:
-        parent = predecessor.end_run(placement, settings.cluster.own_certificates, recipe.dataset)
-    pretrained = model.select_weights(recipe) if model and not parent else None
-    get_stripe = pretrained or _select_initial_weights(recipe, parent)
+    # Its checkpoint is a placeholder, so that every check precedes the end of the predecessor.
+    digests = (bytes(DIGEST_BYTES),) * recipe.stripe_count
     manifest = ManifestV2(
         name=settings.name,
         owner_key=owner_key.public_key,
         recipe=recipe,
-        initial_checkpoint=compute_initial_checkpoint(recipe, get_stripe),
+        initial_checkpoint=Checkpoint(digests, digests),
         stripe_groups=placement.stripe_groups,
         replica_keys=tuple(SigningKey(seed).public_key for seed in replica_seeds),
         beacon_commitment=beacon.commitment,
         policy=settings.build_policy(),
-        parent=parent.link if parent else None,
-        program_digest=program_digest,
-        parent_owner_key=parent.manifest.owner_key if parent else None,
-        parent_urls=parent.urls if parent else (),
-        initial_step_count=parent.step_count if parent else 0,
+        program_digest=compute_installed_digest(load_program(recipe)),
     )
+    decode(encode(manifest), ManifestV2)  # Only decoding checks the limits of the fields.
     verify_plugin(manifest)
+    if predecessor:
+        dataset = _open_dataset(recipe, shards_path, text)
+        parent = predecessor.end_run(Successor(settings, placement, dataset))
+    elif parent and parent.excluded_data:
+        parent.excluded_data.check_dataset(_open_dataset(recipe, shards_path, text))
+    pretrained = model.select_weights(recipe) if model and not parent else None
+    get_stripe = pretrained or _select_initial_weights(recipe, parent)
+    manifest = replace(manifest, initial_checkpoint=compute_initial_checkpoint(recipe, get_stripe))
+    if parent:
+        manifest = replace(
+            manifest,
+            parent=parent.link,
+            parent_owner_key=parent.manifest.owner_key,
+            parent_urls=parent.urls,
+            initial_step_count=parent.step_count,
+        )
     run = sign_manifest(manifest, owner_key)
 
     if not directory.run_file_path.exists():
@@ -160,7 +176,9 @@ def create_run(
         urls = ClusterUrls(1, settings.cluster.own_certificates, placement.build_urls())
         urls.write(staged.urls_path)
         invite_count = predecessor.owner.count_invites() if predecessor else 0
-        create_owner_directory(staged.owner_path, owner_seed, invite_count)
+        participants = parent.participants if parent else ()
+        order_count = sum(bool(item.probation_count) for item in participants)
+        create_owner_directory(staged.owner_path, owner_seed, invite_count, order_count)
         if recipe.shards:
             shards_path.rename(staged.shards_path)
         _write_nodes(staged, run, settings, placement, text, replica_seeds, beacon)
@@ -169,8 +187,8 @@ def create_run(
         issue_server_identities(staged, RunAuthority(run.run_id, owner_seed), hosts)
         if manifest.has_stored_weights:
             _write_initial_weights(staged, manifest, get_stripe)
-        if parent and parent.enrollments:
-            _write_inherited_invites(staged, run, owner_key, parent.enrollments)
+        if participants:
+            write_inherited_invites(staged, run, owner_key, participants)
         write_manifest(staging_path, run)
     return Owner(path)
 
@@ -197,15 +215,10 @@ def _select_initial_weights(recipe: Recipe, parent: ParentCheckpoint | None) -> 
     return partial(parent.build_stripe, recipe)
 
 
-def _write_inherited_invites(
-    directory: RunDirectory, run: Run, owner_key: SigningKey, enrollments: Sequence[Enrollment]
-) -> None:
-    invites = [
-        InheritedInvite(owner_key.sign(run.run_id, item.invite.body), item.public_key)
-        for item in enrollments
-    ]
-    for name in run.manifest.list_replica_names():
-        directory.get_node_directory(name).write_inherited_invites(invites)
+def _open_dataset(recipe: Recipe, shards_path: Path, text: bytes) -> Dataset:
+    if recipe.shards:
+        return ShardedDataset(shards_path, recipe.dataset, recipe.shards)
+    return WholeDataset(text, recipe.dataset.chunk_bytes)
 
 
 def _write_nodes(

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from pathlib import Path
 
 import numpy as np
 from msgspec.structs import replace
@@ -10,27 +11,39 @@ from msgspec.structs import replace
 from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
-from roundledger.concurrency import run_concurrently
-from roundledger.owner.parent import ParentCheckpoint, ParentRun, build_parent_link
+from roundledger.client.weights_cache import WeightsCache
+from roundledger.owner.excluded_data import fetch_excluded_data
+from roundledger.owner.inheritance import fetch_inherited_participants
+from roundledger.owner.orders import fetch_orders, issue_actions
+from roundledger.owner.parent import (
+    ParentCheckpoint,
+    ParentRun,
+    build_parent_link,
+    check_undisputed,
+    find_disputed_round,
+)
 from roundledger.owner.placement import Placement
-from roundledger.owner.requests import issue_orders, open_session
+from roundledger.owner.requests import open_session
 from roundledger.owner.settings import RunSettings
 from roundledger.owner.signing import Owner
-from roundledger.protocol.api.browsing import LIST_PARTICIPANTS, PageRead
-from roundledger.protocol.enrollment import Enrollment, verify_enrollment
-from roundledger.protocol.errors import ConfigurationError
-from roundledger.protocol.manifest import Run
-from roundledger.protocol.orders import HandOver
-from roundledger.protocol.recipe import DatasetSpec
+from roundledger.owner.successor_draft import (
+    apply_signed_terms,
+    check_later_amendments,
+    fetch_model_files,
+    select_model_files,
+)
+from roundledger.protocol.errors import ConfigurationError, RoundledgerError
+from roundledger.protocol.identifiers import RoundNumber
+from roundledger.protocol.orders import HandOver, Order
 from roundledger.protocol.rpc import NodeRole
+from roundledger.protocol.signatures import Signed
 from roundledger.storage.settings_files import read_settings
 from roundledger.training.aggregation import StripeState
-from roundledger.verify.ancestry import AncestorSources, fetch_ancestry
-from roundledger.verify.downloads import (
-    fetch_current_certificate,
-    fetch_enrollment,
-    fetch_optimizer_state,
-)
+from roundledger.training.dataset import Dataset
+from roundledger.training.registry import find_program_class
+from roundledger.verify.ancestry import AncestorSources, Ancestry, fetch_ancestry
+from roundledger.verify.downloads import fetch_current_certificate, fetch_optimizer_state
+from roundledger.verify.model_card import describe_withdrawal
 
 # Both clusters run at once, so that users can still ask the old one for advisories.
 PORT_OFFSET = 100
@@ -43,33 +56,48 @@ def build_successor_settings(owner: Owner) -> RunSettings:
     settings = read_settings(directory.run_file_path, RunSettings)
 
     def resolve_name(name: str) -> str:
-        path = directory.path.absolute() / name
-        # A name that is no file or pattern may be that of a published model.
-        return str(path) if path.exists() or set(name) & set("*?[") else name
+        return str(directory.path.absolute() / Path(name).expanduser())
 
-    training = replace(parent.build_training_settings(), schedule=settings.training.schedule)
+    training = parent.build_training_settings()
     if names := settings.training.text_file:
         paths = map(resolve_name, [names] if isinstance(names, str) else names)
         training = replace(training, text_file=tuple(paths))
     if model := settings.model:
         # `init` derives the other program settings from the model and the data again.
-        training = replace(training, program_settings=settings.training.program_settings)
+        known = find_program_class(training.program).SETTINGS
+        values = training.program_settings.items()
+        kept = {name: value for name, value in values if not known[name].is_derived}
+        training = replace(training, program_settings=kept)
         model = replace(
             model,
-            source=resolve_name(model.source),
             data=tuple(map(resolve_name, model.data)),
             validation_data=tuple(map(resolve_name, model.validation_data)),
-            tokenizer=model.tokenizer and resolve_name(model.tokenizer),
-            license_file=model.license_file and resolve_name(model.license_file),
         )
     return replace(
         settings,
         training=training,
         model=model,
         parent=None,
-        rounds=replace(settings.rounds, start_host_count=1),
         cluster=replace(settings.cluster, first_port=settings.cluster.first_port + PORT_OFFSET),
     )
+
+
+async def fetch_successor_draft(
+    session: Session, owner: Owner
+) -> tuple[RunSettings, dict[Path, bytes]]:
+    """Return the successor's settings, and the files that they name in its directory."""
+    manifest, orders = owner.run.manifest, await fetch_orders(session, owner.run)
+    settings = apply_signed_terms(build_successor_settings(owner), manifest, orders)
+    return select_model_files(settings, manifest), await fetch_model_files(session, manifest)
+
+
+@dataclass(frozen=True)
+class Successor:
+    """A run that is valid but for what it inherits."""
+
+    settings: RunSettings
+    placement: Placement
+    dataset: Dataset
 
 
 @dataclass(frozen=True)
@@ -78,95 +106,125 @@ class Predecessor:
     report_progress: Callable[[str], None] = lambda message: None
     ancestors: AncestorSources = field(default_factory=AncestorSources)
     skips_ancestors: bool = False
+    # A final round to continue from instead of the last one.
+    round_number: int | None = None
 
-    def end_run(
-        self, placement: Placement, system_roots: bool, dataset: DatasetSpec
-    ) -> ParentCheckpoint:
-        """Return once its last round is final. The call can be repeated.
-
-        The arguments describe the successor.
-        """
-        urls, old_urls = placement.build_urls(), self.owner.directory.read_urls().urls
+    def end_run(self, successor: Successor) -> ParentCheckpoint:
+        """Return once its last round is final. The call can be repeated."""
+        urls, old_urls = successor.placement.build_urls(), self.owner.directory.read_urls().urls
         if shared_urls := set(urls.values()) & set(old_urls.values()):
             raise ConfigurationError(
                 f"the old run still serves {min(shared_urls)}; choose another cluster.first_port"
             )
-        handover = HandOver(_select_replica_urls(urls), system_roots)
-        return asyncio.run(self._hand_over(handover, _select_replica_urls(old_urls), dataset))
+        handover = HandOver(_select_replica_urls(urls), successor.settings.cluster.own_certificates)
+        return asyncio.run(self._hand_over(handover, _select_replica_urls(old_urls), successor))
 
     async def _hand_over(
-        self, handover: HandOver, urls: tuple[str, ...], dataset: DatasetSpec
+        self, handover: HandOver, urls: tuple[str, ...], successor: Successor
     ) -> ParentCheckpoint:
-        run = self.owner.run
-        ancestry = await fetch_ancestry(run.manifest, self.ancestors)
+        async with open_session(self.owner.directory) as session:
+            await self._check_terms(session, successor)
+            await self._check_rounds(session, successor)
+            await issue_actions(session, self.owner, [handover])
+            self.report_progress("The old run is ending. Waiting until its last round is final.")
+            try:
+                round_number = await self._wait_for_checkpoint(session)
+                return await self._fetch_parent(session, round_number, urls, successor)
+            except RoundledgerError as error:
+                raise ConfigurationError(
+                    f"{error}. The old run has ended and its volunteers wait: remove that cause, "
+                    "or name an earlier round with --round, and repeat the command"
+                ) from error
+
+    async def _fetch_ancestry(self) -> Ancestry:
+        ancestry = await fetch_ancestry(self.owner.run.manifest, self.ancestors)
         if (unchecked := ancestry.unchecked) and not self.skips_ancestors:
             raise ConfigurationError(
                 f"no replica of ancestor run {unchecked.run_id.hex()} answered, so it may have an "
                 "advisory; pass --ancestor-url, or --skip-ancestors if its servers are gone"
             )
-        async with open_session(self.owner.directory) as session:
-            reader = Reader(session)
-            # An advisory refuses the successor, so look for one before the run is ended.
-            if round_number := (await reader.fetch_status()).final_round:
-                build_parent_link(
-                    await fetch_current_certificate(session, run, round_number), ancestry
-                )
-            else:
-                raise ConfigurationError("the run has no final round to continue from")
-            if dataset == run.manifest.recipe.dataset and await _has_exclusions(reader, run):
+        return ancestry
+
+    async def _check_terms(self, session: Session, successor: Successor) -> list[Signed[Order]]:
+        """Return the ledger's orders, with which `successor` agrees."""
+        run = self.owner.run
+        orders = await fetch_orders(session, run)
+        check_later_amendments(successor.settings, run.manifest, orders)
+        if excluded_data := await fetch_excluded_data(session, run.manifest):
+            await asyncio.to_thread(excluded_data.check_dataset, successor.dataset)
+        return orders
+
+    async def _check_rounds(self, session: Session, successor: Successor) -> None:
+        """Raise for all that is known to refuse the checkpoint with which the run would end."""
+        run, reader, ancestry = self.owner.run, Reader(session), await self._fetch_ancestry()
+        last_round = (await reader.fetch_takedowns()).last_opened_round
+        status = await reader.fetch_status()
+        if not status.final_round:
+            raise ConfigurationError("the run has no final round to continue from")
+        if (round_number := self.round_number or status.final_round) > status.final_round:
+            raise ConfigurationError(f"--round {round_number} is not final")
+        await check_undisputed(session, round_number)
+        build_parent_link(await fetch_current_certificate(session, run, round_number), ancestry)
+        if self.round_number:
+            return
+        # Another round can open before the order arrives.
+        candidates = range(last_round, last_round + (1 if status.is_run_complete else 2))
+        for notice in (await reader.fetch_incidents()).withdrawals:
+            if any(notice.includes_round(RoundNumber(number)) for number in candidates):
                 raise ConfigurationError(
-                    "the old run has excluded data that the successor would publish and train on "
-                    "again; delete those documents from the files that the new run.toml names"
+                    f"the run would end with round {last_round} or the next, so name an earlier "
+                    f"one with --round. {describe_withdrawal(notice)}"
                 )
-            await issue_orders(self.owner, [handover])
-            self.report_progress("The old run is ending. Waiting until its last round is final.")
-            while not (status := await reader.fetch_status()).is_run_complete:  # noqa: ASYNC110
-                await asyncio.sleep(POLL_INTERVAL_SECONDS)
-            certificate = await fetch_current_certificate(session, run, status.final_round)
-            link = build_parent_link(certificate, ancestry)
-            checkpoint, downloader = (
-                certificate.finalization.checkpoint,
-                Downloader(session, run.manifest),
-            )
+        successor.settings.check_schedule(run.manifest.initial_step_count + candidates[-1])
+
+    async def _wait_for_checkpoint(self, session: Session) -> int:
+        """Return the round to continue from, once no open dispute can give it an advisory."""
+        has_reported = False
+        while True:
+            if (status := await Reader(session).fetch_status()).is_run_complete:
+                round_number = self.round_number or status.final_round
+                if not (disputed_round := await find_disputed_round(session, round_number)):
+                    return round_number
+                if not has_reported:
+                    self.report_progress(f"Waiting for the dispute about round {disputed_round}.")
+                has_reported = True
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+    async def _fetch_parent(
+        self, session: Session, round_number: int, urls: tuple[str, ...], successor: Successor
+    ) -> ParentCheckpoint:
+        run, downloader = self.owner.run, Downloader(session, self.owner.run.manifest)
+        certificate = await fetch_current_certificate(session, run, round_number)
+        checkpoint, optimizer_rows, step_count = certificate.finalization.checkpoint, None, 0
+        weights = await WeightsCache(run.manifest.recipe, max_bytes=0).load_weights(
+            downloader, round_number, checkpoint.stripe_weights
+        )
+        # Aggregators keep the optimizer state of the last round only.
+        if not self.round_number:
             states = [
                 StripeState.from_buffers(
-                    await downloader.complete_download(
-                        downloader.plan_weights(index, link.round_number, digest)
-                    ),
-                    await fetch_optimizer_state(downloader, index, link.round_number, checkpoint),
+                    stripe.tobytes(),
+                    await fetch_optimizer_state(downloader, index, round_number, checkpoint),
                 )
-                for index, digest in enumerate(checkpoint.stripe_weights)
+                for index, stripe in enumerate(weights.get_stripes())
             ]
-            return ParentCheckpoint(
-                run.manifest,
-                link,
-                np.concatenate([state.weights for state in states]),
-                urls,
-                np.concatenate([state.optimizer_rows for state in states], axis=1),
-                states[0].step_count,
-                await self._fetch_enrollments(session),
-            )
-
-    async def _fetch_enrollments(self, session: Session) -> list[Enrollment]:
-        """Return those of the participants that are neither revoked nor convicted."""
-        enrollments: list[Enrollment] = []
-        offset = 0
-        while page := (
-            await session.call_replica(LIST_PARTICIPANTS, PageRead(offset=offset))
-        ).participants:
-            offset += len(page)
-            enrollments += await run_concurrently(
-                fetch_enrollment(Reader(session), item.participant_index)
-                for item in page
-                if not (item.is_revoked or item.conviction)
-            )
-        for enrollment in enrollments:
-            verify_enrollment(self.owner.run, enrollment)
-        return enrollments
-
-
-async def _has_exclusions(reader: Reader, run: Run) -> bool:
-    return run.manifest.format_version > 1 and bool((await reader.fetch_takedowns()).exclusions)
+            optimizer_rows = np.concatenate([state.optimizer_rows for state in states], axis=1)
+            step_count = states[0].step_count
+        successor.settings.check_schedule(step_count)
+        # The downloads can take minutes, so read everything that an order can change after them.
+        orders, ancestry = await self._check_terms(session, successor), await self._fetch_ancestry()
+        participants = await fetch_inherited_participants(session, self.owner, orders)
+        await check_undisputed(session, round_number)
+        certificate = await fetch_current_certificate(session, run, round_number)
+        return ParentCheckpoint(
+            run.manifest,
+            build_parent_link(certificate, ancestry),
+            np.concatenate(list(weights.get_stripes())),
+            urls,
+            optimizer_rows=optimizer_rows,
+            step_count=step_count,
+            participants=participants,
+        )
 
 
 def _select_replica_urls(urls: dict[str, str]) -> tuple[str, ...]:

@@ -1,7 +1,7 @@
 """The checkpoint of an earlier run from which a new run continues."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -10,10 +10,15 @@ from msgspec.structs import asdict
 from numpy.typing import NDArray
 
 from roundledger.client.connection import connect_run
+from roundledger.client.session import Session
 from roundledger.network.tls import normalize_url
-from roundledger.owner.settings import CodecSettings, TrainingSettings
-from roundledger.protocol.enrollment import Enrollment
-from roundledger.protocol.errors import ConfigurationError
+from roundledger.owner.excluded_data import ExcludedData, fetch_excluded_data
+from roundledger.owner.inheritance import InheritedParticipant
+from roundledger.owner.settings import CodecSettings, ScheduleSettings, TrainingSettings
+from roundledger.protocol.api.browsing import LIST_DISPUTES
+from roundledger.protocol.api.common import Read
+from roundledger.protocol.digests import hash_object
+from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.manifest import MILLION, Manifest, ParentLink
 from roundledger.protocol.recipe import DEFAULT_WEIGHT_DECAY_PPM, Recipe
 from roundledger.protocol.signatures import PublicKey
@@ -50,6 +55,7 @@ class ParentRun:
             norm_cap=recipe.norm_cap,
             program_settings=program_settings,
             weight_decay=weight_decay_ppm / MILLION,
+            schedule=ScheduleSettings.from_recipe(recipe),
             update_codec=CodecSettings(**asdict(recipe.update_codec)),
             delta_codec=CodecSettings(**asdict(recipe.delta_codec)),
             **asdict(recipe.optimizer),
@@ -64,6 +70,25 @@ class ParentRun:
                 f"training.seed={recipe.seed} can repeat the order in which an earlier run read "
                 f"the data; set seed = {self.recipe.seed + 1} under [training]"
             )
+
+    def verify_model_files(self, checkpoint_path: Path, files: Mapping[Path, bytes]) -> None:
+        """Raise unless the parent certified those of `files` that are beside its weights."""
+        directory = (
+            checkpoint_path if checkpoint_path.is_dir() else checkpoint_path.parent
+        ).resolve()
+        digests = {file.name: file.digest for file in self.recipe.files}
+        own_paths = [path for path in files if path.parent.resolve() == directory]
+        for path in own_paths:
+            if hash_object(files[path]) != digests.get(path.name):
+                raise VerificationError(
+                    f"{path} is not a file that the parent run certified; fetch the checkpoint "
+                    "again, or name your own file outside its directory"
+                )
+        for name in digests if own_paths else ():
+            if not (directory / name).exists():
+                raise VerificationError(
+                    f"{directory / name} is missing; fetch the checkpoint again"
+                )
 
     def check_shapes(self, recipe: Recipe) -> None:
         shapes, parent_shapes = (
@@ -84,10 +109,12 @@ class ParentCheckpoint(ParentRun):
     link: ParentLink
     weights: NDArray[np.int32]
     urls: tuple[str, ...]
+    # None also if nobody asked the parent's replicas.
+    excluded_data: ExcludedData | None = None
     # The remaining fields are set only when the owner hands a run over.
     optimizer_rows: NDArray[np.int16] | None = None
     step_count: int = 0
-    enrollments: Sequence[Enrollment] = ()
+    participants: Sequence[InheritedParticipant] = ()
 
     def build_stripe(self, recipe: Recipe, stripe_index: int) -> NDArray[np.int32] | StripeState:
         bounds = slice(*recipe.stripe_bounds[stripe_index : stripe_index + 2])
@@ -97,13 +124,31 @@ class ParentCheckpoint(ParentRun):
         return StripeState.from_rows(recipe, self.weights[bounds], rows, self.step_count)
 
 
-async def _refresh_certificates(
+async def find_disputed_round(session: Session, last_round: int) -> int | None:
+    """Return a round up to `last_round` that an open dispute can still give an advisory."""
+    disputes = (await session.call_replica(LIST_DISPUTES, Read())).disputes
+    numbers = (item.header.slot.round_number for item in disputes)
+    return min((number for number in numbers if number <= last_round), default=None)
+
+
+async def check_undisputed(session: Session, last_round: int) -> None:
+    if round_number := await find_disputed_round(session, last_round):
+        raise ConfigurationError(
+            f"a challenge of the final round {round_number} is open, so the checkpoint may rest on "
+            "a fake; try again once a referee has settled it"
+        )
+
+
+async def _ask_parent(
     known: VerifiedCertificate, urls: Sequence[str]
-) -> tuple[VerifiedCertificate, Ancestry]:
+) -> tuple[VerifiedCertificate, Ancestry, ExcludedData | None]:
     manifest = known.run.manifest
     async with connect_run(urls, manifest.owner_key, system_roots=True) as connection:
-        current = await refresh_certificate(connection.session, known)
-    return current, await fetch_ancestry(manifest, AncestorSources())
+        session = connection.session
+        excluded_data = await fetch_excluded_data(session, manifest)
+        await check_undisputed(session, known.finalization.round_number)
+        current = await refresh_certificate(session, known)
+    return current, await fetch_ancestry(manifest, AncestorSources()), excluded_data
 
 
 def build_parent_link(certificate: VerifiedCertificate, ancestry: Ancestry) -> ParentLink:
@@ -112,7 +157,7 @@ def build_parent_link(certificate: VerifiedCertificate, ancestry: Ancestry) -> P
         if advisories := item.finalization.advisories:
             raise ConfigurationError(
                 f"the parent checkpoint has an advisory: in run {item.run.run_id.hex()}, "
-                f"{describe_first_fake(advisories)}; fetch the checkpoint of an earlier round"
+                f"{describe_first_fake(advisories)}; continue from an earlier round"
             )
         for notice in item.finalization.withdrawals:
             raise ConfigurationError(f"run {item.run.run_id.hex()}: {describe_withdrawal(notice)}")
@@ -131,8 +176,10 @@ def load_parent_checkpoint(
     """Verify a fetched, final checkpoint, and ask the replicas at `urls` for newer advisories."""
     loaded, urls = load_checkpoint(path, owner_key), tuple(map(normalize_url, urls))
     certificate, manifest = loaded.get_certificate(), loaded.run.manifest
-    ancestry = Ancestry(unchecked=manifest.parent)
+    build_parent_link(certificate, loaded.ancestry)  # No outage may hide what `fetch` knew.
+    ancestry, excluded_data = Ancestry(unchecked=manifest.parent), None
     if urls:
-        certificate, ancestry = asyncio.run(_refresh_certificates(certificate, urls))
+        certificate, ancestry, excluded_data = asyncio.run(_ask_parent(certificate, urls))
     weights = np.concatenate(list(loaded.weights.get_stripes()))
-    return ParentCheckpoint(manifest, build_parent_link(certificate, ancestry), weights, urls)
+    link = build_parent_link(certificate, ancestry)
+    return ParentCheckpoint(manifest, link, weights, urls, excluded_data)

@@ -1,12 +1,13 @@
 """The run file: what an owner chooses, in seconds and rates, and its translation to a policy."""
 
-from typing import Annotated, Literal
+from typing import Annotated, Literal, Self
 
 from msgspec import Meta, Struct, field
 from msgspec.structs import replace
 
 from roundledger.protocol.beacon import DEFAULT_SEGMENT_COUNT, SEGMENT_LENGTH
-from roundledger.protocol.encoding import Label, Positive, Unsigned
+from roundledger.protocol.encoding import MAX_INTEGER, Label, Positive, Unsigned
+from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import (
     MAX_REPLICA_COUNT,
     MILLION,
@@ -28,6 +29,7 @@ from roundledger.protocol.recipe import (
     DatasetSpec,
     DatasetUrl,
     OptimizerSpec,
+    Recipe,
     RecipeV2,
 )
 from roundledger.protocol.schedule import Schedule
@@ -64,6 +66,7 @@ class ScheduleSettings(Struct, frozen=True, forbid_unknown_fields=True):
     """The outer learning rate, as a share of 2 ** -rate_shift. Rounds without updates do not count.
 
     `roundledger amend schedule` changes this table while the run is in progress.
+    After `hand-over`, the rounds of the earlier runs count too.
     """
 
     peak_rate: Rate = 1.0
@@ -78,6 +81,21 @@ class ScheduleSettings(Struct, frozen=True, forbid_unknown_fields=True):
 
     def __post_init__(self) -> None:
         self.build_schedule()
+
+    @classmethod
+    def from_schedule(cls, schedule: Schedule) -> Self:
+        return cls(
+            schedule.peak_ppm / MILLION,
+            schedule.warmup_steps,
+            schedule.decay_start or DEFAULT_DECAY_START,
+            schedule.decay_end,
+            schedule.final_ppm / MILLION,
+        )
+
+    @classmethod
+    def from_recipe(cls, recipe: Recipe) -> Self:
+        """The constant rate of a version 1 run becomes the default schedule."""
+        return cls.from_schedule(recipe.schedules[0])
 
     def build_schedule(self) -> Schedule:
         peak_ppm, final_ppm = round(self.peak_rate * MILLION), round(self.final_rate * MILLION)
@@ -229,6 +247,17 @@ class AuditSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # Idle auditors re-execute further contributions, without delaying finality.
     best_effort: bool = _POLICY.audit.best_effort
 
+    @classmethod
+    def from_policy(cls, policy: AuditPolicy) -> Self:
+        return cls(
+            audit_rate=policy.sample_ppm / MILLION,
+            screen_count=policy.screen_count,
+            coverage=policy.coverage,
+            coverage_rounds=policy.coverage_rounds,
+            repeat_rate=policy.repeat_ppm / MILLION,
+            best_effort=policy.best_effort,
+        )
+
     def build_policy(self) -> AuditPolicy:
         return AuditPolicy(
             sample_ppm=round(self.audit_rate * MILLION),
@@ -291,6 +320,20 @@ class RunSettings(Struct, frozen=True, forbid_unknown_fields=True):
     cluster: ClusterSettings = ClusterSettings()
     # Copied to the node.toml of every node, where it can be changed later.
     nodes: NodeSettings = NodeSettings()
+    # `hand-over` notes here the last order of the old run that this file reflects.
+    parent_order_count: Unsigned | None = None
+
+    def check_schedule(self, step_count: int = 0) -> None:
+        """Raise if every round would have the rate 0, after `step_count` inherited steps."""
+        schedule, first_step = self.training.schedule.build_schedule(), step_count + 1
+        last_step = step_count + (self.rounds.last_round or MAX_INTEGER)
+        # The rate never rises after the warm-up.
+        if not schedule.compute_rate_ppm(min(max(first_step, schedule.warmup_steps), last_step)):
+            inherited = f", which continues after {step_count} rounds," if step_count else ""
+            raise ConfigurationError(
+                f"[training.schedule]{inherited} gives every round the learning rate 0; "
+                "raise peak_rate, decay_end or final_rate"
+            )
 
     def build_policy(self) -> PolicyV2:
         rounds = self.rounds

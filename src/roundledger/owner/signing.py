@@ -61,10 +61,10 @@ def generate_seed() -> KeySeed:
     return secrets.token_bytes(KEY_SEED_BYTES)
 
 
-def create_owner_directory(path: Path, seed: KeySeed, invite_count: int) -> None:
+def create_owner_directory(path: Path, seed: KeySeed, invite_count: int, order_count: int) -> None:
     path.mkdir(mode=0o700)
     write_key_file(path / _KEY_FILE, seed)
-    write_record_file(path / _COUNTERS_FILE, "counters", _Counters(invite_count, 0))
+    write_record_file(path / _COUNTERS_FILE, "counters", _Counters(invite_count, order_count))
     record = _InviteCount(invite_count, _identify_file(path / _COUNTERS_FILE))
     write_record_file(RunDirectory(path.parent).invite_count_path, "invite-count", record)
 

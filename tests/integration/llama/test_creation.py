@@ -126,6 +126,21 @@ def test_an_unsupported_model_is_refused(tmp_path, model_path, changes, message)
     assert not (tmp_path / "run").exists()
 
 
+def test_an_empty_model_file_is_refused(tmp_path, model_path):
+    (tmp_path / "a.jsonl").write_bytes(JSON_LINES)
+    (tmp_path / "LICENSE").touch()
+    options = (
+        "--model",
+        model_path,
+        "--data",
+        tmp_path / "a.jsonl",
+        "--license",
+        tmp_path / "LICENSE",
+    )
+    assert "LICENSE is empty" in run_failing("init", tmp_path / "run", *options)
+    assert not (tmp_path / "run").exists()
+
+
 @pytest.mark.parametrize(("head_count", "head_width"), [(1, 128), (4, 128), (4, 32)])
 def test_other_head_widths_give_the_loss_of_transformers(
     tmp_path, model_path, head_count, head_width

@@ -1,11 +1,13 @@
 """A small Llama goes from Transformers through a cluster with a cheater, and back."""
 
+import re
 import shutil
 import subprocess
 import sys
 from argparse import Namespace
 
 import pytest
+from msgspec.structs import replace
 
 from benchmarks.llama_run import measure_run
 from roundledger.owner.directory import RunDirectory
@@ -65,6 +67,33 @@ def test_a_successor_starts_from_the_fetched_weights(finished_run, tmp_path):
     initial = RunDirectory(tmp_path).read_run().manifest.initial_checkpoint
     fetched = load_checkpoint(path / "checkpoint", owner_key).checkpoint
     assert initial.stripe_weights == fetched.stripe_weights
+
+
+@pytest.mark.parametrize("name", ["config.json", "tokenizer.json", "chat_template.jinja", None])
+def test_a_successor_takes_only_certified_files(finished_run, tmp_path, name):
+    path, _, owner_key = finished_run
+    copy = shutil.copytree(path / "checkpoint", tmp_path / "copy")
+    if name:
+        with (copy / name).open("a") as file:
+            file.write("\n")
+    else:
+        (copy / "tokenizer_config.json").unlink()
+    options = "--from", copy, "--owner-key", owner_key, "--data", path / "text.txt"
+    assert "fetch the checkpoint again" in run_failing("init", tmp_path / "run", *options)
+
+
+def test_a_hand_over_keeps_the_signed_model_files(finished_run, tmp_path):
+    path, _, _ = finished_run
+    run_path = shutil.copytree(path / "run", tmp_path / "run")
+    text = (run_path / "run.toml").read_text()
+    text = re.sub(r"^source = .*$", f"source = '{tmp_path}'", text, flags=re.MULTILINE)
+    (run_path / "run.toml").write_text(text)
+    with start_cluster(run_path):
+        run_json("hand-over", run_path, tmp_path / "next")
+    old, new = (
+        RunDirectory(tmp_path / name).read_run().manifest.recipe for name in ("run", "next")
+    )
+    assert new == replace(old, seed=old.seed + 1)
 
 
 def test_a_document_is_found_in_the_shards_and_a_chunk_is_removed(finished_run, tmp_path):

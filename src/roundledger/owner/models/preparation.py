@@ -77,7 +77,9 @@ class ModelPreparation:
         if (run_directory / Path(model.source).expanduser()).exists():
             self._base_model = self._base_model and path.resolve().name  # The manifest is public.
         path = path / CONFIGURATION_NAME if path.is_dir() else path
-        configuration, text = parse_configuration(str(path), read_file(path, MAX_MODEL_FILE_BYTES))
+        # The content of each file that the run's files are made from.
+        self.source_files: dict[Path, bytes] = {}
+        configuration, text = parse_configuration(str(path), self._read_source_file(path))
         self._files = {CONFIGURATION_NAME: text, **self._read_files(run_directory, model)}
         self._tokenizer = FileTokenizer(
             self._files[TOKENIZER_NAME], configuration, model.text_field
@@ -146,7 +148,13 @@ class ModelPreparation:
             raise ConfigurationError(f"{source} has no {TOKENIZER_NAME}; name one with --tokenizer")
         if model.license_file:
             paths[LICENSE_NAME] = run_directory / model.license_file
-        return {name: read_file(path, MAX_MODEL_FILE_BYTES) for name, path in paths.items()}
+        return {name: self._read_source_file(path) for name, path in paths.items()}
+
+    def _read_source_file(self, path: Path) -> bytes:
+        if not (data := read_file(path, MAX_MODEL_FILE_BYTES)):
+            raise ConfigurationError(f"{path} is empty")
+        self.source_files[path] = data
+        return data
 
 
 def _add_model_settings(training: TrainingSettings, settings: dict[str, int]) -> TrainingSettings:

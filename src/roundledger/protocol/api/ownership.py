@@ -83,5 +83,5 @@ GET_TAKEDOWNS = Endpoint(
     Empty,
     Takedowns,
     "The chunks of the dataset that the owner has excluded or removed.",
-    build_read_route("/v1/takedowns"),
+    Route(NodeRole.REPLICA, "GET", "/v1/takedowns", is_round_traffic=True),
 )

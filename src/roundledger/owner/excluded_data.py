@@ -1,0 +1,100 @@
+"""Looks for a run's excluded chunks, at any offset, in the dataset of a run that continues it."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from roundledger.client.reader import Reader
+from roundledger.client.session import Session
+from roundledger.client.transfers import Downloader
+from roundledger.owner.takedowns import find_occurrences
+from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.manifest import Manifest
+from roundledger.protocol.takedowns import (
+    ChunkRange,
+    RemovedChunks,
+    contains_chunk,
+    list_range_indexes,
+    merge_exclusions,
+)
+from roundledger.training.dataset import Dataset, PartialDataset, count_chunks, hash_chunk
+
+# A shorter piece of data, such as the last chunk, can also occur by chance.
+CONTEXT_BYTES = 64
+
+
+@dataclass(frozen=True)
+class ExcludedData:
+    # The excluded chunks that are not erased, and the chunks next to the erased ones.
+    chunks: PartialDataset
+    served_indexes: list[int]
+    removed: RemovedChunks
+
+    def check_dataset(self, dataset: Dataset) -> None:
+        for offset in self._find_copies(dataset):
+            raise ConfigurationError(
+                f"the earlier run has excluded data that the new one would publish and train on "
+                f"again, at about byte {offset:,} of its {dataset.spec.byte_count:,}; delete those "
+                "documents from the files that the new run.toml names"
+            )
+
+    def _find_copies(self, dataset: Dataset) -> Iterator[int]:
+        spec = self.chunks.spec
+        if dataset.spec == spec:
+            erased_indexes = (item.start for item in self.removed.ranges)
+            yield spec.chunk_bytes * min([*self.served_indexes, *erased_indexes])
+        chunks = (self.chunks.get_chunk(index).data for index in self.served_indexes)
+        if patterns := [data for data in chunks if len(data) >= CONTEXT_BYTES]:
+            yield from (item.start for _, item in find_occurrences(dataset, patterns))
+        yield from self._find_erased_copies(dataset)
+
+    def _find_erased_copies(self, dataset: Dataset) -> Iterator[int]:
+        """The bytes before and after an erased range tell where its copy would be."""
+        spec, ranges = self.chunks.spec, self.removed.ranges
+        # By pattern: the erased range, and the offset of its start from the pattern's.
+        patterns, anchors = list[bytes](), list[tuple[ChunkRange, int]]()
+        for item in ranges:
+            if item.start:
+                patterns.append(self.chunks.get_chunk(item.start - 1).data[-CONTEXT_BYTES:])
+                anchors.append((item, CONTEXT_BYTES))
+            if item.stop < count_chunks(spec):
+                patterns.append(self.chunks.get_chunk(item.stop).data[:CONTEXT_BYTES])
+                anchors.append((item, (item.start - item.stop) * spec.chunk_bytes))
+        digests = dict(zip(list_range_indexes(ranges), self.removed.digests, strict=False))
+        for pattern_index, found in find_occurrences(dataset, patterns) if patterns else ():
+            item, distance = anchors[pattern_index]
+            start = found.start + distance
+            if digests:
+                for index in range(item.start, item.stop):
+                    data = self._read_chunk(dataset, start, item, index)
+                    if len(data) >= CONTEXT_BYTES and hash_chunk(data) == digests[index]:
+                        yield start + (index - item.start) * spec.chunk_bytes
+            # The removal of shards has no digests, so only an unchanged length shows the data.
+            elif (distance > 0 or start == item.start == 0) and item.stop < count_chunks(spec):
+                following = self.chunks.get_chunk(item.stop).data[:CONTEXT_BYTES]
+                if self._read_chunk(dataset, start, item, item.stop).startswith(following):
+                    yield start
+
+    def _read_chunk(self, dataset: Dataset, start: int, erased: ChunkRange, index: int) -> bytes:
+        """Return what would be the old chunk `index` if `erased` began at byte `start`."""
+        spec = self.chunks.spec
+        start += (index - erased.start) * spec.chunk_bytes
+        stop = start + min(spec.chunk_bytes, spec.byte_count - index * spec.chunk_bytes)
+        byte_range = range(start, min(stop, dataset.spec.byte_count))
+        return dataset.read_range(byte_range) if byte_range and start >= 0 else b""
+
+
+async def fetch_excluded_data(session: Session, manifest: Manifest) -> ExcludedData | None:
+    if manifest.format_version == 1:
+        return None
+    takedowns = await Reader(session).fetch_takedowns()
+    if not takedowns.exclusions:
+        return None
+    chunks, removed = PartialDataset(manifest.recipe.dataset), takedowns.removed
+    indexes = list_range_indexes(merge_exclusions(takedowns.exclusions))
+    served_indexes = [index for index in indexes if not contains_chunk(removed.ranges, index)]
+    neighbours = {index for item in removed.ranges for index in (item.start - 1, item.stop)}
+    neighbours -= {-1, count_chunks(chunks.spec)}
+    await Downloader(session, manifest).fill_chunks(
+        chunks, sorted(neighbours.union(served_indexes))
+    )
+    return ExcludedData(chunks, served_indexes, removed)

@@ -1,0 +1,101 @@
+"""The participants that a successor inherits, and the invites that it keeps for them."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from itertools import count
+
+from roundledger.client.reader import Reader
+from roundledger.client.session import Session
+from roundledger.concurrency import run_concurrently
+from roundledger.owner.directory import RunDirectory
+from roundledger.owner.signing import Owner
+from roundledger.protocol.api.browsing import LIST_PARTICIPANTS, PageRead
+from roundledger.protocol.api.ownership import InheritedInvite
+from roundledger.protocol.api.reads import ParticipantReply
+from roundledger.protocol.enrollment import Invite, verify_enrollment
+from roundledger.protocol.manifest import Run
+from roundledger.protocol.orders import Order, Probation, Reinstate, Revoke
+from roundledger.protocol.signatures import PublicKey, Signed, SigningKey, verify_signature
+from roundledger.server.config import NodeDirectory
+from roundledger.verify.downloads import fetch_enrollment
+
+
+@dataclass(frozen=True)
+class InheritedParticipant:
+    invite: Invite
+    public_key: PublicKey
+    # This many of its next contributions are audited twice.
+    probation_count: int
+
+
+def _list_invite_holders(directory: RunDirectory, run: Run) -> list[NodeDirectory]:
+    """`owner/` has a copy, because the replicas' directories may have moved to their servers."""
+    replicas = map(directory.get_node_directory, run.manifest.list_replica_names())
+    return [NodeDirectory(directory.owner_path), *replicas]
+
+
+def write_inherited_invites(
+    directory: RunDirectory,
+    run: Run,
+    owner_key: SigningKey,
+    participants: Sequence[InheritedParticipant],
+) -> None:
+    """Each probation takes one order number, from 1 on."""
+    invites, numbers = [], count(1)
+    for item in participants:
+        order = None
+        if item.probation_count:
+            action = Probation(item.invite.participant_index, item.probation_count)
+            order = owner_key.sign(run.run_id, Order(next(numbers), action))
+        invite = owner_key.sign(run.run_id, item.invite)
+        invites.append(InheritedInvite(invite, item.public_key, order))
+    for holder in _list_invite_holders(directory, run):
+        holder.write_inherited_invites(invites)
+
+
+def _read_inherited_participants(owner: Owner) -> list[InheritedParticipant]:
+    holders = _list_invite_holders(owner.directory, owner.run)
+    invites = next(filter(None, (holder.read_inherited_invites() for holder in holders)), {})
+    participants = []
+    for item in invites.values():
+        invite = verify_signature(owner.run.run_id, item.invite, owner.key.public_key)
+        action = item.probation_order.body.action if item.probation_order else None
+        probation_count = action.contribution_count if isinstance(action, Probation) else 0
+        participants.append(InheritedParticipant(invite, item.public_key, probation_count))
+    return participants
+
+
+def _list_revoked_indexes(orders: Sequence[Signed[Order]]) -> set[int]:
+    indexes: set[int] = set()
+    for action in (order.body.action for order in orders):
+        if isinstance(action, Revoke):
+            indexes.update(action.participant_indexes)
+        elif isinstance(action, Reinstate):
+            indexes.difference_update(action.participant_indexes)
+    return indexes
+
+
+async def fetch_inherited_participants(
+    session: Session, owner: Owner, orders: Sequence[Signed[Order]]
+) -> list[InheritedParticipant]:
+    """Return those that are neither revoked nor convicted, also if they have not followed yet."""
+
+    async def fetch_participant(reply: ParticipantReply) -> InheritedParticipant:
+        enrollment = await fetch_enrollment(Reader(session), reply.participant_index)
+        invite = verify_enrollment(owner.run, enrollment)
+        return InheritedParticipant(invite, enrollment.public_key, reply.probation_count)
+
+    participants: dict[int, InheritedParticipant] = {
+        item.invite.participant_index: item for item in _read_inherited_participants(owner)
+    }
+    barred_indexes, offset = _list_revoked_indexes(orders), 0
+    while page := (
+        await session.call_replica(LIST_PARTICIPANTS, PageRead(offset=offset))
+    ).participants:
+        offset += len(page)
+        barred_indexes.update(
+            item.participant_index for item in page if item.is_revoked or item.conviction
+        )
+        for item in await run_concurrently(map(fetch_participant, page)):
+            participants[item.invite.participant_index] = item
+    return [participants[index] for index in sorted(participants.keys() - barred_indexes)]

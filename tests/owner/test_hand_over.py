@@ -1,0 +1,201 @@
+"""`hand-over` refuses before it ends the old run, and its successor follows the ledger."""
+
+import random
+import re
+from contextlib import contextmanager
+from unittest.mock import Mock
+
+import pytest
+from msgspec.structs import replace
+
+from roundledger.client.session import Session
+from roundledger.owner import handover
+from roundledger.owner.creation import create_run
+from roundledger.owner.inheritance import InheritedParticipant, write_inherited_invites
+from roundledger.owner.requests import issue_orders
+from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
+from roundledger.owner.signing import Owner
+from roundledger.owner.takedowns import build_exclusion
+from roundledger.protocol.api.browsing import LIST_DISPUTES, LIST_PARTICIPANTS
+from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.orders import Probation, Withdraw
+from roundledger.protocol.takedowns import ChunkRange
+from tests.support.commands import (
+    run_command,
+    run_failing,
+    run_json,
+    start_cluster,
+    start_command,
+    wait_for_status,
+)
+from tests.support.runs import derive_key
+
+TEXT = random.Random(0).randbytes(20_000).hex()
+DOCUMENT = TEXT[9000:9100]
+
+
+def edit_run_file(directory, **values):
+    text = (directory / "run.toml").read_text()
+    for name, value in values.items():
+        text = re.sub(rf"^#?{name} =.*$", f"{name} = {value}", text, count=1, flags=re.MULTILINE)
+    (directory / "run.toml").write_text(text)
+
+
+@pytest.fixture
+def old(tmp_path):
+    """A paused run whose rounds, at least two, are all final."""
+    path = tmp_path / "old"
+    (tmp_path / "text").write_text(TEXT)
+    training = TrainingSettings(
+        "synthetic", str(tmp_path / "text"), program_settings={"parameter_count": 64}
+    )
+    rounds = RoundSettings(round_seconds=0.3, window_seconds=0.1, audit_timeout_seconds=30)
+    cluster = ClusterSettings(replica_count=1, beacon_length=4096)
+    create_run(path, RunSettings(training=training, rounds=rounds, cluster=cluster))
+    with start_cluster(path):
+        join = ("join", run_command("invite", path).stdout, "--state-directory", tmp_path / "host")
+        with start_command(tmp_path / "host.log", *join):
+            wait_for_status(path, lambda status: status["final_round"] >= 2)
+            run_json("pause", path)
+            wait_for_status(path, lambda status: not status["non_final_round_count"])
+        yield path
+
+
+@pytest.fixture
+def new(tmp_path):
+    return tmp_path / "new"
+
+
+def assert_refused_before_the_end(old, new, message):
+    assert message in run_failing("hand-over", old, new)
+    assert not run_json("status", old)["is_run_complete"]
+
+
+@contextmanager
+def issue_after_the_end(old, action):
+    """Log `action` between the order of `hand-over` and the creation of the successor."""
+    original = handover.issue_actions
+
+    async def issue_both(*arguments):
+        await original(*arguments)
+        await issue_orders(Owner(old), [action])
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(handover, "issue_actions", issue_both)
+        yield
+
+
+def test_refusals_precede_the_end_of_the_old_run(old, new, monkeypatch):
+    with monkeypatch.context() as patch:
+        error = ConfigurationError("the plug-in varies")
+        patch.setattr("roundledger.owner.creation.verify_plugin", Mock(side_effect=error))
+        assert_refused_before_the_end(old, new, "the plug-in varies")
+
+    original_call = Session.call_replica
+
+    async def report_dispute(session, endpoint, request, **options):
+        if endpoint is LIST_DISPUTES:
+            return Mock(disputes=[Mock(header=Mock(slot=Mock(round_number=1)))])
+        return await original_call(session, endpoint, request, **options)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Session, "call_replica", report_dispute)
+        assert_refused_before_the_end(old, new, "challenge of the final round 1 is open")
+
+    edit_run_file(new, decay_start=1, decay_end=2)
+    assert_refused_before_the_end(old, new, "learning rate 0")
+    edit_run_file(new, decay_end=1000)
+
+    next_round = run_json("status", old)["final_round"] + 1
+    run_json("withdraw", old, f"{next_round}-", "--reason", "bad rate")
+    assert_refused_before_the_end(old, new, "bad rate")
+
+
+def test_hand_over_that_is_refused_after_the_end_can_be_completed(old, new):
+    with issue_after_the_end(old, Withdraw(2, None, "bad rate", 1, None)):
+        result = run_command("hand-over", old, new)
+    assert result.returncode == 1 and "--round" in result.stderr
+    manifest = run_json("hand-over", old, new, "--round", 1)["manifest"]
+    assert (manifest["parent"]["round_number"], manifest["initial_step_count"]) == (1, 0)
+
+
+def test_exclusion_during_the_hand_over_reaches_the_successor(old, new, tmp_path):
+    exclusion = build_exclusion(Owner(old).run.manifest.recipe, (ChunkRange(2, 3),))
+    with issue_after_the_end(old, exclusion):
+        assert "excluded data" in run_command("hand-over", old, new).stderr
+    (tmp_path / "text").write_text("A new first line.\n" + TEXT)
+    assert "excluded data" in run_failing("hand-over", old, new)
+    (tmp_path / "text").write_text(TEXT.replace(DOCUMENT, ""))
+    run_json("hand-over", old, new)
+
+
+def test_successor_has_the_terms_of_the_ledger(old, new):
+    edit_run_file(old, peak_rate=0.5, audit_rate=0.25, round_seconds=7)
+    for name in ("schedule", "audit-policy", "timing"):
+        run_json("amend", name, old)
+    edit_run_file(old, peak_rate=0.1, audit_rate=0.1, round_seconds=1, history_bound=9)
+    run_json("hand-over", old, new, "--draft")
+    edit_run_file(old, peak_rate=0.75)
+    run_json("amend", "schedule", old)
+    assert_refused_before_the_end(old, new, "peak_rate was amended from 0.5 to 0.75")
+    edit_run_file(new, peak_rate=0.75)
+    run_json("hand-over", old, new)
+    policy, recipe = Owner(new).run.manifest.policy, Owner(new).run.manifest.recipe
+    assert (policy.round_ms, policy.move_timeout_ms, policy.history_bound) == (7000, 14_000, 16)
+    assert (policy.audit.sample_ppm, recipe.schedules[0].peak_ppm) == (250_000, 750_000)
+
+
+def test_successor_inherits_probations_and_unclaimed_invites(old, new, monkeypatch):
+    owner = Owner(old)
+    unclaimed = [
+        InheritedParticipant(item.invite.body, derive_key(f"absent-{index}").public_key, index)
+        for index, item in enumerate(owner.create_invitations(3))
+    ]
+    write_inherited_invites(owner.directory, owner.run, owner.key, unclaimed)
+    run_json("revoke", old, 2)
+    original_call = Session.call_replica
+
+    async def report_probation(session, endpoint, request, **options):
+        reply = await original_call(session, endpoint, request, **options)
+        if endpoint is LIST_PARTICIPANTS:
+            items = [replace(item, probation_count=30) for item in reply.participants]
+            return replace(reply, participants=items)
+        return reply
+
+    monkeypatch.setattr(Session, "call_replica", report_probation)
+    run_json("hand-over", old, new)
+    invites = Owner(new).directory.get_node_directory("replica-0").read_inherited_invites()
+    actions = {
+        index: item.probation_order and item.probation_order.body.action
+        for index, item in invites.items()
+    }
+    assert actions == {0: Probation(0, 30), 1: None, 3: Probation(3, 2)}
+    with start_cluster(new):
+        assert run_json("pause", new)["orders"][0]["sequence_number"] == 3
+
+
+def test_continuation_refuses_erased_data(old, new, tmp_path):
+    url, key = Owner(old).directory.read_urls().urls["replica-0"], Owner(old).key.public_key.hex()
+    run_json("fetch", url, "--owner-key", key, "--output", tmp_path / "checkpoint")
+    run_json("data", "exclude", old, "--bytes", "9000-9099")
+    run_json("data", "remove", old)
+    (tmp_path / "text").write_text("A new first line.\n" + TEXT)
+    options = ("--from", tmp_path / "checkpoint", "--owner-key", key, "--parent-url", url)
+    arguments = ("init", new, *options, "--text", tmp_path / "text")
+    assert "excluded data" in run_failing(*arguments)
+    (tmp_path / "text").write_text(TEXT.replace(DOCUMENT, ""))
+    run_json(*arguments)
+
+
+def test_continuation_refuses_a_download_with_a_withdrawn_ancestor(old, new, tmp_path):
+    run_json("hand-over", old, new)
+    key = ("--owner-key", Owner(old).key.public_key.hex())
+    with start_cluster(new) as cluster:
+        join = ("join", run_command("invite", new).stdout, "--state-directory", tmp_path / "host")
+        with start_command(tmp_path / "next-host.log", *join):
+            wait_for_status(new, lambda status: status["final_round"])
+        run_json("withdraw", old, "1-", "--reason", "poisoned")
+        url = cluster["node_urls"]["replica-0"]
+        run_command("fetch", url, *key, "--allow-advisory", "--output", tmp_path / "checkpoint")
+    options = ("--from", tmp_path / "checkpoint", *key, "--text", tmp_path / "text")
+    assert "poisoned" in run_failing("init", tmp_path / "third", *options)
