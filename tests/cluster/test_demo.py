@@ -1,12 +1,14 @@
 """`roundledger demo` on real processes."""
 
 import json
+import shutil
 import signal
 
 import psutil
 import pytest
 
 from roundledger.training.dataset import load_default_text
+from roundledger.verify.export import LOCK_NAME
 from tests.cluster.support import IS_FULL_SIZE
 from tests.support.commands import (
     run_command,
@@ -51,6 +53,7 @@ def test_demo_convicts_exactly_the_cheaters_and_its_export_replays(tmp_path):
         assert replay["final_rounds"] == ROUND_COUNT
         assert replay["final_checkpoint_digest"] == report["final_checkpoint_digest"]
 
+    shutil.rmtree(export_directory / LOCK_NAME)
     for path in [path for path in export_directory.rglob("*") if path.is_file()]:
         original = path.read_bytes()
         changed = bytearray(original)

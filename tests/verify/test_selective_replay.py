@@ -168,6 +168,7 @@ def test_pruned_round_is_replayed_by_reexecution(selective_run, tmp_path):
     report, expected = replay_export(tmp_path, thread_count=2), replay_export(selective_run.export)
     assert report.final_checkpoint_digest == expected.final_checkpoint_digest
     assert report.checked_counts["reexecuted_contributions"] == 2
+    assert report.checked_counts["pruned_updates"] == 2
 
 
 def test_export_completes_a_round_that_earlier_servers_had_pruned(selective_run, tmp_path):

@@ -12,13 +12,13 @@ from roundledger.cli.downstream import (
     AncestorUrlsOption,
     OwnerKeyOption,
     UrlArgument,
+    check_encodable,
     parse_ancestor_sources,
     query_run,
     show_progress,
 )
 from roundledger.cli.options import JsonOption
 from roundledger.cli.output import print_report
-from roundledger.protocol.encoding import MAX_INTEGER
 
 MAX_GENERATED_BYTES = 100_000
 
@@ -29,7 +29,9 @@ def download_checkpoint(
     output: Annotated[Path, typer.Option(help="The directory to write.")] = Path("checkpoint"),
     round_number: Annotated[
         int | None,
-        typer.Option("--round", min=1, max=MAX_INTEGER, help="Default: the latest final round."),
+        typer.Option(
+            "--round", min=1, callback=check_encodable, help="Default: the latest final round."
+        ),
     ] = None,
     fully_verified: Annotated[
         bool, typer.Option("--fully-verified", help="Require a lineage that was all re-executed.")

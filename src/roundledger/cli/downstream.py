@@ -34,6 +34,15 @@ AncestorKeysOption = Annotated[
 ]
 
 
+def check_encodable(value: int | None) -> int | None:
+    """An option's `max` would import the encoder also for `--help`."""
+    from roundledger.protocol.encoding import MAX_INTEGER
+
+    if value is not None and value > MAX_INTEGER:
+        raise typer.BadParameter(f"{value} exceeds the limit of {MAX_INTEGER}")
+    return value
+
+
 def parse_ancestor_sources(urls: list[str] | None, keys: list[str] | None) -> AncestorSources:
     from roundledger.network.tls import normalize_url
     from roundledger.protocol.signatures import parse_public_key

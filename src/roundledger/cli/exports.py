@@ -13,6 +13,7 @@ from roundledger.cli.downstream import (
     AncestorUrlsOption,
     OptionalOwnerKeyOption,
     OwnerKeyOption,
+    check_encodable,
     parse_ancestor_sources,
     query_run,
     show_progress,
@@ -20,7 +21,6 @@ from roundledger.cli.downstream import (
 from roundledger.cli.options import JsonOption, parse_owner_key
 from roundledger.cli.output import ExitStatus, print_report
 from roundledger.network.runtime import count_usable_cores
-from roundledger.protocol.encoding import MAX_INTEGER
 
 if TYPE_CHECKING:
     from roundledger.verify.replay import ReplayReport
@@ -34,7 +34,9 @@ def download_export(
     owner_key: OwnerKeyOption,
     round_number: Annotated[
         int | None,
-        typer.Option("--round", min=1, max=MAX_INTEGER, help="Default: the latest final round."),
+        typer.Option(
+            "--round", min=1, callback=check_encodable, help="Default: the latest final round."
+        ),
     ] = None,
     ancestor_urls: AncestorUrlsOption = None,
     ancestor_keys: AncestorKeysOption = None,

@@ -13,12 +13,12 @@ from roundledger.cli.downstream import (
     AncestorUrlsOption,
     OwnerKeyOption,
     UrlArgument,
+    check_encodable,
     parse_ancestor_sources,
     query_run,
 )
 from roundledger.cli.options import JsonOption, check_new_file, parse_owner_key
 from roundledger.cli.output import ExitStatus, print_error, print_report
-from roundledger.protocol.encoding import MAX_INTEGER
 from roundledger.protocol.errors import ConfigurationError, ForkError, RoundledgerError
 
 if TYPE_CHECKING:
@@ -131,12 +131,14 @@ def download_proof(
     url: UrlArgument,
     owner_key: OwnerKeyOption,
     participant: Annotated[
-        int, typer.Option(min=0, max=MAX_INTEGER, help="The index of a host or auditor.")
+        int, typer.Option(min=0, callback=check_encodable, help="The index of a host or auditor.")
     ],
     output: Annotated[Path, typer.Option(help="The file to write.")],
     round_number: Annotated[
         int | None,
-        typer.Option("--round", min=1, max=MAX_INTEGER, help="A final round with the host's work."),
+        typer.Option(
+            "--round", min=1, callback=check_encodable, help="A final round with the host's work."
+        ),
     ] = None,
     is_absent: Annotated[
         bool, typer.Option("--absent", help="With --round: prove that it has no work of the host.")

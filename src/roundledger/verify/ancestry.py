@@ -40,7 +40,9 @@ class Ancestry:
     @property
     def unaudited_count(self) -> int:
         checked_count = sum(item.finalization.unaudited_count for item in self.certificates)
-        return checked_count + (self.unchecked.unaudited_count if self.unchecked else 0)
+        # Not `unchecked`, of which `add_stored` can have kept a certificate.
+        link = self.certificates[-1].run.manifest.parent if self.certificates else self.unchecked
+        return checked_count + (link.unaudited_count if link else 0)
 
     @property
     def has_advisory(self) -> bool:

@@ -132,10 +132,13 @@ async def _fetch_signed(
     names = session.replica_names
     bounded = Session(session.transport, names, session.random, retry_timeout_ms=timeout_ms)
     bounded.on_retry = session.on_retry
+    bounded.observe_position(session.position)
     try:
         reply = await bounded.call(names, endpoint, request, verify_reply=verify_reply)
     except RequestError as error:
         raise UnavailableError(f"no majority of replicas signed {subject}: {error}") from error
+    finally:
+        session.observe_position(bounded.position)
     return verify_reply(reply)
 
 

@@ -278,6 +278,7 @@ class _Replay:
         self.counts = Counter(
             participant_signatures=0,
             stored_updates=0,
+            pruned_updates=0,
             reexecuted_contributions=0,
             referee_reexecutions=0,
             struck_contributions=0,
@@ -414,7 +415,9 @@ class _Replay:
         self.recomputation.submit_round(
             commit, event.update_digests, event.bases, audited_headers, is_pruned
         )
-        self.counts["stored_updates"] += 0 if is_pruned else len(event.update_digests)
+        self.counts["pruned_updates" if is_pruned else "stored_updates"] += len(
+            event.update_digests
+        )
         self.counts["struck_contributions"] += len(event.bases.struck)
         self.counts["retained_commits"] += len(event.bases.retained)
         self.counts["reexecuted_contributions"] += len(audited_headers)

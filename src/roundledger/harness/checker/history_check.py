@@ -88,7 +88,9 @@ def _compare_replay(timeline: Timeline, report: ReplayReport, log: ViolationLog)
     final = timeline.states[-1].final
     update_count = sum(len(attempt.slots) for attempt in timeline.list_final_attempts())
     expected = (final.round_number, update_count, final.checkpoint_digest.hex())
-    replayed_count = report.checked_counts["stored_updates"]
+    replayed_count = sum(
+        report.checked_counts[name] for name in ("stored_updates", "pruned_updates")
+    )
     actual = (report.final_rounds, replayed_count, report.final_checkpoint_digest.hex())
     if actual != expected:
         message = f"replay gives (rounds, updates, checkpoint)={actual}, expected {expected}"

@@ -12,13 +12,14 @@ from roundledger.harness.checker.violations import (
     require_equal,
     require_fields,
 )
-from roundledger.protocol.api import browsing, reads
+from roundledger.protocol.api import attestations, browsing, reads
 from roundledger.protocol.api.participation import ChallengeRequest
 from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.certificates import Certificate, Finalization, InclusionProof
 from roundledger.protocol.contributions import hash_header
 from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.history import ChainLink
 from roundledger.protocol.merkle import verify_merkle_proof
 from roundledger.protocol.orders import ReplaceReplicaKey
 from roundledger.verify.certificates import verify_certificate
@@ -37,8 +38,14 @@ class ReadChecker:
         match reply:
             case reads.Status():
                 self._check_status(reply, log_index)
-            case reads.CertificateReply():
+            case reads.CertificateReply() | attestations.AttestationReply():
                 self._check_certificate(request.round_number, reply.certificate, log_index)
+            case attestations.LedgerNoticeReply():
+                link_index = min(request.log_index or log_index, log_index)
+                state, notice = timeline.states[link_index], reply.notice.body
+                link = ChainLink(link_index, state.chain_digest)
+                final_round = state.final.round_number
+                require_fields(Check.CERTIFICATE, notice, link=link, final_round=final_round)
             case reads.InclusionReply():
                 self._check_inclusion(request, reply.proof, log_index)
             case reads.RoundsReply():
