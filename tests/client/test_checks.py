@@ -1,7 +1,6 @@
 """Each check that a client makes on what it receives or has stored, without a cluster."""
 
 import asyncio
-from contextlib import asynccontextmanager
 from random import Random
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
@@ -10,7 +9,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from roundledger.client import connection, node_urls, succession, transfers, volunteer
+from roundledger.client import connection, transfers, volunteer
 from roundledger.client.auditor import reexecute_header
 from roundledger.client.context import ParticipantSettings, RunResources
 from roundledger.client.invitation import (
@@ -27,7 +26,6 @@ from roundledger.client.reference import (
     verify_against_references,
 )
 from roundledger.client.session import Session
-from roundledger.client.state_directory import create_key, get_key_path, read_key
 from roundledger.client.weights_cache import WeightsCache
 from roundledger.client.weights_files import WeightsFiles, _Label
 from roundledger.protocol.api.common import Read
@@ -40,11 +38,9 @@ from roundledger.protocol.digests import hash_object
 from roundledger.protocol.encoding import encode
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.history import CommittedRound
-from roundledger.protocol.manifest import ParentLink, sign_manifest
+from roundledger.protocol.manifest import sign_manifest
 from roundledger.protocol.merkle import compute_merkle_root
-from roundledger.protocol.orders import HandOver
 from roundledger.protocol.replies import (
-    InvalidRequestError,
     NotFoundError,
     Position,
     UnavailableError,
@@ -206,11 +202,11 @@ def build_execution(update_digest):
     return SimpleNamespace(compute_result=lambda *_: SlotResult(update_digest, ZERO))
 
 
+@pytest.mark.parametrize("version", [1, 2])
 @pytest.mark.parametrize(
-    ("version", "results", "expected"),
-    [(1, "a", "a"), (1, "ba", "a"), (1, "bb", "b"), (1, "bc", None), (2, "b", "b")],
+    ("results", "expected"), [("a", "a"), ("ba", "a"), ("bb", "b"), ("bc", None)]
 )
-def test_auditor_of_version_1_challenges_only_with_a_repeated_result(version, results, expected):
+def test_auditor_challenges_only_with_a_repeated_result(version, results, expected):
     executions = {name: build_execution(name.encode() * 32) for name in "abc"}
     context = Mock()
     context.run.manifest.format_version = version
@@ -272,97 +268,6 @@ def test_session_skips_a_reply_that_fails_verification_and_records_an_error_posi
 
     SimulatedLoop(0).run(send_requests())
     assert session.position.log_index == 7
-
-
-def serve_run(monkeypatch, module, run, invite=None):
-    @asynccontextmanager
-    async def connect_run(*_, **__):
-        reply = SimpleNamespace(invite=invite) if invite else InvalidRequestError("no invite")
-        yield SimpleNamespace(
-            run=run, session=SimpleNamespace(call_replica=AsyncMock(side_effect=[reply]))
-        )
-
-    monkeypatch.setattr(module, "connect_run", connect_run)
-
-
-def build_child_run(keyed_run, parent_id):
-    link = parent_id and ParentLink(parent_id, 1, ZERO, 0)
-    return sign_manifest(
-        replace(keyed_run.run.manifest, name="child", parent=link), keyed_run.owner_key
-    )
-
-
-def test_volunteer_follows_only_the_signed_successor_of_its_run(
-    keyed_run, invitation, tmp_path, monkeypatch
-):
-    def follow_run(run, invite):
-        serve_run(monkeypatch, succession, run, invite)
-        handover = HandOver(("https://b.invalid",), system_roots=False)
-        return asyncio.run(succession.follow_successor(invitation, tmp_path, handover))
-
-    child = build_child_run(keyed_run, invitation.run_id)
-    invite = keyed_run.owner_key.sign(child.run_id, invitation.invite.body)
-    with pytest.raises(ConfigurationError, match="needs the key"):
-        follow_run(child, invite)
-    key = create_key(get_key_path(tmp_path, invitation))
-    for parent_id in (None, ZERO):
-        with pytest.raises(VerificationError, match="not this run's successor"):
-            follow_run(build_child_run(keyed_run, parent_id), invite)
-    with pytest.raises(VerificationError, match="invite signature"):
-        follow_run(child, invitation.invite)
-    assert not follow_run(child, None)
-    assert follow_run(child, invite)
-    latest = succession.find_latest_invitation(tmp_path, invitation)
-    assert (latest.invite, read_key(get_key_path(tmp_path, latest)).public_key) == (
-        invite,
-        key.public_key,
-    )
-
-
-def test_volunteer_refuses_another_run_at_its_urls(keyed_run, invitation, monkeypatch):
-    serve_run(monkeypatch, volunteer, build_child_run(keyed_run, None))
-    with pytest.raises(VerificationError, match="its URLs serve run"):
-        asyncio.run(volunteer._fetch_run(invitation, {}, None, print))
-
-
-@pytest.mark.parametrize("is_same_run", [True, False])
-def test_volunteer_adopts_only_the_urls_of_its_own_run(
-    keyed_run, tmp_path, monkeypatch, is_same_run
-):
-    run, urls = keyed_run.run, {"referee-3": "https://b.invalid"}
-    served = run if is_same_run else build_child_run(keyed_run, None)
-    monkeypatch.setattr(Reader, "fetch_run", AsyncMock(return_value=(served, urls)))
-
-    async def follow_urls():
-        follower = node_urls.UrlFollower(Mock(), RunResources(run, ()), {}, tmp_path / "urls")
-        with pytest.raises(TimeoutError):
-            await asyncio.wait_for(follower.run(), 2 * node_urls.MAX_REFRESH_INTERVAL_MS / 1000)
-
-    SimulatedLoop(0).run(follow_urls())
-    assert node_urls.read_node_urls(tmp_path / "urls") == (urls if is_same_run else {})
-
-
-def test_volunteer_keeps_its_options_and_waits_out_an_outage_only_with_a_saved_key(
-    keyed_run, invitation, tmp_path, monkeypatch
-):
-    fetch_run, create_participant = AsyncMock(return_value=(keyed_run.run, {})), Mock()
-    create_participant.return_value.enroll = AsyncMock()
-    monkeypatch.setattr(volunteer, "_fetch_run", fetch_run)
-    monkeypatch.setattr(volunteer, "Participant", create_participant)
-    monkeypatch.setattr(node_urls.UrlFollower, "run", AsyncMock())
-    settings = ParticipantSettings(max_audits_per_round=2)
-    limits = volunteer.ResourceLimits(cpu_cores=1.5)
-    monkeypatch.setattr(volunteer, "ComputeEngine", create_engine := Mock())
-
-    async def join_twice():
-        for expected_timeout_ms in (connection.DEFAULT_RETRY_TIMEOUT_MS, None):
-            async with volunteer.join_run(invitation, tmp_path, settings=settings, limits=limits):
-                assert fetch_run.call_args.args[2] == expected_timeout_ms
-
-    asyncio.run(join_twice())
-    first, second = (call.args for call in create_participant.call_args_list)
-    assert (second[2].public_key, second[3]) == (first[2].public_key, settings)
-    create_engine.assert_called_with(2, duty_cycle=0.75)
 
 
 def test_connection_retries_without_a_callback(keyed_run, monkeypatch):

@@ -27,7 +27,7 @@ DISPUTE = Mock(**{"header.body.slot.round_number": 1})
 def build_duties(**fields):
     defaults = {"is_convicted": False, "is_run_complete": True, "disputes": (), "round_ms": None}
     defaults |= {"assignment": None, "audits": (), "exclusions": (), "final_round": 0}
-    defaults |= {"host_count": 1}
+    defaults |= {"host_count": 1, "exclusions_digest": None, "move_timeout_ms": None}
     return Mock(**(defaults | fields))
 
 
@@ -42,7 +42,7 @@ class ScriptedParticipant:
         }
         for name, part in self.parts.items():
             monkeypatch.setattr(participant_module, name, part)
-        monkeypatch.setattr(Participant, "enroll", AsyncMock())
+        monkeypatch.setattr(Participant, "_enroll_key", AsyncMock())
         keyed_run = build_test_run()
         self.resources = RunResources(keyed_run.run, ())
         self.participant = Participant(
@@ -68,7 +68,7 @@ def test_participant_stays_until_its_dispute_ends(monkeypatch, method_name):
 def test_participant_follows_its_role_and_duties_until_it_is_convicted(
     monkeypatch, has_role, is_auditor
 ):
-    duties = [build_duties(is_run_complete=False, round_ms=7), build_duties(is_convicted=True)]
+    duties = [build_duties(is_run_complete=False), build_duties(is_convicted=True, round_ms=7)]
     script = ScriptedParticipant(monkeypatch, duties, has_role=has_role, is_auditor=is_auditor)
     assert asyncio.run(script.participant.run()) is Departure.CONVICTED
     presence = script.parts["DutyPoller"].call_args.args[1].body
@@ -78,13 +78,26 @@ def test_participant_follows_its_role_and_duties_until_it_is_convicted(
     assert script.resources.round_ms == 7
 
 
-@pytest.mark.parametrize("is_new", [True, False])
-def test_refused_enrollment_deletes_only_a_new_key(tmp_path, is_new):
+def test_participant_follows_amended_timing(monkeypatch):
+    duties = build_duties(round_ms=600_000, move_timeout_ms=7)
+    script = ScriptedParticipant(monkeypatch, [duties])
+    asyncio.run(script.participant.run())
+    context = script.parts["Host"].call_args.args[0]
+    assert (context.resources.move_timeout_ms, context.downloader.round_ms) == (7, 600_000)
+    assert context.session.min_hedge_ms == participant_module.MAX_HEDGE_MS
+    assert context.session.suspicion_ms == participant_module.MIN_SUSPICION_ROUNDS * 600_000
+
+
+@pytest.mark.parametrize(("is_new", "is_enrolled"), [(True, False), (True, True), (False, False)])
+def test_refused_enrollment_deletes_only_a_new_key(tmp_path, is_new, is_enrolled):
     (tmp_path / "key").touch()
-    participant = SimpleNamespace(enroll=AsyncMock(side_effect=InvalidRequestError("redeemed")))
+    participant = SimpleNamespace(
+        enroll=AsyncMock(side_effect=InvalidRequestError("redeemed")),
+        is_key_enrolled=AsyncMock(return_value=is_enrolled),
+    )
     with pytest.raises(InvalidRequestError):
         asyncio.run(volunteer._enroll_key(participant, tmp_path / "key", is_new=is_new))
-    assert (tmp_path / "key").exists() != is_new
+    assert (tmp_path / "key").exists() == (is_enrolled or not is_new)
 
 
 def test_chosen_audit_with_varying_results_challenges_nobody(monkeypatch):

@@ -1,16 +1,22 @@
 import asyncio
-from contextlib import suppress
 from random import Random
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+from msgspec.structs import replace
 
 from roundledger.client import responder
 from roundledger.client.exclusions import KnownExclusions
 from roundledger.client.session import Session
 from roundledger.protocol.api.ownership import Takedowns
 from roundledger.protocol.replies import Position, UnavailableError
-from roundledger.protocol.takedowns import NO_REMOVED_CHUNKS, ChunkRange, Exclusion
+from roundledger.protocol.takedowns import (
+    NO_REMOVED_CHUNKS,
+    ChunkRange,
+    Exclusion,
+    hash_exclusions,
+    select_exclusions,
+)
 from roundledger.training.exclusions import MappedDataset
 from tests.simulation.loop import SimulatedLoop
 
@@ -40,56 +46,91 @@ def create_session(lists_by_name):
     return Session(transport, list(lists_by_name), Random(0), affinity=0)
 
 
-@pytest.mark.parametrize("faulty_name", ["replica-0", "replica-1", "replica-2"])
-def test_no_slot_is_computed_with_the_wrong_exclusions_of_one_replica(faulty_name):
-    lists_by_name = {f"replica-{index}": EXCLUSIONS for index in range(3)}
+NAMES = ["replica-0", "replica-1", "replica-2"]
+
+
+def observe_duties(known, replica_name, exclusions, round_number=5):
+    digest = hash_exclusions(exclusions) if exclusions else None
+    fields = {"final_round": 0, "audits": (), "disputes": (), "exclusions": ()}
+    duties = Mock(assignment=Mock(round_number=round_number), exclusions_digest=digest, **fields)
+    known.observe_duties(duties, replica_name)
+
+
+def fetch_exclusions(known, session, round_number=5):
+    return SimulatedLoop().run(known.fetch_chunk_map(session, round_number)).exclusions
+
+
+@pytest.mark.parametrize("wrong_list", [WRONG_EXCLUSIONS, (), (*EXCLUSIONS, *WRONG_EXCLUSIONS)])
+@pytest.mark.parametrize("polled_name", NAMES)
+@pytest.mark.parametrize("faulty_name", NAMES)
+def test_no_slot_is_computed_with_the_wrong_exclusions_of_one_replica(
+    faulty_name, polled_name, wrong_list
+):
+    lists_by_name = dict.fromkeys(NAMES, EXCLUSIONS) | {faulty_name: wrong_list}
     session, known = create_session(lists_by_name), KnownExclusions(manifest_version=2)
-    lists_by_name[faulty_name] = WRONG_EXCLUSIONS
-    known.observe_ledger(WRONG_EXCLUSIONS, opened_round=5)
+    for _ in range(3):
+        observe_duties(known, polled_name, lists_by_name[polled_name])
+        assert fetch_exclusions(known, session) == EXCLUSIONS
+    assert known.revision == 0
 
-    async def fetch_chunk_maps():
-        for _ in range(3):
-            with suppress(UnavailableError):
-                assert (await known.fetch_chunk_map(session, 5)).exclusions == EXCLUSIONS
-        lists_by_name[faulty_name] = EXCLUSIONS
-        assert (await known.fetch_chunk_map(session, 5)).exclusions == EXCLUSIONS
 
-    SimulatedLoop().run(fetch_chunk_maps())
+@pytest.mark.parametrize("wrong_list", [WRONG_EXCLUSIONS, ()])
+def test_nothing_is_computed_while_the_only_two_live_replicas_differ(wrong_list):
+    lists_by_name = dict(zip(NAMES, [wrong_list, EXCLUSIONS, None], strict=True))
+    session, known = create_session(lists_by_name), KnownExclusions(manifest_version=2)
+    observe_duties(known, NAMES[0], wrong_list)
+    with pytest.raises(UnavailableError, match="not known yet"):
+        fetch_exclusions(known, session)
+    lists_by_name[NAMES[0]] = EXCLUSIONS
+    assert fetch_exclusions(known, session) == EXCLUSIONS
+
+
+def test_wrong_list_in_a_node_s_own_ledger_is_not_used():
+    session = create_session(dict.fromkeys(NAMES, EXCLUSIONS))
+    known = KnownExclusions(manifest_version=2)
+    known.observe_ledger((), opened_round=5)
+    assert fetch_exclusions(known, session) == EXCLUSIONS
+
+
+@pytest.mark.parametrize("lists", [[EXCLUSIONS], [EXCLUSIONS, None, EXCLUSIONS]])
+def test_a_round_is_confirmed_once_and_despite_a_silent_replica(lists):
+    session = create_session(dict(zip(NAMES, lists, strict=False)))
+    known = KnownExclusions(manifest_version=2)
+    # A poll may name only an earlier round.
+    for polled_round in (5, 3, 5):
+        observe_duties(known, NAMES[0], EXCLUSIONS, polled_round)
+        assert fetch_exclusions(known, session) == EXCLUSIONS
+        assert session.transport.call.call_count == max(1, len(lists) - 1)
+
+
+def test_a_reply_that_does_not_cover_the_round_is_not_used():
+    session, known = create_session({"replica-0": EXCLUSIONS}), KnownExclusions(manifest_version=2)
+    with pytest.raises(UnavailableError, match="not known yet"):
+        fetch_exclusions(known, session, 6)
 
 
 @pytest.mark.parametrize(
-    "lists", [[EXCLUSIONS], [None, EXCLUSIONS, (*EXCLUSIONS, LATER_EXCLUSION)]]
+    ("old", "new", "expected_revision"),
+    [
+        (EXCLUSIONS, (), 1),
+        (EXCLUSIONS, (replace(EXCLUSIONS[0], first_round=3),), 1),
+        ((), EXCLUSIONS, 1),
+        (EXCLUSIONS, (*EXCLUSIONS, LATER_EXCLUSION), 0),
+    ],
 )
-def test_exclusions_are_confirmed_once_and_despite_a_silent_replica(lists):
-    session = create_session({f"replica-{index}": item for index, item in enumerate(lists)})
+def test_another_list_replaces_the_confirmed_one(old, new, expected_revision):
     known = KnownExclusions(manifest_version=2)
-
-    async def fetch_chunk_maps():
-        known.observe_ledger((), opened_round=1)
-        assert (await known.fetch_chunk_map(session, 1)).exclusions == ()
-        assert session.transport.call.call_count == 0
-        known.observe_ledger(EXCLUSIONS, opened_round=5)
-        for _ in range(2):
-            # A poll repeats no exclusions, and may name only an earlier round.
-            known.observe_ledger((), opened_round=3)
-            assert (await known.fetch_chunk_map(session, 5)).exclusions == EXCLUSIONS
-            assert session.transport.call.call_count == len(lists)
-
-    SimulatedLoop().run(fetch_chunk_maps())
+    for exclusions in (old, new):
+        observe_duties(known, NAMES[0], exclusions)
+        session = create_session(dict.fromkeys(NAMES, exclusions))
+        assert fetch_exclusions(known, session) == select_exclusions(exclusions, 5)
+    assert known.revision == expected_revision
 
 
-@pytest.mark.parametrize(("held", "round_number"), [((), 6), ((*EXCLUSIONS, LATER_EXCLUSION), 5)])
-def test_a_reply_that_does_not_cover_the_round_or_the_held_list_is_not_used(held, round_number):
-    session, known = create_session({"replica-0": EXCLUSIONS}), KnownExclusions(manifest_version=2)
-    known.observe_ledger(held, opened_round=4)
-    with pytest.raises(UnavailableError, match="not known yet"):
-        SimulatedLoop().run(known.fetch_chunk_map(session, round_number))
-
-
-@pytest.mark.parametrize(("manifest_version", "assignment"), [(1, None), (2, Mock(round_number=5))])
-def test_run_without_exclusions_needs_no_request(manifest_version, assignment):
-    session, known = create_session({"replica-0": ()}), KnownExclusions(manifest_version)
-    fields = {"final_round": 0, "audits": (), "disputes": (), "exclusions": ()}
-    known.observe_duties(Mock(assignment=assignment, **fields))
-    assert SimulatedLoop().run(known.fetch_chunk_map(session, 5)).exclusions == ()
+@pytest.mark.parametrize(("manifest_version", "replica_count"), [(1, 3), (2, 1)])
+def test_run_without_a_second_opinion_needs_no_request(manifest_version, replica_count):
+    session = create_session(dict.fromkeys(NAMES[:replica_count], ()))
+    known = KnownExclusions(manifest_version)
+    observe_duties(known, NAMES[0], ())
+    assert fetch_exclusions(known, session) == ()
     session.transport.call.assert_not_called()

@@ -20,17 +20,13 @@ ROUND_MS = 5_000
 def test_a_poll_outlasts_the_usual_commit_but_not_an_outage(opening_delays_ms, expected_margin_ms):
     delays_ms, requests = [0, *opening_delays_ms, 0], []
 
-    async def call_replica(_, request):
+    async def select_replica(_, request, **options):
         await asyncio.sleep((ROUND_MS + delays_ms[len(requests)]) / 1000)
         requests.append(request)
         assignment = SimpleNamespace(round_number=len(requests), remaining_ms=ROUND_MS)
-        return SimpleNamespace(
-            version=0, assignment=assignment, busy_replica_name=None, exclusions=()
-        )
+        return "a", SimpleNamespace(version=0, assignment=assignment, busy_replica_name=None)
 
-    session = SimpleNamespace(
-        pause_count=0, replica_names=["a"], min_hedge_ms=100, call_replica=call_replica
-    )
+    session = SimpleNamespace(pause_count=0, min_hedge_ms=100, select_replica=select_replica)
     poller = DutyPoller(session, presence=None)
     with closing(SimulatedLoop()) as loop:
         for _ in delays_ms:

@@ -203,3 +203,26 @@ def test_requests_carry_the_highest_log_index_seen(loop, transport, session):
         transport.log_index = log_index
         read_status(loop, session)
     assert [request.min_log_index for request in transport.requests] == [0, 7, 7, 9]
+
+
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_silent_nodes_are_given_up_after_the_retry_timeout(loop, transport, node_count):
+    transport.latencies_ms = dict.fromkeys(NAMES, SILENT_MS)
+    session = Session(transport, NAMES[:node_count], Random(0), retry_timeout_ms=15_000)
+    session.min_hedge_ms = 100
+    with pytest.raises(UnavailableError, match="failed for 15"):
+        read_status(loop, session)
+    assert loop.time() < 16
+
+
+@pytest.mark.parametrize(("refusing_names", "expected_name"), [("a", "b"), ("ab", None)])
+def test_one_replica_s_refusal_is_not_final(
+    loop, transport, session, refusing_names, expected_name
+):
+    transport.errors = dict.fromkeys(refusing_names, InvalidRequestError("refused"))
+    call = session.select_replica(GET_STATUS, Read(), refusal_types=(InvalidRequestError,))
+    if expected_name:
+        assert loop.run_until_complete(call)[0] == expected_name
+    else:
+        with pytest.raises(InvalidRequestError):
+            loop.run_until_complete(call)

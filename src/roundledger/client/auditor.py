@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from typing import cast
@@ -34,7 +35,7 @@ from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
-from roundledger.protocol.replies import NotFoundError, RequestError
+from roundledger.protocol.replies import EpochSupersededError, NotFoundError, RequestError
 from roundledger.training.dataset import Dataset
 from roundledger.training.execution import Execution, ExecutionFailedError
 from roundledger.training.weights import Weights
@@ -58,10 +59,9 @@ async def reexecute_header(
 ) -> Execution | None:
     """Return the execution to answer an audit with, or None if this machine must stay silent."""
     execution = await context.runner.reexecute_header(header, *inputs)
-    # A fake's cost is the time to its verdict. Only a version 1 run, which can neither pardon a key
-    # nor strike a varying slot, is worth a second execution before a challenge.
-    if context.run.manifest.format_version > 1 or _matches_header(context, execution, header):
+    if _matches_header(context, execution, header):
         return execution
+    # A false challenge convicts its signer, and one transient error would cause it.
     repeated = await context.runner.reexecute_header(header, *inputs)
     if repeated == execution:
         return execution
@@ -101,22 +101,31 @@ async def audit_contribution(
     context: ParticipantContext, round_number: int, host_index: ParticipantIndex
 ) -> bool:
     """Return whether a contribution of the lineage is correct, and challenge it if it is not."""
+    header, stripe_weights = await _fetch_contribution(context, round_number, host_index)
+    attempt = partial(_load_and_reexecute, context, header.body, stripe_weights)
+    try:
+        execution = await attempt()
+    except VerificationError:
+        execution = await attempt()  # The first attempt discarded the damaged inputs.
+    if execution is None:
+        raise ExecutionFailedError("two executions of the slot gave different results")
+    if not (is_correct := _matches_header(context, execution, header.body)):
+        await _submit_challenge(context, header, execution)
+    return is_correct
+
+
+async def _fetch_contribution(
+    context: ParticipantContext, round_number: int, host_index: ParticipantIndex
+) -> tuple[SignedHeader, tuple[Digest, ...]]:
+    """Return a header of the lineage, and the digests of its base weights."""
     reader = Reader(context.session)
-    reply = await reader.fetch_round(round_number)
-    for header in reply.headers:
-        if header.body.slot.host_index == host_index:
-            stripe_weights = await fetch_base_weights(reader, context.run.manifest, reply)
-            attempt = partial(_load_and_reexecute, context, header.body, stripe_weights)
-            try:
-                execution = await attempt()
-            except VerificationError:
-                execution = await attempt()  # The first attempt discarded the damaged inputs.
-            if execution is None:
-                raise ExecutionFailedError("two executions of the slot gave different results")
-            if not (is_correct := _matches_header(context, execution, header.body)):
-                await _submit_challenge(context, header, execution)
-            return is_correct
-    raise NotFoundError(f"round {round_number} has no contribution of host {host_index}")
+    while True:
+        reply = await reader.fetch_round(round_number)
+        headers = [item for item in reply.headers if item.body.slot.host_index == host_index]
+        if not headers:
+            raise NotFoundError(f"round {round_number} has no contribution of host {host_index}")
+        with suppress(EpochSupersededError):  # A rollback between the two reads.
+            return headers[0], await fetch_base_weights(reader, context.run.manifest, reply)
 
 
 @dataclass(eq=False)

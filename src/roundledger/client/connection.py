@@ -7,10 +7,13 @@ from random import Random
 from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.network.http_transport import HttpTransport
-from roundledger.network.tls import ServerTrust
+from roundledger.network.tls import ServerTrust, select_valid_urls
+from roundledger.protocol.api.common import Empty
+from roundledger.protocol.api.reads import GET_RUN
+from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import ConfigurationError
-from roundledger.protocol.manifest import Run
-from roundledger.protocol.replies import NotFoundError
+from roundledger.protocol.manifest import Run, verify_manifest
+from roundledger.protocol.replies import NotFoundError, WrongNodeError
 from roundledger.protocol.signatures import PublicKey, parse_public_key
 from roundledger.protocol.versions import FormatVersionError, UnsupportedManifestError
 
@@ -22,12 +25,19 @@ class Connection(Reader):
     """A `Reader` of a verified run. Its transport knows the URL of every node."""
 
     def __init__(
-        self, session: Session, transport: HttpTransport, run: Run, published_urls: dict[str, str]
+        self,
+        session: Session,
+        transport: HttpTransport,
+        run: Run,
+        published_urls: dict[str, str],
+        reached_url: str,
     ) -> None:
         super().__init__(session)
         self.transport = transport
         self.run = run
         self.published_urls = published_urls
+        # The given URL that served the manifest.
+        self.reached_url = reached_url
 
 
 @asynccontextmanager
@@ -35,6 +45,7 @@ async def connect_run(
     replica_urls: str | Sequence[str],
     owner_key: PublicKey | str,
     *,
+    run_id: Digest | None = None,
     system_roots: bool = False,
     retry_timeout_ms: int | None = DEFAULT_RETRY_TIMEOUT_MS,
     on_retry: Callable[[Exception], None] | None = None,
@@ -42,12 +53,16 @@ async def connect_run(
     """Reach the run through any of `replica_urls`, and trust only `owner_key`.
 
     Reads also fail over to the replicas that the run lists. `system_roots` accepts TLS
-    certificates of public authorities besides those that the owner signed.
+    certificates of public authorities besides those that the owner signed. With `run_id`, URLs
+    of other runs are skipped, and `WrongNodeError` is raised if no URL is left.
     """
     owner_key = parse_public_key(owner_key)
     urls = [replica_urls] if isinstance(replica_urls, str) else replica_urls
+    if not urls:
+        raise ConfigurationError("replica_urls is empty")
     given_urls = {f"url-{index}": url for index, url in enumerate(urls)}
-    async with HttpTransport(given_urls, ServerTrust(owner_key, system_roots)) as transport:
+    trust = ServerTrust(owner_key, system_roots)
+    async with HttpTransport(given_urls, trust, run_id=run_id) as transport:
         session = Session(transport, list(given_urls), Random(), retry_timeout_ms=retry_timeout_ms)
 
         def handle_retry(error: Exception) -> None:
@@ -57,16 +72,26 @@ async def connect_run(
 
         session.on_retry = handle_retry
         try:
-            run, node_urls = await Reader(session).fetch_run(owner_key)
-        except NotFoundError as error:
+            source_name, reply = await session.select_replica(
+                GET_RUN,
+                Empty(),
+                refusal_types=(NotFoundError, WrongNodeError),
+                refusal_count=len(urls),
+            )
+        except (NotFoundError, WrongNodeError) as error:
+            if run_id and isinstance(error, WrongNodeError):
+                raise
             raise ConfigurationError(
                 f"{' or '.join(map(repr, urls))} is not the base URL of a replica: {error}"
             ) from error
+        run = verify_manifest(reply.manifest, owner_key)
+        node_urls = select_valid_urls(reply.node_urls)
+        transport.run_id = run.run_id
         transport.add_node_urls(node_urls)
         names = [*given_urls, *run.manifest.list_replica_names()]
         names_by_url = {transport.node_urls.get(name): name for name in names}
         session.replica_names = list(names_by_url.values())
-        yield Connection(session, transport, run, node_urls)
+        yield Connection(session, transport, run, node_urls, transport.node_urls[source_name])
 
 
 def _raise_version_error(error: BaseException | None) -> None:

@@ -77,8 +77,9 @@ class RunResources:
     ) -> None:
         recipe = run.manifest.recipe
         self.run = run
-        # The owner can amend it.
+        # The owner can amend both.
         self.round_ms = run.manifest.policy.round_ms
+        self.move_timeout_ms = run.manifest.policy.move_timeout_ms
         self.referee_names = NodeRole.REFEREE.select_names(node_names)
         self.program = load_program(recipe, device)
         self.dataset = PartialDataset(recipe.dataset)
@@ -168,7 +169,7 @@ class ParticipantContext:
             except (RequestError, VerificationError, ExecutionFailedError) as error:
                 self.emit_event(RequestFailed(str(error)))
                 if isinstance(error, ExecutionFailedError):
-                    backoff_ms = self.run.manifest.policy.round_ms * FAILURE_BACKOFF_ROUND_FRACTION
+                    backoff_ms = self.resources.round_ms * FAILURE_BACKOFF_ROUND_FRACTION
             await asyncio.sleep(backoff_ms * self.session.random.uniform(0.5, 1.5) / 1000)
             backoff_ms = min(2 * backoff_ms, MAX_BACKOFF_MS)
 

@@ -1,73 +1,118 @@
 """What an executor knows of the exclusions. A result without one would convict its signer."""
 
-import asyncio
+from typing import NamedTuple
 
-from roundledger.client.reader import Reader
-from roundledger.client.session import Session
-from roundledger.concurrency import TaskScope
+from roundledger.client.session import WITNESS_COUNT, Session
 from roundledger.protocol.api.common import Empty
-from roundledger.protocol.api.ownership import GET_TAKEDOWNS, Takedowns
+from roundledger.protocol.api.ownership import GET_TAKEDOWNS
 from roundledger.protocol.api.participation import Duties
-from roundledger.protocol.digests import Digest, hash_values
+from roundledger.protocol.digests import Digest
 from roundledger.protocol.replies import UnavailableError
-from roundledger.protocol.takedowns import Exclusion
+from roundledger.protocol.takedowns import Exclusion, hash_exclusions, select_exclusions
 from roundledger.training.exclusions import ChunkMap
+
+# The name under which a node reports its own copy of the ledger.
+_LOCAL_NAME = "local"
+
+
+class _Report(NamedTuple):
+    """One node's claim: this list is complete for the rounds up to `opened_round`."""
+
+    node_name: str
+    digest: Digest
+    opened_round: int
 
 
 class KnownExclusions:
-    """The ledger only appends exclusions, and logs each before the first round that it affects."""
+    """Uses a list for a round only once two nodes have reported it with that round opened.
+
+    A ledger logs each exclusion before the first round that it affects. But one node may hold a
+    wrong list, and a restore from a backup can replace the list by any other.
+    """
 
     def __init__(self, manifest_version: int) -> None:
         self._can_exist = manifest_version > 1
-        self._digest: Digest | None
-        self._set_exclusions(())
-        self._confirmed_digest = self._digest
-        # `_exclusions` is complete for the rounds up to this one.
-        self._known_round = 0
+        self._exclusions: tuple[Exclusion, ...] = ()
+        self._digest = hash_exclusions(())
+        # Increases when the exclusions of a confirmed round change, which only a restore does.
+        self.revision = 0
+        # A node has reported another list since the last confirmation.
+        self.is_contradicted = False
+        self._confirmed_round = 0
+        self._latest_report: _Report | None = None
 
     def observe_ledger(self, exclusions: tuple[Exclusion, ...], opened_round: int) -> None:
-        """Both arguments must describe one ledger state."""
-        if len(exclusions) > len(self._exclusions):
-            self._set_exclusions(exclusions)
-        self._known_round = max(self._known_round, opened_round)
+        """Both arguments must describe one state of this node's own ledger."""
+        self._observe_report(_Report(_LOCAL_NAME, hash_exclusions(exclusions), opened_round))
 
-    def observe_duties(self, duties: Duties) -> None:
+    def observe_duties(self, duties: Duties, replica_name: str) -> None:
         numbers = [duties.final_round, duties.assignment.round_number if duties.assignment else 0]
         numbers += [task.header.body.slot.round_number for task in duties.audits]
         numbers += [task.header.body.slot.round_number for task in duties.disputes]
-        self.observe_ledger(duties.exclusions, max(numbers))
+        digest = duties.exclusions_digest or hash_exclusions(duties.exclusions)
+        self._observe_report(_Report(replica_name, digest, max(numbers)))
+
+    def forget_rounds(self) -> None:
+        """Confirm every round again, because the ledger went back."""
+        self._confirmed_round, self._latest_report = 0, None
 
     async def fetch_chunk_map(self, session: Session, round_number: int) -> ChunkMap:
-        """Ask the replicas only if the list is new or damaged, or may not cover the round."""
-        is_damaged = hash_values("exclusions", self._exclusions) != self._digest
-        if self._can_exist and (is_damaged or round_number > self._known_round):
-            reply = await Reader(session).fetch_takedowns()
-            is_stale = len(reply.exclusions) < len(self._exclusions)
-            if is_stale or round_number > reply.last_opened_round:
-                raise UnavailableError(f"the exclusions of round {round_number} are not known yet")
-            self._set_exclusions(reply.exclusions)
-            self.observe_ledger(reply.exclusions, reply.last_opened_round)
-        exclusions, digest = self._exclusions, self._digest
-        if digest != self._confirmed_digest:
-            if not await _confirm_exclusions(session, exclusions):
-                self._digest = None  # The next call fetches the list again.
-                raise UnavailableError("two replicas have different exclusions")
-            self._confirmed_digest = digest
-        return ChunkMap(exclusions, round_number)
+        if self._can_exist:
+            self.is_contradicted |= hash_exclusions(self._exclusions) != self._digest
+            if self.is_contradicted or round_number > self._confirmed_round:
+                await self._confirm_exclusions(session, round_number)
+        return ChunkMap(self._exclusions, round_number)
 
-    def _set_exclusions(self, exclusions: tuple[Exclusion, ...]) -> None:
-        self._exclusions, self._digest = exclusions, hash_values("exclusions", exclusions)
+    def _observe_report(self, report: _Report) -> None:
+        previous, self._latest_report = self._latest_report, report
+        if report.digest != self._digest:
+            self.is_contradicted = True
+        elif (
+            previous and previous.digest == self._digest and previous.node_name != report.node_name
+        ):
+            opened_round = min(previous.opened_round, report.opened_round)
+            self._confirmed_round = max(self._confirmed_round, opened_round)
 
+    async def _confirm_exclusions(self, session: Session, round_number: int) -> None:
+        """Ask one replica after another until two reports agree, counting the latest one."""
+        witness_count = min(WITNESS_COUNT, len(session.replica_names))
+        reports: dict[str, _Report] = {}
+        if (report := self._latest_report) and report.opened_round >= round_number:
+            reports[report.node_name] = report
+            if witness_count == 1 and not self.is_contradicted:
+                self._confirmed_round = report.opened_round
+                return
+        last_names = list(reports) if witness_count > 1 else []
+        for _ in session.replica_names:
+            name, reply = await session.select_replica(
+                GET_TAKEDOWNS, Empty(), excluded_names=last_names
+            )
+            if reply.last_opened_round >= round_number:
+                digest = hash_exclusions(reply.exclusions)
+                reports[name] = _Report(name, digest, reply.last_opened_round)
+                rounds = [item.opened_round for item in reports.values() if item.digest == digest]
+                if len(rounds) >= witness_count:
+                    self._adopt_exclusions(reply.exclusions, digest, min(rounds))
+                    if (latest := self._latest_report) and latest is not report:
+                        self.is_contradicted = latest.digest != digest  # It may be the newer one.
+                    return
+            for last_name in last_names:
+                session.suspect_node(last_name)  # So that a third replica decides.
+            last_names = [name]
+        raise UnavailableError(
+            f"the exclusions of round {round_number} are not known yet: no {witness_count} "
+            "replicas report the same ones"
+        )
 
-async def _confirm_exclusions(session: Session, exclusions: tuple[Exclusion, ...]) -> bool:
-    """Return whether the first two replicas that answer have them. One may hold a wrong value."""
-    replies: asyncio.Queue[Takedowns] = asyncio.Queue()
-
-    async def fetch_takedowns(replica_name: str) -> None:
-        replies.put_nowait(await session.call([replica_name], GET_TAKEDOWNS, Empty()))
-
-    async with TaskScope() as scope:
-        for name in session.replica_names:
-            scope.create_task(fetch_takedowns(name))
-        lists = [(await replies.get()).exclusions for _ in session.replica_names[:2]]
-    return all(item[: len(exclusions)] == exclusions for item in lists)
+    def _adopt_exclusions(
+        self, exclusions: tuple[Exclusion, ...], digest: Digest, opened_round: int
+    ) -> None:
+        old, new = (
+            select_exclusions(items, self._confirmed_round)
+            for items in (self._exclusions, exclusions)
+        )
+        if old != new:
+            self.revision += 1
+            self._confirmed_round = 0
+        self._exclusions, self._digest, self.is_contradicted = exclusions, digest, False
+        self._confirmed_round = max(self._confirmed_round, opened_round)

@@ -30,12 +30,21 @@ from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
 from roundledger.protocol.merkle import compute_merkle_root
-from roundledger.protocol.replies import Assignment, RequestError, RoundClosedError, StaleBaseError
+from roundledger.protocol.replies import (
+    Assignment,
+    NotFoundError,
+    RequestError,
+    RoundClosedError,
+    StaleBaseError,
+)
+from roundledger.protocol.takedowns import hash_exclusions
 from roundledger.training.execution import Execution
 from roundledger.training.weights import Weights
 
 # News of a seal can overtake the reply to an upload. Waiting for the reply keeps the connection.
 UPLOAD_GRACE_MS = 2_000
+# An assignment may name wrong deltas, so one load of this many takes them from another replica.
+LINK_REFRESH_ATTEMPT_COUNT = 3
 
 
 def build_header(
@@ -54,6 +63,9 @@ class _Job:
     task: asyncio.Task[None] | None = None
     # Set once the upload starts. A reopened slot gets the same header, and so no equivocation.
     execution: Execution | None = None
+    # Of the round's exclusions, as `execution` applied them. A slot does not name them.
+    exclusions_digest: Digest = b""
+    load_failure_count: int = 0
 
 
 class Host:
@@ -112,8 +124,10 @@ class Host:
                     not job.task
                     and (job.assignment.open_index, job.epoch) != (assignment.open_index, epoch)
                 ):
-                    execution = job.execution if job else None
-                    job = _Job(slot, assignment, epoch, duties.deltas, execution=execution)
+                    previous, job = job, _Job(slot, assignment, epoch, duties.deltas)
+                    if previous:
+                        job.execution = previous.execution
+                        job.exclusions_digest = previous.exclusions_digest
                     is_behind = self._loads.foreground_count
                     self.held_weights_digest = None if is_behind else slot.base_digest
                     deadline_time = self._deadline_ms and self._deadline_ms / 1000
@@ -158,13 +172,12 @@ class Host:
 
     async def _fill_slot(self, job: _Job) -> SlotOutcome:
         context = self._context
-        execution = job.execution = job.execution or await context.retry_computation(
-            partial(self._attempt_slot, job)
-        )
+        execution = await self._compute_update(job)
         if self._deadline_ms is not None:
             self._priorities.expect_slot(self._deadline_ms / 1000)
         header = build_header(context.run.run_id, job.slot, context.participant_index, execution)
-        if self._signing_history and not await self._signing_history.register_header(header):
+        history = self._signing_history
+        if history and not await history.register_header(header, job.exclusions_digest):
             message = (
                 f"this key signed another result for host {job.slot.host_index} in round "
                 f"{job.slot.round_number}; the program is not deterministic, or memory is faulty"
@@ -175,7 +188,12 @@ class Host:
         context.emit_event(HeaderSigned(header))
         start_ms = get_monotonic_ms()
         upload = Upload(
-            context.session, context.run.manifest, signed_header, execution, self._get_remaining_ms
+            context.session,
+            context.run.manifest,
+            signed_header,
+            execution,
+            self._get_remaining_ms,
+            round_ms=context.resources.round_ms,
         )
         try:
             status = await upload.deliver_update()
@@ -191,10 +209,25 @@ class Host:
         is_superseded = status is ContributionStatus.SUPERSEDED
         return SlotOutcome.SUPERSEDED if is_superseded else SlotOutcome.ACCEPTED
 
+    async def _compute_update(self, job: _Job) -> Execution:
+        """Compute again if a restore has changed the round's exclusions meanwhile."""
+        retry = self._context.retry_computation
+        fetch_digest = partial(self._fetch_exclusions_digest, job.slot)
+        while not (job.execution and job.exclusions_digest == await retry(fetch_digest)):
+            job.execution = None
+            job.execution = await retry(partial(self._attempt_slot, job))
+        return job.execution
+
+    async def _fetch_exclusions_digest(self, slot: Slot) -> Digest:
+        session, exclusions = self._context.session, self._context.resources.exclusions
+        chunk_map = await exclusions.fetch_chunk_map(session, slot.round_number)
+        return hash_exclusions(chunk_map.exclusions)
+
     async def _attempt_slot(self, job: _Job) -> Execution:
         context = self._context
         weights = await self._load_weights(job)
         context.emit_event(WeightsLoaded(job.slot))
+        job.exclusions_digest = await self._fetch_exclusions_digest(job.slot)
         dataset = await context.load_dataset(job.slot)
         execution = await context.runner.execute_slot(job.slot, weights, dataset)
         if error := execution.declared_error:
@@ -202,12 +235,18 @@ class Host:
         return execution
 
     async def _load_weights(self, job: _Job) -> Weights:
-        context = self._context
+        context, assignment = self._context, job.assignment
+        cache, downloader = context.resources.weights_cache, context.downloader
         try:
             with self._loads.load_in_foreground():
-                return await context.resources.weights_cache.load_assignment(
-                    context.downloader, job.assignment, job.attached_deltas
-                )
+                if (job.load_failure_count + 1) % LINK_REFRESH_ATTEMPT_COUNT:
+                    return await cache.load_assignment(downloader, assignment, job.attached_deltas)
+                context.session.suspect_preferred_replica()
+                base_round = assignment.round_number - 1
+                return await cache.load_weights(downloader, base_round, assignment.stripe_weights)
+        except (NotFoundError, VerificationError):
+            job.load_failure_count += 1
+            raise
         finally:
             job.attached_deltas = ()
 

@@ -12,6 +12,7 @@ from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.concurrency import wait_for_event
 from roundledger.network.http_transport import HttpTransport
+from roundledger.network.tls import select_valid_urls
 from roundledger.protocol.errors import RoundledgerError
 from roundledger.protocol.rpc import NodeRole
 from roundledger.storage.local_files import read_record_file, write_record_file
@@ -61,7 +62,7 @@ class UrlFollower:
             with suppress(RoundledgerError):
                 served_run, node_urls = await Reader(session).fetch_run(run.manifest.owner_key)
                 if served_run.run_id == run.run_id:
-                    self._adopt_urls(node_urls)
+                    self._adopt_urls(select_valid_urls(node_urls))
 
     def _adopt_urls(self, node_urls: dict[str, str]) -> None:
         self._transport.replace_node_urls(dict(node_urls.items() - self._published_urls.items()))

@@ -6,6 +6,7 @@ bytes again. Only a plug-in, which may have a defect, needs a `SigningHistory`.
 
 import asyncio
 from collections.abc import Callable
+from contextlib import suppress
 from enum import StrEnum
 from functools import partial
 from random import Random
@@ -26,8 +27,9 @@ from roundledger.client.priorities import DevicePriorities, LoadPriorities
 from roundledger.client.reader import Reader
 from roundledger.client.reference import verify_against_references
 from roundledger.client.responder import DisputeResponder
+from roundledger.client.restores import LedgerRestoredError, RestoreWatcher
 from roundledger.client.runner import ProgramRunner, SlotRunner
-from roundledger.client.session import Session
+from roundledger.client.session import DEFAULT_SUSPICION_MS, MAX_BACKOFF_MS, Session
 from roundledger.client.signing_history import SigningHistory
 from roundledger.client.transfers import Downloader
 from roundledger.concurrency import TaskScope, wait_for_event
@@ -41,6 +43,7 @@ from roundledger.protocol.identifiers import (
 )
 from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.orders import HandOver
+from roundledger.protocol.replies import EpochSupersededError, InvalidRequestError, NotFoundError
 from roundledger.protocol.rpc import Transport
 from roundledger.protocol.signatures import SigningKey
 from roundledger.training.execution import Execution
@@ -68,11 +71,22 @@ class Departure(StrEnum):
     CONVICTED = "convicted"
 
 
-def compute_min_hedge_ms(manifest: Manifest, host_count: int = 0) -> float:
+def compute_min_hedge_ms(
+    manifest: Manifest, host_count: int = 0, amended_round_ms: int | None = None
+) -> float:
     policy = manifest.policy
+    round_ms = amended_round_ms or policy.round_ms
     poll_count = max(host_count, policy.start_host_count) / len(manifest.replica_keys)
-    hedge_ms = max(policy.round_ms * HEDGE_ROUND_FRACTION, poll_count / POLLS_PER_REPLICA_MS)
+    hedge_ms = max(round_ms * HEDGE_ROUND_FRACTION, poll_count / POLLS_PER_REPLICA_MS)
     return min(MAX_HEDGE_MS, max(MIN_HEDGE_MS, hedge_ms))
+
+
+def _configure_session(
+    session: Session, manifest: Manifest, round_ms: int, host_count: int
+) -> None:
+    session.min_hedge_ms = compute_min_hedge_ms(manifest, host_count, round_ms)
+    session.suspicion_ms = max(DEFAULT_SUSPICION_MS, MIN_SUSPICION_ROUNDS * round_ms)
+    session.max_backoff_ms = min(MAX_BACKOFF_MS, MAX_BACKOFF_ROUND_FRACTION * round_ms)
 
 
 class Participant:
@@ -95,13 +109,7 @@ class Participant:
     ) -> None:
         manifest, index = resources.run.manifest, enrollment.invite.body.participant_index
         session = Session(transport, manifest.list_replica_names(), random, affinity=index)
-        session.min_hedge_ms = compute_min_hedge_ms(manifest)
-        session.suspicion_ms = max(
-            session.suspicion_ms, MIN_SUSPICION_ROUNDS * manifest.policy.round_ms
-        )
-        session.max_backoff_ms = min(
-            session.max_backoff_ms, MAX_BACKOFF_ROUND_FRACTION * manifest.policy.round_ms
-        )
+        _configure_session(session, manifest, manifest.policy.round_ms, 0)
         session.on_retry = self._report_failure
         downloader = Downloader(session, manifest, download_limit)
         self._context = ParticipantContext(
@@ -115,41 +123,80 @@ class Participant:
         self._signing_history = signing_history
         self._is_auditor = settings.is_auditor and enrollment.invite.body.is_auditor
         self._progress: ProgressChanged | None = None
+        self._watcher = RestoreWatcher(self._context)
         self._dispute_tasks: dict[Header, tuple[DisputeResponder, asyncio.Task[None]]] = {}
 
     async def enroll(self) -> None:
         """Redeem the invite. Raise `InvalidRequestError` if another key has redeemed it."""
-        await self._verify_release()
-        hedge_ms = ENROLLMENT_HEDGE_MS_PER_HOST * self.manifest.policy.start_host_count
-        await self._context.session.call_replica(ENROLL, EnrollRequest(self._enrollment), hedge_ms)
+        await self._watcher.repeat_after_restores(self._enroll_key)
+
+    async def is_key_enrolled(self) -> bool:
+        """An attempt whose reply was lost may have enrolled the key before another was refused."""
+        context = self._context
+        try:
+            reply = await Reader(context.session).fetch_participant(context.participant_index)
+        except NotFoundError:
+            return False
+        return reply.public_key == context.signing_key.public_key
 
     async def run(self) -> Departure:
         """Enroll and work until there is nothing more to do. Outages are retried without limit."""
-        await self.enroll()
-        self._context.emit_event(Enrolled())
-        with self._context.downloader:
-            async with TaskScope() as scope:
-                return await self._poll_duties(scope)
+        return await self._watcher.repeat_after_restores(self._perform_duties)
 
     async def audit_contribution(self, round_number: int, host_index: ParticipantIndex) -> bool:
         """Re-execute any contribution, final or not. If it is wrong, challenge it and return False.
 
         The participant must be an enrolled auditor with no other challenge of its choice open.
         """
-        return await audit_contribution(self._context, round_number, host_index)
+        audit = partial(audit_contribution, self._context, round_number, host_index)
+        return await self._watcher.repeat_after_restores(audit)
 
     async def answer_disputes(self) -> None:
         """Answer the referees until no dispute involves this participant. `run` does this too.
 
         A silent challenger holds finality for a move timeout, and the verdict has no fraud proof.
         """
+        await self._watcher.repeat_after_restores(self._answer_disputes)
+
+    async def _enroll_key(self) -> None:
+        await self._verify_release()
+        await self._context.session.select_replica(
+            ENROLL,
+            EnrollRequest(self._enrollment),
+            hedge_ms=ENROLLMENT_HEDGE_MS_PER_HOST * self.manifest.policy.start_host_count,
+            refusal_types=(InvalidRequestError,),
+        )
+
+    async def _perform_duties(self) -> Departure:
+        await self._enroll_key()
+        self._context.emit_event(Enrolled())
+        with self._context.downloader:
+            async with TaskScope() as scope:
+                return await self._poll_duties(scope)
+
+    async def _fetch_duties(self, poller: DutyPoller, held_digest: Digest | None) -> Duties:
+        context, policy = self._context, self.manifest.policy
+        try:
+            duties = await poller.fetch_duties(held_digest)
+        except InvalidRequestError as error:
+            if poller.source_name:  # The ledger has accepted this key's polls before.
+                raise LedgerRestoredError(f"the ledger refuses the poll ({error})") from error
+            raise
+        resources = context.resources
+        resources.exclusions.observe_duties(duties, poller.source_name)
+        self._watcher.check_exclusions()
+        resources.round_ms = context.downloader.round_ms = duties.round_ms or policy.round_ms
+        resources.move_timeout_ms = duties.move_timeout_ms or policy.move_timeout_ms
+        _configure_session(context.session, self.manifest, resources.round_ms, duties.host_count)
+        return duties
+
+    async def _answer_disputes(self) -> None:
         context = self._context
         presence = context.sign_statement(Presence(context.participant_index, 0, False))
-        poller = DutyPoller(context.session, presence)
+        poller, self._dispute_tasks = DutyPoller(context.session, presence), {}
         async with TaskScope() as scope:
             while True:
-                duties = await poller.fetch_duties(None)
-                context.resources.exclusions.observe_duties(duties)
+                duties = await self._fetch_duties(poller, None)
                 self._update_disputes(duties, scope)
                 if not duties.disputes:
                     return
@@ -166,11 +213,9 @@ class Participant:
         presence = context.sign_statement(
             Presence(context.participant_index, capacity, settings.accepts_substitution)
         )
-        poller = DutyPoller(context.session, presence)
+        poller, self._dispute_tasks = DutyPoller(context.session, presence), {}
         while True:
-            duties = await poller.fetch_duties(host.held_weights_digest)
-            context.resources.exclusions.observe_duties(duties)
-            context.session.min_hedge_ms = compute_min_hedge_ms(self.manifest, duties.host_count)
+            duties = await self._fetch_duties(poller, host.held_weights_digest)
             self._report_progress(duties)
             if duties.is_convicted:
                 await self._await_recomputations()
@@ -178,9 +223,7 @@ class Participant:
             if duties.is_run_complete and not duties.disputes:
                 self.handover = duties.handover
                 return Departure.RUN_COMPLETE
-            if duties.round_ms:
-                context.resources.round_ms = duties.round_ms
-                priorities.round_seconds = duties.round_ms / 1000
+            priorities.round_seconds = context.resources.round_ms / 1000
             host.update_duties(duties)
             if auditor:
                 priorities.order_audits(duties.audits)
@@ -204,7 +247,7 @@ class Participant:
     async def _await_recomputations(self) -> None:
         """The referee is usually faster than the check that tells the user of a hardware fault."""
         for responder, _ in self._dispute_tasks.values():
-            await wait_for_event(responder.recomputed_event, self.manifest.policy.round_ms)
+            await wait_for_event(responder.recomputed_event, self._context.resources.round_ms)
 
     async def _verify_release(self) -> None:
         """The self-test has no real inputs, but final rounds show a plug-in's results on those."""
@@ -218,10 +261,13 @@ class Participant:
             return await runner.execute_slot(slot, *await context.retry_computation(load_inputs))
 
         reader = Reader(context.session)
-        final_round = (await reader.fetch_status()).final_round
-        self._is_release_known = await verify_against_references(
-            context.run, reader, final_round, execute_slot
-        )
+        while True:
+            with suppress(EpochSupersededError):  # A rollback between two reads.
+                final_round = (await reader.fetch_status()).final_round
+                self._is_release_known = await verify_against_references(
+                    context.run, reader, final_round, execute_slot
+                )
+                return
 
     def _report_progress(self, duties: Duties) -> None:
         progress = ProgressChanged(
@@ -239,4 +285,5 @@ class Participant:
     def _report_failure(self, error: Exception) -> None:
         # The next successful poll is then reported too, which tells listeners of the recovery.
         self._progress = None
+        self._watcher.observe_failure(error)
         self._context.emit_event(RequestFailed(str(error)))

@@ -1,8 +1,6 @@
 """The long poll for a participant's duties, and how long each request may wait."""
 
 from collections import deque
-from contextlib import suppress
-from itertools import combinations
 
 from msgspec.structs import replace
 
@@ -11,6 +9,8 @@ from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.api.common import MAX_WAIT_MS
 from roundledger.protocol.api.participation import POLL_DUTIES, Duties, PollRequest, Presence
 from roundledger.protocol.digests import Digest
+from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.merkle import compute_merkle_root
 from roundledger.protocol.replies import InvalidRequestError
 from roundledger.protocol.signatures import Signed
 
@@ -21,6 +21,13 @@ MAX_IDLE_POLL_HEDGES = 16
 OPENING_DELAY_FACTOR = 1.5
 
 
+def _verify_base(duties: Duties) -> None:
+    if (item := duties.assignment) and compute_merkle_root(item.stripe_weights) != item.base_digest:
+        raise VerificationError(
+            f"the stripe_weights of round {item.round_number} do not match its base_digest"
+        )
+
+
 class DutyPoller:
     """Ends each poll when news is due, because only an overdue reply reveals a lost request."""
 
@@ -29,7 +36,8 @@ class DutyPoller:
         self._presence = presence
         self._known_version: int | None = None
         self._wait_ms = 0
-        self._exclusion_count = 0
+        # The replica that sent the latest duties.
+        self.source_name = ""
         self._idle_wait_ms: float = 0
         # The latest round whose deadline was known, and that deadline in monotonic time.
         self._round_number = self._deadline_ms = -1
@@ -43,13 +51,12 @@ class DutyPoller:
             known_version=self._known_version,
             wait_ms=self._wait_ms,
             held_weights_digest=held_weights_digest,
-            known_exclusion_count=self._exclusion_count,
+            accepts_exclusions_digest=True,
         )
         duties = await self._send_poll(request)
         if session.pause_count != pause_count:
             # Its round and its remaining time may be from before the pause.
             duties = await self._send_poll(replace(request, wait_ms=0))
-        self._exclusion_count = max(self._exclusion_count, len(duties.exclusions))
         session.busy_node_name = duties.busy_replica_name
         self._known_version, self._wait_ms = duties.version, self._choose_wait_ms(duties)
         return duties
@@ -62,15 +69,10 @@ class DutyPoller:
 
     async def _send_poll(self, request: PollRequest) -> Duties:
         """One replica with a wrong key in memory must not end a volunteer, so ask the others."""
-        session, names = self._session, self._session.replica_names
-        try:
-            return await session.call_replica(POLL_DUTIES, request)
-        except InvalidRequestError:
-            # A rotation would not do: a session prefers that replica while it suspects the others.
-            for others in combinations(names, len(names) - 1) if len(names) > 1 else ():
-                with suppress(InvalidRequestError):
-                    return await session.call(others, POLL_DUTIES, request)
-            raise
+        self.source_name, duties = await self._session.select_replica(
+            POLL_DUTIES, request, refusal_types=(InvalidRequestError,), verify_reply=_verify_base
+        )
+        return duties
 
     def _choose_wait_ms(self, duties: Duties) -> int:
         assignment, hedge_ms = duties.assignment, self._session.min_hedge_ms

@@ -99,11 +99,13 @@ class DisputeResponder:
 
     async def _poll_referee(self, referee_name: str) -> None:
         context, transport = self._context, self._context.session.transport
-        # A poll that is lost must leave time for the move.
-        timeout_ms = context.run.manifest.policy.move_timeout_ms // 2
-        timeout_ms = min(max(timeout_ms, MIN_POLL_TIMEOUT_MS), MAX_POLL_TIMEOUT_MS)
-        read = QuestionRead(self._header_digest, context.participant_index, wait_ms=timeout_ms // 2)
         while True:
+            # A poll that is lost must leave time for the move.
+            timeout_ms = context.resources.move_timeout_ms // 2
+            timeout_ms = min(max(timeout_ms, MIN_POLL_TIMEOUT_MS), MAX_POLL_TIMEOUT_MS)
+            read = QuestionRead(
+                self._header_digest, context.participant_index, wait_ms=timeout_ms // 2
+            )
             try:
                 reply = await transport.call(
                     referee_name, GET_QUESTION, read, timeout_ms=timeout_ms

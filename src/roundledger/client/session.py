@@ -7,7 +7,7 @@ attempt is never aborted in favour of a new one: under overload, that would disc
 import asyncio
 import math
 from collections import defaultdict, deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 from random import Random
 from statistics import median_low
 from typing import Any, Generic, cast
@@ -37,6 +37,8 @@ MAX_PROMPT_TIMER_DELAY_MS = 20
 DEADLINE_HEDGE_FRACTION = 1 / 3
 # After an upload's last visible progress, buffers on its path may still hold this many chunks.
 MAX_BUFFERED_CHUNKS = 8
+# One replica may hold a wrong value, so what a client cannot undo rests on this many.
+WITNESS_COUNT = 2
 
 
 class Session:
@@ -95,6 +97,30 @@ class Session:
             verify_reply=verify_reply,
         )
 
+    async def select_replica(
+        self,
+        endpoint: Endpoint[RequestT, ReplyT],
+        request: RequestT,
+        *,
+        hedge_ms: float | None = None,
+        excluded_names: Container[str] = (),
+        refusal_types: tuple[type[RequestError], ...] = (),
+        refusal_count: int = WITNESS_COUNT,
+        verify_reply: Callable[[ReplyT], object] | None = None,
+    ) -> tuple[str, ReplyT]:
+        """Return the name and the reply of the first replica outside `excluded_names` to answer.
+
+        An error of `refusal_types` is raised only once `refusal_count` replicas, or all, sent one.
+        """
+        ordered_names = self._order_nodes(self.replica_names, self._replica_rotation)
+        names = [name for name in ordered_names if name not in excluded_names]
+        call = _Call(
+            self, names, endpoint, request, hedge_ms, math.inf, verify_reply, self.transport
+        )
+        call.refusal_types, call.refusal_count = refusal_types, min(refusal_count, len(names))
+        reply = await call.run()
+        return call.source_name, reply
+
     async def call(
         self,
         node_names: Sequence[str],
@@ -136,6 +162,9 @@ class Session:
     def suspect_node(self, node_name: str) -> None:
         duration_ms = self.suspicion_ms * self.random.uniform(1, 2)
         self._suspect_until_ms[node_name] = get_monotonic_ms() + duration_ms
+
+    def suspect_preferred_replica(self) -> None:
+        self.suspect_node(self._order_nodes(self.replica_names, self._replica_rotation)[0])
 
     def record_success(self, node_name: str, endpoint_name: str, latency_ms: float | None) -> None:
         self._suspect_until_ms.pop(node_name, None)
@@ -211,6 +240,14 @@ class _Call(Generic[RequestT, ReplyT]):
         self._nodes_without_failure = set(node_names)
         self._first_failure_ms: float | None = None
         self._not_found_error: NotFoundError | None = None
+        # Since this time, a reply has been due and no byte of the call has moved.
+        self._silence_start_ms: float = self._wait_end_ms
+        self._stall_timeout_ms = min(STALL_TIMEOUT_MS, session.retry_timeout_ms or STALL_TIMEOUT_MS)
+        self.refusal_types: tuple[type[RequestError], ...] = ()
+        self.refusal_count = 0
+        self._refusing_names: set[str] = set()
+        # The node whose reply `run` returned.
+        self.source_name = ""
 
     async def run(self) -> ReplyT:
         try:
@@ -288,6 +325,9 @@ class _Call(Generic[RequestT, ReplyT]):
             return  # A cancelled task would keep the request in a reference cycle.
         except Exception as error:
             if not self._outcome.done():
+                now_ms, due_ms = get_monotonic_ms(), max(start_ms, self._silence_start_ms)
+                if now_ms > due_ms + self._stall_timeout_ms + MAX_TIMER_DELAY_MS:
+                    self._silence_start_ms = now_ms  # This process was paused, not the node.
                 self._finish_failed_attempt(node_name, error)
             return
         if not self._outcome.done():
@@ -299,6 +339,7 @@ class _Call(Generic[RequestT, ReplyT]):
             self._session.record_success(
                 node_name, self._endpoint.name, latency_ms if is_sample else None
             )
+            self.source_name = node_name
             self._outcome.set_result(reply)
 
     def _finish_failed_attempt(self, node_name: str, error: Exception) -> None:
@@ -324,6 +365,7 @@ class _Call(Generic[RequestT, ReplyT]):
     def _postpone_hedge(self, cap_delay_ms: float) -> None:
         """A second transfer would only share this client's slow link with the first."""
         now_ms = get_monotonic_ms()
+        self._silence_start_ms = max(self._wait_end_ms, now_ms + cap_delay_ms)
         interval_ms, self._progress_ms = now_ms - (self._progress_ms or now_ms), now_ms
         if cap_delay_ms or not self._slow_latency_ms:
             drain_ms = cap_delay_ms or MAX_BUFFERED_CHUNKS * interval_ms
@@ -341,9 +383,8 @@ class _Call(Generic[RequestT, ReplyT]):
             changes["wait_ms"] = wait_ms
         if changes:
             request = cast(RequestT, structs.replace(cast(Struct, request), **changes))
-        stall_timeout_ms = min(STALL_TIMEOUT_MS, session.retry_timeout_ms or STALL_TIMEOUT_MS)
         reply = await self._transport.call(
-            node_name, self._endpoint, request, timeout_ms=wait_ms + stall_timeout_ms
+            node_name, self._endpoint, request, timeout_ms=wait_ms + self._stall_timeout_ms
         )
         if self._verify_reply:
             self._verify_reply(reply)
@@ -354,7 +395,12 @@ class _Call(Generic[RequestT, ReplyT]):
         """Schedule the next attempt, or raise if no attempt can succeed."""
         self._nodes_without_failure.discard(node_name)
         route = self._endpoint.route
-        if isinstance(error, NotFoundError) and route and route.immutable:
+        if isinstance(error, self.refusal_types):
+            self._refusing_names.add(node_name)
+            if len(self._refusing_names) >= self.refusal_count:
+                raise error
+            self._schedule_retry(node_name, error)
+        elif isinstance(error, NotFoundError) and route and route.immutable:
             # Another member of the group may hold the object.
             self._not_found_error = error
             self._next_attempt_ms = get_monotonic_ms()
@@ -370,14 +416,15 @@ class _Call(Generic[RequestT, ReplyT]):
     def _schedule_retry(self, node_name: str, error: Exception) -> None:
         session, now_ms = self._session, get_monotonic_ms()
         session.suspect_node(node_name)
+        silence_ms = now_ms - self._silence_start_ms
+        if not self._nodes_without_failure and 0 < (session.retry_timeout_ms or 0) <= silence_ms:
+            raise self._build_timeout_error(silence_ms, error) from error
         if self._first_failure_ms is None:
             self._first_failure_ms = self._next_attempt_ms = now_ms
         else:
             elapsed_ms = now_ms - self._first_failure_ms
             if session.retry_timeout_ms is not None and elapsed_ms >= session.retry_timeout_ms:
-                raise UnavailableError(
-                    f"{self._endpoint.name} failed for {elapsed_ms / 1000:.1f} s: {error}"
-                ) from error
+                raise self._build_timeout_error(elapsed_ms, error) from error
             backoff_ms = max(
                 MIN_BACKOFF_MS, min(session.max_backoff_ms, elapsed_ms * BACKOFF_FRACTION)
             )
@@ -386,3 +433,8 @@ class _Call(Generic[RequestT, ReplyT]):
         self._idle_nodes[node_name] = now_ms + retry_after_ms * session.random.uniform(1, 1.5)
         if session.on_retry:
             session.on_retry(error)
+
+    def _build_timeout_error(self, elapsed_ms: float, error: Exception) -> UnavailableError:
+        return UnavailableError(
+            f"{self._endpoint.name} failed for {elapsed_ms / 1000:.1f} s: {error}"
+        )

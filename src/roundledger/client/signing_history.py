@@ -4,35 +4,68 @@ import asyncio
 from contextlib import suppress
 from pathlib import Path
 
+from roundledger.client.state_directory import read_record_kind
 from roundledger.protocol.contributions import Header, Slot
-from roundledger.protocol.errors import RoundledgerError
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import Record
+from roundledger.protocol.errors import ConfigurationError, RoundledgerError
+from roundledger.protocol.versions import FormatVersionError
 from roundledger.storage.local_files import read_record_file, write_record_file
 
 # A host is asked again only for slots of non-final rounds, its own or as a substitute.
 MAX_HEADER_COUNT = 1024
-_FILE_KIND = "signed-headers"
+_FILE_KIND = "signed-slots"
+# What release 0.2.0 wrote: the headers alone.
+_HEADERS_FILE_KIND = "signed-headers"
+
+
+class _SignedSlot(Record, frozen=True):
+    header: Header
+    # Of the exclusions that the execution applied. None if it is not known.
+    exclusions_digest: Digest | None
+
+
+def _read_slots(path: Path) -> list[_SignedSlot]:
+    if read_record_kind(path) == _HEADERS_FILE_KIND:
+        headers = read_record_file(path, _HEADERS_FILE_KIND, list[Header])
+        return [_SignedSlot(header, None) for header in headers]
+    return read_record_file(path, _FILE_KIND, list[_SignedSlot])
 
 
 class SigningHistory:
     def __init__(self, path: Path) -> None:
         self._path = path
         self._write_lock = asyncio.Lock()
-        headers = read_record_file(path, _FILE_KIND, list[Header]) if path.exists() else []
-        self._headers: dict[Slot, Header] = {header.slot: header for header in headers}
+        self._slots: dict[Slot, _SignedSlot] = {}
+        # Why the stored headers are lost. That costs a deterministic program nothing.
+        self.read_error: RoundledgerError | None = None
+        try:
+            if path.exists():
+                self._slots = {item.header.slot: item for item in _read_slots(path)}
+        except FormatVersionError:
+            raise
+        except ConfigurationError as error:
+            self.read_error = error
 
-    async def register_header(self, header: Header) -> bool:
-        """Make `header` durable, or return False if its slot has a different one."""
-        if self._headers.setdefault(header.slot, header) != header:
+    async def register_header(self, header: Header, exclusions_digest: Digest) -> bool:
+        """Make `header` durable, or return False if its slot has a different one.
+
+        A header under other exclusions does not count: a restore has discarded its ledger.
+        """
+        signed = self._slots.get(header.slot)
+        has_same_data = signed and signed.exclusions_digest in (None, exclusions_digest)
+        if signed and has_same_data and signed.header != header:
             return False
-        if len(self._headers) > MAX_HEADER_COUNT:
-            del self._headers[next(iter(self._headers))]
+        self._slots[header.slot] = _SignedSlot(header, exclusions_digest)
+        if len(self._slots) > MAX_HEADER_COUNT:
+            del self._slots[next(iter(self._slots))]
         # A cancelled job must not release the lock while its thread still writes.
-        await asyncio.shield(self._write_headers())
+        await asyncio.shield(self._write_slots())
         return True
 
-    async def _write_headers(self) -> None:
+    async def _write_slots(self) -> None:
         async with self._write_lock:
-            headers = list(self._headers.values())
+            slots = list(self._slots.values())
             # A volunteer keeps working on a state directory that is read-only or full.
             with suppress(OSError, RoundledgerError):
-                await asyncio.to_thread(write_record_file, self._path, _FILE_KIND, headers)
+                await asyncio.to_thread(write_record_file, self._path, _FILE_KIND, slots)

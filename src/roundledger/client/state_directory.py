@@ -10,7 +10,12 @@ from roundledger.client.invitation import Invitation
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.signatures import KEY_SEED_BYTES, SigningKey
 from roundledger.storage.disk import StorageError, lock_directory
-from roundledger.storage.local_files import read_record_file, write_record_file
+from roundledger.storage.local_files import (
+    MAX_RECORD_FILE_BYTES,
+    read_file,
+    read_record_file,
+    write_record_file,
+)
 
 FALLBACK_DIRECTORY_NAME = "roundledger-state"
 _KEY_FILE_KIND = "participant-key"
@@ -58,6 +63,12 @@ def lock_state_directory(directory: Path) -> Iterator[None]:
         with suppress(StorageError):
             stack.enter_context(lock_directory(directory))
         yield
+
+
+def read_record_kind(path: Path) -> str:
+    """Return the KIND of the first line, `roundledger KIND VERSION`."""
+    first_line = read_file(path, MAX_RECORD_FILE_BYTES).partition(b"\n")[0]
+    return first_line.decode(errors="replace").removeprefix("roundledger ").partition(" ")[0]
 
 
 def read_key(path: Path) -> SigningKey | None:

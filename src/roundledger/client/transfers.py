@@ -102,16 +102,18 @@ class Downloader:
                 recipe.shards.url, ShardLayout(recipe.dataset, recipe.shards), download_limit
             )
         self._request_permits = asyncio.Semaphore(MAX_PARALLEL_REQUESTS)
-        self._grace_seconds = 0.0
+        # The owner can amend it.
+        self.round_ms = manifest.policy.round_ms
+        self._keeps_ranges = False
         self._range_tasks: dict[asyncio.Task[None], asyncio.TimerHandle | None] = {}
         # By digest, oldest first.
         self._interrupted_deltas: dict[Digest, Download] = {}
 
     def __enter__(self) -> None:
-        self._grace_seconds = self.manifest.policy.round_ms / 1000
+        self._keeps_ranges = True
 
     def __exit__(self, *exception_info: object) -> None:
-        self._grace_seconds = 0
+        self._keeps_ranges = False
         for task in self._range_tasks:
             task.cancel()
 
@@ -195,7 +197,7 @@ class Downloader:
         """
         is_delta = download.endpoint is stripes.GET_DELTA
         if is_delta and not session.estimate_slow_latency_ms(download.endpoint.name):
-            return FIRST_HEDGE_ROUND_FRACTION * self.manifest.policy.round_ms
+            return FIRST_HEDGE_ROUND_FRACTION * self.round_ms
         return None
 
     async def _download_from(
@@ -244,9 +246,9 @@ class Downloader:
         try:
             await asyncio.wait([task])
         except asyncio.CancelledError:
-            if self._grace_seconds and not task.done():
+            if self._keeps_ranges and not task.done():
                 loop = asyncio.get_running_loop()
-                self._range_tasks[task] = loop.call_later(self._grace_seconds, task.cancel)
+                self._range_tasks[task] = loop.call_later(self.round_ms / 1000, task.cancel)
             else:
                 task.cancel()
             raise

@@ -76,14 +76,18 @@ class Upload:
         header: SignedHeader,
         execution: Execution,
         get_remaining_ms: Callable[[], float],
+        *,
+        round_ms: int | None = None,
     ) -> None:
+        """`round_ms` replaces the manifest's."""
         self._session = session
         self._manifest = manifest
         self._header = header
         self._payloads = execution.stripe_payloads
         self._tree = MerkleTree(execution.stripe_digests)
         self._get_remaining_ms = get_remaining_ms
-        self._senders = [_StripeSender(session, manifest.policy.round_ms) for _ in self._payloads]
+        round_ms = round_ms or manifest.policy.round_ms
+        self._senders = [_StripeSender(session, round_ms) for _ in self._payloads]
 
     async def deliver_update(self) -> ContributionStatus:
         """Return a status other than `STORED`, or raise an aggregator's final error."""

@@ -29,10 +29,11 @@ from roundledger.client.weights_cache import DEFAULT_CACHE_BYTES, WeightsCache
 from roundledger.client.weights_files import WeightsFiles
 from roundledger.concurrency import TaskScope
 from roundledger.network.http_transport import HttpTransport
+from roundledger.network.tls import normalize_url
 from roundledger.protocol.enrollment import build_enrollment
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.manifest import Run
-from roundledger.protocol.replies import InvalidRequestError
+from roundledger.protocol.replies import InvalidRequestError, WrongNodeError
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import SigningKey
 from roundledger.storage.disk import FileDisk
@@ -88,7 +89,9 @@ async def join_run(
         # A volunteer that has reached the run before waits out an outage; a new one reports it.
         retry_timeout_ms = None if saved_key else DEFAULT_RETRY_TIMEOUT_MS
         saved_urls = await asyncio.to_thread(read_node_urls, urls_path)
-        run, node_urls = await _fetch_run(invitation, saved_urls, retry_timeout_ms, on_event)
+        run, node_urls, reached_url = await _fetch_run(
+            invitation, saved_urls, retry_timeout_ms, on_event
+        )
         is_plugin = not is_built_in(run.manifest.recipe.program.name)
         if is_plugin and not await asyncio.to_thread(has_pinned_hash_seed):
             lock.close()
@@ -101,16 +104,23 @@ async def join_run(
         if is_plugin:
             history_path = key_path.with_suffix(".headers")
             signing_history = await asyncio.to_thread(SigningHistory, history_path)
+            if error := signing_history.read_error:
+                on_event(RequestFailed(f"{error}; it will be replaced"))
         invite_key = SigningKey(invitation.invite_key_seed)
         engine = ComputeEngine(
             limits.thread_count, duty_cycle=limits.cpu_cores / limits.thread_count
         )
         transport = HttpTransport(
-            invitation.node_urls,
+            {},
             invitation.trust,
+            run_id=run.run_id,
             upload_bytes_per_second=limits.upload_bytes_per_second,
             download_bytes_per_second=limits.download_bytes_per_second,
         )
+        # A silent URL costs a timeout, so the list that has just worked is tried first.
+        if reached_url in map(normalize_url, node_urls.values()):
+            transport.add_node_urls(node_urls)
+        transport.add_node_urls(invitation.node_urls)
         transport.add_node_urls(node_urls)
         url_follower = UrlFollower(transport, resources, node_urls, urls_path)
 
@@ -160,7 +170,7 @@ async def _enroll_key(participant: Participant, key_path: Path, *, is_new: bool)
     try:
         await participant.enroll()
     except InvalidRequestError as error:
-        if is_new:
+        if is_new and not await participant.is_key_enrolled():
             await asyncio.to_thread(key_path.unlink)
         raise InvalidRequestError(
             f"{error}. An invite works only with the key that first used it: restore that key "
@@ -174,18 +184,21 @@ async def _fetch_run(
     saved_urls: dict[str, str],
     retry_timeout_ms: int | None,
     on_event: Callable[[ParticipantEvent], None],
-) -> tuple[Run, dict[str, str]]:
+) -> tuple[Run, dict[str, str], str]:
+    """Return the run, the URLs that it publishes, and the URL that answered."""
     saved_replica_urls = [saved_urls[name] for name in NodeRole.REPLICA.select_names(saved_urls)]
-    async with connect_run(
-        list(dict.fromkeys([*saved_replica_urls, *invitation.replica_urls])),
-        invitation.owner_key,
-        system_roots=invitation.system_roots,
-        retry_timeout_ms=retry_timeout_ms,
-        on_retry=lambda error: on_event(RequestFailed(str(error))),
-    ) as connection:
-        if connection.run.run_id != invitation.run_id:
-            raise VerificationError(
-                f"the invite is for run {invitation.run_id.hex()}, "
-                f"but its URLs serve run {connection.run.run_id.hex()}"
-            )
-        return connection.run, connection.published_urls
+    try:
+        async with connect_run(
+            list(dict.fromkeys([*saved_replica_urls, *invitation.replica_urls])),
+            invitation.owner_key,
+            run_id=invitation.run_id,
+            system_roots=invitation.system_roots,
+            retry_timeout_ms=retry_timeout_ms,
+            on_retry=lambda error: on_event(RequestFailed(str(error))),
+        ) as connection:
+            return connection.run, connection.published_urls, connection.reached_url
+    except WrongNodeError as error:
+        raise VerificationError(
+            f"the invite is for run {invitation.run_id.hex()}, but none of its URLs serves that "
+            f"run: {error}"
+        ) from error

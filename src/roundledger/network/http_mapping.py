@@ -13,6 +13,8 @@ from roundledger.protocol.encoding import convert_to_json
 from roundledger.protocol.replies import InvalidRequestError
 
 MESSAGEPACK_TYPE = "application/vnd.msgpack"
+# The run that a request is meant for, in hexadecimal. It is optional.
+RUN_HEADER = "Roundledger-Run"
 # The fields of a `RangeRead` that travel in the `Range` header.
 RANGE_FIELDS = ("offset", "max_bytes")
 PATH_PARAMETER = re.compile(r"\{(\w+)\}")

@@ -21,12 +21,14 @@ from roundledger.network.http_connections import (
     ClientLimits,
     TrafficClass,
 )
-from roundledger.network.http_mapping import Router, parse_parameters
+from roundledger.network.http_mapping import RUN_HEADER, Router, parse_parameters
 from roundledger.network.http_objects import ObjectReply
 from roundledger.network.http_pages import Page, ReplyEncoder, encode_reply, send_page
 from roundledger.network.listener import Listener
+from roundledger.network.openapi import list_public_endpoints
 from roundledger.network.settings import HttpSettings
 from roundledger.protocol.api.stripes import ByteRange
+from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.errors import DecodingError
 from roundledger.protocol.replies import (
@@ -35,11 +37,13 @@ from roundledger.protocol.replies import (
     RequestError,
     TooLargeError,
     UnavailableError,
+    WrongNodeError,
 )
 from roundledger.protocol.rpc import Binding, Endpoint, Route, Service, caller_address
 
 # Most readers ask for the same few objects. An entry takes at most twice `MAX_HEAD_BYTES`.
 CACHED_TARGET_COUNT = 512
+_RUN_HEADER_KEY = RUN_HEADER.lower().encode()
 
 _Handler = Callable[[ClientConnection], Awaitable[None]]
 # Takes a request's path and query parameters.
@@ -49,8 +53,11 @@ logger = logging.getLogger(__name__)
 
 
 class HttpServer:
-    def __init__(self, service: Service, settings: HttpSettings) -> None:
+    def __init__(
+        self, service: Service, settings: HttpSettings, run_id: Digest | None = None
+    ) -> None:
         self._service = service
+        self._run_id_hex = run_id and run_id.hex()
         self._limits = ClientLimits(settings)
         self._listener = Listener(
             lambda permit: ClientConnection(permit, self._limits, self._handle_request),
@@ -61,6 +68,10 @@ class HttpServer:
         self._encoder = ReplyEncoder()
         self._router: Router[_HandlerFactory] = Router()
         self._round_routes: Router[Route] = Router()
+        self._public_routes: Router[Route] = Router()
+        for endpoint in list_public_endpoints():
+            if route := endpoint.route:
+                self._public_routes.add_route(route.method, route.path, route)
         self._get_handler = lru_cache(CACHED_TARGET_COUNT)(self._parse_target)
         for binding in service.bindings.values():
             if route := binding.endpoint.route:
@@ -118,6 +129,7 @@ class HttpServer:
                 await scheduler.wait_for_turn(connection.address)
             if connection.parse_error is not None:
                 raise InvalidRequestError(f"malformed HTTP request: {connection.parse_error}")
+            self._verify_run(connection)
             await self._get_handler(connection.method, connection.target)(connection)
         except RequestError as error:
             await self._send_error(connection, error)
@@ -127,6 +139,14 @@ class HttpServer:
             logger.exception("the handler of %r failed", connection.target.partition(b"?")[0])
             message = "internal error; the node's log has the details"
             await self._send_error(connection, UnavailableError(message))
+
+    def _verify_run(self, connection: ClientConnection) -> None:
+        """TLS does not tell runs apart: all runs of one owner have the same trust anchor."""
+        requested_hex = connection.get_header(_RUN_HEADER_KEY).lower()
+        if self._run_id_hex and requested_hex not in ("", self._run_id_hex):
+            raise WrongNodeError(
+                f"this node serves run {self._run_id_hex}, not run {requested_hex!r:.80}"
+            )
 
     def _classify_request(self, connection: ClientConnection) -> TrafficClass:
         """This precedes the turn, so it neither unquotes the path nor parses the query."""
@@ -142,7 +162,10 @@ class HttpServer:
         path, _, query = target.decode("latin-1").partition("?")
         route = self._router.find_route(method, unquote(path))
         if route is None:
-            raise NotFoundError(f"this node has no route {method} {path!r:.200}")
+            message = f"this node has no route {method} {path!r:.200}"
+            if self._public_routes.find_route(method, unquote(path)):
+                raise WrongNodeError(f"{message}, which belongs to another kind of node")
+            raise NotFoundError(message)
         create_handler, parameters = route
         return create_handler(dict(parse_qsl(query)) | parameters)
 

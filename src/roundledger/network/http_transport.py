@@ -11,15 +11,24 @@ from http import HTTPStatus
 from typing import TYPE_CHECKING, Any, Self, cast
 
 from roundledger.network.bandwidth import BandwidthLimit
-from roundledger.network.http_mapping import MESSAGEPACK_TYPE, RANGE_FIELDS, format_target
+from roundledger.network.http_mapping import (
+    MESSAGEPACK_TYPE,
+    RANGE_FIELDS,
+    RUN_HEADER,
+    format_target,
+)
 from roundledger.network.tls import ServerTrust, normalize_url
+from roundledger.protocol.api.reads import CertificateReply, RunReply, Status
 from roundledger.protocol.api.stripes import ByteRange, RangeRead
+from roundledger.protocol.certificates import Certificate
+from roundledger.protocol.digests import Digest, hash_values
 from roundledger.protocol.encoding import MEBIBYTE, decode, encode
 from roundledger.protocol.errors import DecodingError
 from roundledger.protocol.replies import (
     ErrorReply,
     InvalidRequestError,
     UnavailableError,
+    WrongNodeError,
     build_error,
 )
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Route
@@ -45,7 +54,8 @@ _CONTENT_RANGE = re.compile(r"bytes (?:([0-9]{1,18})-[0-9]{1,18}|\*)/([0-9]{1,18
 class HttpTransport:
     """Keeps connections alive, follows no redirect, and obeys `HTTPS_PROXY` and `NO_PROXY`.
 
-    A node that cannot be reached, authenticated or understood raises `UnavailableError`.
+    A node that cannot be reached, authenticated or understood raises `UnavailableError`. So does a
+    node of another role or, with `run_id`, of another run.
     """
 
     def __init__(
@@ -53,11 +63,14 @@ class HttpTransport:
         node_urls: Mapping[str, str],
         trust: ServerTrust,
         *,
+        run_id: Digest | None = None,
         upload_bytes_per_second: float | None = None,
         download_bytes_per_second: float | None = None,
     ) -> None:
+        self.run_id = run_id
         self.node_urls: dict[str, str] = {}
         self._alternative_urls: dict[str, str] = {}
+        self._answered_urls: set[str] = set()
         self.add_node_urls(node_urls)
         self._trust = trust
         self._upload_limit = _create_limit(upload_bytes_per_second)
@@ -119,14 +132,26 @@ class HttpTransport:
             if self.download_limit is None:
                 return await self._drain_if_cancelled(exchange, asyncio.create_task(reply))
             return await reply
+        except asyncio.CancelledError:
+            # At a silent address, every call may be cancelled before its timeout.
+            if base_url not in self._answered_urls:
+                self._switch_url(node_name, base_url)
+            raise
+        except WrongNodeError as error:
+            self._switch_url(node_name, base_url)
+            error.args = (f"{node_name} at {base_url}: {error}",)
+            raise
         except http_client.EXCHANGE_ERRORS as error:
-            if self.node_urls[node_name] == base_url and node_name in self._alternative_urls:
-                self.node_urls[node_name] = self._alternative_urls[node_name]
-                self._alternative_urls[node_name] = base_url
+            self._switch_url(node_name, base_url)
             raise UnavailableError(
                 f"{node_name} at {base_url}: {exchange.describe_failure(error)}",
                 retry_after_ms=_parse_retry_after_ms(getattr(error, "headers", None) or {}),
             ) from error
+
+    def _switch_url(self, node_name: str, failed_url: str) -> None:
+        if self.node_urls[node_name] == failed_url and node_name in self._alternative_urls:
+            self.node_urls[node_name] = self._alternative_urls[node_name]
+            self._alternative_urls[node_name] = failed_url
 
     async def _drain_if_cancelled(self, exchange: Exchange, task: asyncio.Task[ReplyT]) -> ReplyT:
         try:
@@ -154,11 +179,14 @@ class HttpTransport:
         reply_type: type[ReplyT],
     ) -> ReplyT:
         method, target, headers, body = _build_request(route, request)
+        if self.run_id:
+            headers[RUN_HEADER] = self.run_id.hex()
         try:
             async with exchange.timeout:
                 response = await exchange.send_request(
                     method, base_url + target, headers, body, self._upload_limit
                 )
+                self._answered_urls.add(base_url)
                 if route.immutable and response.status in _RANGE_STATUSES:
                     return cast(ReplyT, await self._read_range(exchange, response, request))
                 return await self._read_reply(exchange, response, reply_type)
@@ -173,7 +201,11 @@ class HttpTransport:
         if response.status != HTTPStatus.OK:
             body = await exchange.read_body(MAX_ERROR_BYTES, self.download_limit)
             raise build_error(decode(body, ErrorReply))
-        return decode(await exchange.read_body(MAX_REPLY_BYTES, self.download_limit), reply_type)
+        reply = decode(await exchange.read_body(MAX_REPLY_BYTES, self.download_limit), reply_type)
+        # Nodes before release 0.3.0 ignore `RUN_HEADER`, but some replies name their run.
+        if self.run_id and (run_id := _find_run_id(reply)) and run_id != self.run_id:
+            raise WrongNodeError(f"this node serves run {run_id.hex()}, not {self.run_id.hex()}")
+        return reply
 
     async def _read_range(
         self, exchange: Exchange, response: ClientResponse, read: RangeRead
@@ -189,6 +221,15 @@ class HttpTransport:
             return ByteRange(memoryview(b""), int(match[2]))
         body = await exchange.read_body(read.max_bytes or MAX_REPLY_BYTES, self.download_limit)
         return ByteRange(memoryview(body), int(match[2]))
+
+
+def _find_run_id(reply: object) -> Digest | None:
+    match reply:
+        case Status(run_id=run_id):
+            return run_id
+        case RunReply(manifest=manifest) | CertificateReply(certificate=Certificate(manifest)):
+            return hash_values("run", manifest.body)
+    return None
 
 
 class _UntypedReplyError(DecodingError):

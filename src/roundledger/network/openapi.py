@@ -210,4 +210,6 @@ def build_openapi(endpoints: Iterable[Endpoint[Any, Any]]) -> _Document:
 @cache
 def build_openapi_page() -> Page:
     body = msgspec.json.encode(build_openapi(list_public_endpoints()))
-    return Page(body, format_headers({"Content-Type": "application/json"}))
+    return Page(
+        body, format_headers({"Content-Type": "application/json", "Cache-Control": "no-store"})
+    )

@@ -1,8 +1,11 @@
 """TLS contexts for clients and nodes, and the rule that plaintext stays on loopback."""
 
 import ipaddress
+import re
 import socket
 import ssl
+from collections.abc import Mapping
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import cache
 from pathlib import Path
@@ -16,6 +19,8 @@ from roundledger.protocol.signatures import PublicKey
 KEY_EXCHANGE_CURVE = "prime256v1"
 # Later versions prefer a post-quantum hybrid, which is fast too and which the limit would exclude.
 LIMITS_KEY_EXCHANGE = ssl.OPENSSL_VERSION_INFO < (3, 5)
+# A host name or an address, and a port. The HTTP client raises `ValueError` for some others.
+_AUTHORITY = re.compile(r"(?:[\w.-]+|\[[\w.:%]+\])(?::[0-9]*)?", re.ASCII)
 
 
 @dataclass(frozen=True)
@@ -51,17 +56,27 @@ def normalize_url(url: str) -> str:
     """Return the base URL of a node without a trailing slash. Raise if it is not safe to use."""
     try:
         parts = urlsplit(url.strip())._replace(fragment="")  # A dashboard address has one.
-        is_valid = parts.scheme in ("http", "https") and parts.port != 0 and parts.netloc.isascii()
+        is_valid = parts.scheme in ("http", "https") and parts.port != 0
         (parts.hostname or "").encode("idna")  # Rejects what a resolver cannot encode.
     except ValueError as error:
         raise ConfigurationError(f"URL {url!r} is malformed: {error}") from error
-    if not is_valid or not parts.hostname or parts.query or parts.username:
+    if not (is_valid and parts.hostname and _AUTHORITY.fullmatch(parts.netloc)) or parts.query:
         raise ConfigurationError(
             f"URL {url!r} must have the form https://HOST:PORT, or http://HOST:PORT on loopback"
         )
     if parts.scheme == "http" and not is_loopback(parts.hostname):
         raise ConfigurationError(f"URL {url!r} must use https, because its host is not loopback")
     return parts.geturl().rstrip("/")
+
+
+def select_valid_urls(node_urls: Mapping[str, str]) -> dict[str, str]:
+    """A stored ledger may hold an order that added a referee with a malformed URL."""
+    valid_urls = {}
+    for node_name, url in node_urls.items():
+        with suppress(ConfigurationError):
+            normalize_url(url)
+            valid_urls[node_name] = url
+    return valid_urls
 
 
 def parse_address(address: str) -> tuple[str, int]:

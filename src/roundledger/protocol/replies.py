@@ -94,6 +94,13 @@ class UnavailableError(RequestError):
     http_status = 503
 
 
+class WrongNodeError(UnavailableError):
+    """The address belongs to a node of another run or role. The request had no effect."""
+
+    code = "wrong_node"
+    http_status = 421
+
+
 class StaleBaseError(RequestError):
     """The slot's base is not the base of that round in the current lineage."""
 
@@ -122,6 +129,7 @@ ERROR_TYPES: dict[str, type[RequestError]] = {
         TooLargeError,
         NotFoundError,
         UnavailableError,
+        WrongNodeError,
         StaleBaseError,
         RoundClosedError,
         EpochSupersededError,

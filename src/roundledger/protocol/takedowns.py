@@ -5,7 +5,7 @@ from typing import Annotated
 
 import msgspec
 
-from roundledger.protocol.digests import Digest
+from roundledger.protocol.digests import Digest, hash_values
 from roundledger.protocol.encoding import Positive, Record, Unsigned
 
 # Of all exclusions of a run together. Every participant holds them.
@@ -69,6 +69,10 @@ def merge_exclusions(exclusions: Iterable[Exclusion]) -> tuple[ChunkRange, ...]:
 
 def select_exclusions(exclusions: Iterable[Exclusion], round_number: int) -> tuple[Exclusion, ...]:
     return tuple(item for item in exclusions if item.first_round <= round_number)
+
+
+def hash_exclusions(exclusions: tuple[Exclusion, ...]) -> Digest:
+    return hash_values("exclusions", exclusions)
 
 
 def contains_chunk(ranges: Iterable[ChunkRange], chunk_index: int) -> bool:

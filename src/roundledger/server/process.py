@@ -135,7 +135,7 @@ def _build_http_server(
     node: Node, context: NodeContext, config: NodeConfig, checks: SelfChecks
 ) -> HttpServer:
     settings = _limit_connections(config.settings.http, CLIENT_DESCRIPTOR_FRACTION)
-    server = HttpServer(node.service, settings)
+    server = HttpServer(node.service, settings, context.run.run_id)
     checks.count_round_requests = server.count_round_requests
     metrics = MetricsPage(
         context.problems,

@@ -51,6 +51,8 @@ class PollRequest(Message, frozen=True):
     # The weights that the participant holds or is loading, if it accepts `Duties.deltas`.
     held_weights_digest: Digest | None = None
     known_exclusion_count: Unsigned = 0
+    # Asks for `Duties.exclusions_digest` instead of `Duties.exclusions`.
+    accepts_exclusions_digest: bool = False
 
 
 class AuditTask(Message, frozen=True):
@@ -99,6 +101,10 @@ class Duties(Reply, frozen=True):
     exclusions: tuple[Exclusion, ...] = ()
     # The active hosts. They all call at once when a round opens, which delays every reply.
     host_count: Unsigned = 0
+    # The digest of all of the run's exclusions, if it has any and the request accepts it.
+    exclusions_digest: Digest | None = None
+    # Set if the owner has amended the timing.
+    move_timeout_ms: Unsigned | None = None
 
 
 class PresentedPass(Message, frozen=True):

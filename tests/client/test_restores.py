@@ -1,0 +1,127 @@
+"""Running participants continue, unconvicted, after every node is restored from a backup."""
+
+import asyncio
+
+import pytest
+
+from roundledger.client.reader import Reader
+from roundledger.harness.observer import LedgerObserver
+from roundledger.harness.scripted import ParticipantSpec
+from roundledger.protocol import orders
+from roundledger.protocol.api.participation import (
+    POLL_DUTIES,
+    SUBMIT_ORDER,
+    OrderRequest,
+    PollRequest,
+    Presence,
+)
+from roundledger.protocol.manifest import PolicyV2
+from roundledger.protocol.replies import InvalidRequestError
+from roundledger.protocol.takedowns import ChunkRange
+from tests.client.scenarios import ROUND_MS, build_decoder_recipe, create_cluster
+
+
+class RestorableRun:
+    """Its only auditor is the referee. It takes a backup once round 1 is committed."""
+
+    def __init__(self, recipe=None):
+        self.cluster = create_cluster(recipe=recipe, policy_type=PolicyV2, start_host_count=1)
+        self._images = {}
+
+    async def start_run(self):
+        cluster = self.cluster
+        cluster.start_nodes()
+        cluster.start_participant(0)
+        await cluster.wait_for_state(lambda state: state.head_round)
+        self._images = {name: disk.copy_image() for name, disk in cluster.disks.items()}
+
+    def restore_backup(self):
+        cluster = self.cluster
+        for name, image in self._images.items():
+            cluster.kill_process(name)
+            cluster.disks[name].restore_image(image)
+        cluster.observer = LedgerObserver(cluster.run, Reader(cluster.create_session("observer")))
+        cluster.start_nodes()
+
+    async def submit_order(self, action, sequence_number=1):
+        cluster = self.cluster
+        order = orders.Order(sequence_number, action)
+        request = OrderRequest(cluster.keyed_run.owner_key.sign(cluster.run.run_id, order))
+        await cluster.create_session("owner").call_replica(SUBMIT_ORDER, request)
+
+    async def exclude_data(self):
+        dataset = self.cluster.run.manifest.recipe.dataset
+        chunk_count = dataset.byte_count // dataset.chunk_bytes
+        await self.submit_order(orders.ExcludeData((ChunkRange(0, chunk_count - 1),), chunk_count))
+
+    async def wait_for_credit(self, participant_index, round_count):
+        def is_decided(state):
+            participant = state.participants.get(participant_index)
+            is_credited = participant and participant.credited_round_count >= round_count
+            return is_credited or state.convictions
+
+        state = await self.cluster.wait_for_state(is_decided, timeout_ms=15 * ROUND_MS)
+        assert not state.convictions
+
+
+def test_participants_continue_on_a_shorter_ledger_and_enroll_again():
+    run = RestorableRun()
+
+    async def run_scenario():
+        await run.start_run()
+        run.cluster.start_participant(1)
+        await run.cluster.wait_for_state(lambda state: state.head_round >= 30)
+        run.restore_backup()
+        for participant_index in (0, 1):
+            await run.wait_for_credit(participant_index, 3)
+
+    run.cluster.loop.run(run_scenario())
+
+
+@pytest.mark.parametrize("is_noticed", [True, False])
+@pytest.mark.parametrize(("before", "after"), [(True, False), (True, True), (False, True)])
+def test_host_trains_on_the_exclusions_of_the_restored_ledger(before, after, is_noticed):
+    """`before` and `after` say whether the owner excludes data on that side of the restore."""
+    run = RestorableRun(build_decoder_recipe())
+    cluster = run.cluster
+
+    async def run_scenario():
+        await run.start_run()
+        await cluster.wait_for_state(lambda state: state.head_round >= 3)
+        if before:
+            await run.exclude_data()
+        await cluster.wait_for_state(lambda state: state.head_round >= 6)
+        await asyncio.sleep(ROUND_MS / 2000)
+        host, log_index = cluster.participants[0], cluster.observer.state.log_index
+        host.pause()
+        run.restore_backup()
+        if after:
+            await run.exclude_data()
+        sequence_number = 1
+        while not is_noticed and cluster.observer.state.log_index <= log_index + 10:
+            sequence_number += 1
+            await run.submit_order(orders.Resume(), sequence_number)
+        host.resume()
+        await run.wait_for_credit(0, 8)
+
+    cluster.loop.run(run_scenario())
+
+
+def test_client_that_counts_more_exclusions_than_the_ledger_has_is_refused():
+    run = RestorableRun(build_decoder_recipe())
+
+    async def run_scenario():
+        await run.start_run()
+        await run.exclude_data()
+        key = ParticipantSpec(run.cluster.build_invitation(0)).derive_signing_key()
+        presence = key.sign(run.cluster.run.run_id, Presence(0, 0, False))
+        session = run.cluster.create_session("release-0.2.0")
+        duties = await session.call_replica(POLL_DUTIES, PollRequest(presence))
+        request = PollRequest(presence, known_exclusion_count=len(duties.exclusions))
+        assert request.known_exclusion_count == 1
+        await session.call_replica(POLL_DUTIES, request)
+        run.restore_backup()
+        with pytest.raises(InvalidRequestError, match="start the command again"):
+            await run.cluster.create_session("release-0.2.0").call_replica(POLL_DUTIES, request)
+
+    run.cluster.loop.run(run_scenario())
