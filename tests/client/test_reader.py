@@ -34,5 +34,7 @@ def test_status_comes_from_a_serving_replica(affinity):
 
 
 def test_status_fails_with_the_cause_if_no_replica_serves():
+    reader = create_reader(set(), 0)
     with pytest.raises(UnavailableError, match="is not serving: no quorum"):
-        SimulatedLoop().run(create_reader(set(), 0).fetch_status())
+        SimulatedLoop().run(reader.fetch_status())
+    assert reader.session.position.log_index == 1

@@ -21,13 +21,6 @@ MAX_IDLE_POLL_HEDGES = 16
 OPENING_DELAY_FACTOR = 1.5
 
 
-def _verify_base(duties: Duties) -> None:
-    if (item := duties.assignment) and compute_merkle_root(item.stripe_weights) != item.base_digest:
-        raise VerificationError(
-            f"the stripe_weights of round {item.round_number} do not match its base_digest"
-        )
-
-
 class DutyPoller:
     """Ends each poll when news is due, because only an overdue reply reveals a lost request."""
 
@@ -70,9 +63,20 @@ class DutyPoller:
     async def _send_poll(self, request: PollRequest) -> Duties:
         """One replica with a wrong key in memory must not end a volunteer, so ask the others."""
         self.source_name, duties = await self._session.select_replica(
-            POLL_DUTIES, request, refusal_types=(InvalidRequestError,), verify_reply=_verify_base
+            POLL_DUTIES,
+            request,
+            refusal_types=(InvalidRequestError,),
+            verify_reply=self._verify_base,
         )
         return duties
+
+    def _verify_base(self, duties: Duties) -> None:
+        self._session.observe_position(duties.position)
+        assignment = duties.assignment
+        if assignment and compute_merkle_root(assignment.stripe_weights) != assignment.base_digest:
+            raise VerificationError(
+                f"the stripe_weights of round {assignment.round_number} do not match base_digest"
+            )
 
     def _choose_wait_ms(self, duties: Duties) -> int:
         assignment, hedge_ms = duties.assignment, self._session.min_hedge_ms

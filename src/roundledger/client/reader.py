@@ -20,12 +20,6 @@ ROUNDS_PER_PAGE = 100
 DEFAULT_FOLLOW_WAIT_MS = 2_000
 
 
-def _verify_serving(status: reads.Status) -> None:
-    if not status.is_serving:
-        reason = f": {status.waiting_for.message}" if status.waiting_for else ""
-        raise UnavailableError(f"{status.node_name} is not serving{reason}")
-
-
 class Reader:
     """Reads through any replica, and never from an older state than an earlier read showed.
 
@@ -44,8 +38,16 @@ class Reader:
 
     async def fetch_status(self) -> reads.Status:
         """Return the status of a serving replica. Any other may be arbitrarily far behind."""
+
+        def verify_serving(status: reads.Status) -> None:
+            # Even such a replica has applied only committed entries.
+            self.session.observe_position(status.position)
+            if not status.is_serving:
+                reason = f": {status.waiting_for.message}" if status.waiting_for else ""
+                raise UnavailableError(f"{status.node_name} is not serving{reason}")
+
         return await self.session.call_replica(
-            reads.GET_STATUS, Read(), verify_reply=_verify_serving
+            reads.GET_STATUS, Read(), verify_reply=verify_serving
         )
 
     async def fetch_takedowns(self) -> Takedowns:
