@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from roundledger.owner import takedowns
+from roundledger.owner import dataset_search
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.recipe import ShardSpec
 from roundledger.protocol.takedowns import ChunkRange, Exclusion, RemovedChunks
@@ -35,8 +35,10 @@ def test_unaffected_ranges_use_the_dataset_itself():
 
 
 def test_the_search_finds_each_copy_once_across_batches(monkeypatch):
-    monkeypatch.setattr(takedowns, "SEARCH_BATCH_CHUNKS", 2)
-    found = takedowns.find_occurrences(WholeDataset(b"...abc..abc", chunk_bytes=2), [b"x", b"abc"])
+    monkeypatch.setattr(dataset_search, "SEARCH_BATCH_CHUNKS", 2)
+    found = dataset_search.find_occurrences(
+        WholeDataset(b"...abc..abc", chunk_bytes=2), [b"x", b"abc"]
+    )
     assert list(found) == [(1, range(3, 6)), (1, range(8, 11))]
 
 

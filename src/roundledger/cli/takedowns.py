@@ -15,6 +15,7 @@ from roundledger.cli.orders import (
     YesOption,
     confirm_action,
     issue_order,
+    print_notes,
     query_cluster,
 )
 from roundledger.cli.output import print_report
@@ -78,6 +79,9 @@ def exclude_data(
     action = build_exclusion(RunDirectory(directory).read_run().manifest.recipe, ranges)
     confirm_action(f"Exclude {sum(item.stop - item.start for item in ranges)} chunks", is_confirmed)
     issue_order(directory, action, output, as_json)
+    # Asked after the order, so that either this command or a concurrent `hand-over` sees the other.
+    if _query_planner(directory, lambda planner: planner.has_successor()):
+        print_notes("The run was handed over. If its successor exists, exclude the data there too.")
 
 
 @app.command("remove")

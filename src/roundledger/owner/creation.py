@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from roundledger.network.certificates import RunAuthority
 from roundledger.owner.credentials import issue_peer_identities, issue_server_identities
+from roundledger.owner.dataset_search import normalize_text
 from roundledger.owner.directory import ClusterUrls, RunDirectory
 from roundledger.owner.handover import Predecessor, Successor
 from roundledger.owner.inheritance import write_inherited_invites
@@ -62,7 +63,7 @@ def read_text(path: Path) -> bytes:
         ) from error
     if b"\0" in text:
         raise ConfigurationError(f"{path} has NUL bytes, so it is an archive or not UTF-8 text")
-    return text.removeprefix(codecs.BOM_UTF8).replace(b"\r\n", b"\n")
+    return normalize_text(text)
 
 
 def read_text_files(directory: Path, names: str | Sequence[str]) -> bytes:

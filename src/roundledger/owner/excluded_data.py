@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
-from roundledger.owner.takedowns import find_occurrences
+from roundledger.owner.dataset_search import find_occurrences
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.takedowns import (

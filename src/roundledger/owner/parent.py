@@ -31,6 +31,11 @@ from roundledger.verify.downloads import refresh_certificate
 from roundledger.verify.model_card import describe_first_fake, describe_withdrawal
 
 
+def _list_loading_directories(path: Path) -> list[Path]:
+    """A chat template can also be in a subdirectory of the model."""
+    return [item.resolve() for item in path.parents[: 2 if path.suffix == ".jinja" else 1]]
+
+
 @dataclass(frozen=True)
 class ParentRun:
     manifest: Manifest
@@ -77,9 +82,12 @@ class ParentRun:
             checkpoint_path if checkpoint_path.is_dir() else checkpoint_path.parent
         ).resolve()
         digests = {file.name: file.digest for file in self.recipe.files}
-        own_paths = [path for path in files if path.parent.resolve() == directory]
+        own_paths = [path for path in files if directory in _list_loading_directories(path)]
         for path in own_paths:
-            if hash_object(files[path]) != digests.get(path.name):
+            if (
+                hash_object(files[path]) != digests.get(path.name)
+                or path.parent.resolve() != directory
+            ):
                 raise VerificationError(
                     f"{path} is not a file that the parent run certified; fetch the checkpoint "
                     "again, or name your own file outside its directory"

@@ -1,16 +1,18 @@
 """Finds a document in the dataset and the rounds that read it, and builds the orders about it."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 
 from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
+from roundledger.owner.dataset_search import find_occurrences, normalize_text
 from roundledger.owner.directory import RunDirectory
+from roundledger.owner.orders import fetch_orders
 from roundledger.protocol.api.stripes import GET_UPDATES, UpdatesRead
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.identifiers import RoundNumber
-from roundledger.protocol.orders import ExcludeData, RemoveData
+from roundledger.protocol.orders import ExcludeData, HandOver, RemoveData
 from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.replies import NotFoundError
 from roundledger.protocol.takedowns import (
@@ -18,38 +20,17 @@ from roundledger.protocol.takedowns import (
     ChunkRange,
     RemovedChunks,
     RoundReaders,
-    contains_chunk,
     list_range_indexes,
     merge_exclusions,
     merge_ranges,
 )
 from roundledger.storage.dataset_shards import ShardedDataset
 from roundledger.storage.local_files import read_file
-from roundledger.training.dataset import Dataset, PartialDataset, count_chunks, hash_chunk
+from roundledger.training.dataset import Dataset, PartialDataset, hash_chunk
 from roundledger.training.exclusions import reads_chunks
 from roundledger.training.registry import load_program
 
 MAX_DOCUMENT_BYTES = 64 * 1024**2
-SEARCH_BATCH_CHUNKS = 1024
-
-
-def find_occurrences(dataset: Dataset, patterns: Sequence[bytes]) -> Iterator[tuple[int, range]]:
-    """Yield the index of a pattern and a byte range that holds it, in one pass over `dataset`."""
-    chunk_bytes, chunk_count = dataset.spec.chunk_bytes, count_chunks(dataset.spec)
-    overlap_count = -(-max(map(len, patterns)) // chunk_bytes)
-    batch_count = max(SEARCH_BATCH_CHUNKS, overlap_count)
-    for first_index in range(0, chunk_count, batch_count):
-        data = b"".join(
-            bytes(chunk_bytes)
-            if contains_chunk(dataset.removed.ranges, index)
-            else dataset.get_chunk(index).data
-            for index in range(first_index, chunk_count)[: batch_count + overlap_count]
-        )
-        for pattern_index, pattern in enumerate(patterns):
-            offset = -1
-            while 0 <= (offset := data.find(pattern, offset + 1)) < batch_count * chunk_bytes:
-                start = first_index * chunk_bytes + offset
-                yield pattern_index, range(start, start + len(pattern))
 
 
 def build_exclusion(recipe: Recipe, ranges: tuple[ChunkRange, ...]) -> ExcludeData:
@@ -91,16 +72,21 @@ class TakedownPlanner:
     async def _find_documents(self, paths: Sequence[Path], text_field: str) -> list[range]:
         recipe, removed = self._manifest.recipe, (await self._reader.fetch_takedowns()).removed
         dataset: Dataset
+        decode_chunk = None
         if recipe.shards:
-            from roundledger.owner.models.tokenization import encode_documents
+            from roundledger.owner.models.token_text import TokenText
 
             dataset = ShardedDataset(
                 self._directory.shards_path, self._spec, recipe.shards, removed
             )
-            groups = [encode_documents(recipe, dataset, path, text_field) for path in paths]
+            text = TokenText(recipe, dataset)
+            groups = [text.read_documents(path, text_field) for path in paths]
+            decode_chunk = text.decode_chunk
         else:
             dataset = await self._downloader.fetch_text(self._spec, removed)
-            groups = [[read_file(path, MAX_DOCUMENT_BYTES).strip()] for path in paths]
+            groups = [
+                [normalize_text(read_file(path, MAX_DOCUMENT_BYTES)).strip()] for path in paths
+            ]
         names: list[str] = []
         patterns: list[bytes] = []
         for path, group in zip(paths, groups, strict=True):
@@ -108,13 +94,17 @@ class TakedownPlanner:
                 raise ConfigurationError(f"{path} holds no document")
             names += [f"document {index} of {path}" for index, item in enumerate(group, 1) if item]
             patterns += filter(None, group)
-        occurrences = list(find_occurrences(dataset, patterns))
+        occurrences = set(find_occurrences(dataset, patterns, decode_chunk))
         if absent := set(range(len(patterns))) - {index for index, _ in occurrences}:
             raise ConfigurationError(
                 f"{names[min(absent)]} is not in the dataset; it must match exactly, "
-                "line ends included, and not be removed yet"
+                "and not be wholly removed yet"
             )
         return [byte_range for _, byte_range in occurrences]
+
+    async def has_successor(self) -> bool:
+        orders = await fetch_orders(self._session, self._directory.read_run())
+        return any(isinstance(order.body.action, HandOver) for order in orders)
 
     async def list_readers(self, ranges: Sequence[ChunkRange]) -> list[RoundReaders]:
         """Return the contributions to committed rounds, struck ones too, that read `ranges`."""

@@ -23,19 +23,28 @@ _COMPRESSIONS = {".gz": "gzip", ".zst": "zstd", ".zstd": "zstd", ".bz2": "bz2"}
 _JSON_SUFFIXES = (".jsonl", ".ndjson", ".json")
 
 
+def _expand_pattern(directory: Path, expression: str) -> set[str]:
+    """Return the matching names, and those below each matching directory."""
+    names = set(glob.glob(expression, root_dir=directory, recursive=True))  # noqa: PTH207
+    # After `**`, the names below a directory have matched already.
+    for name in () if Path(expression).name == "**" else list(names):
+        if (directory / name).is_dir():
+            names |= _expand_pattern(directory, f"{glob.escape(name)}/**")
+    return names
+
+
 def list_data_files(directory: Path, patterns: Sequence[str]) -> list[Path]:
     """Expand files, directories and globs, each in sorted order and without hidden files."""
     files: dict[Path, Path] = {}
     for pattern in patterns:
         expanded = Path(pattern).expanduser()
-        if (path := directory / expanded).is_dir():
-            expression = f"{glob.escape(str(expanded))}/**"
-        else:
-            expression = glob.escape(str(expanded)) if path.exists() else str(expanded)
-        names = sorted(glob.glob(expression, root_dir=directory, recursive=True))  # noqa: PTH207
-        matches = [directory / name for name in names if (directory / name).is_file()]
-        if not matches:
+        path = directory / expanded
+        expression = glob.escape(str(expanded)) if path.exists() else str(expanded)
+        paths = [directory / name for name in sorted(_expand_pattern(directory, expression))]
+        if not (matches := [item for item in paths if not item.is_dir()]):
             raise ConfigurationError(f"no file matches {str(path)!r}")
+        if other_path := next((item for item in matches if not item.is_file()), None):
+            raise ConfigurationError(f"{other_path} is a broken link or not a regular file")
         files |= {match.resolve(): match for match in matches}
     return list(files.values())
 

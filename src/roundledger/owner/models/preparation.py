@@ -11,12 +11,16 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from roundledger.owner.models.configuration import CONFIGURATION_NAME, parse_configuration
+from roundledger.owner.models.configuration import (
+    CONFIGURATION_NAME,
+    build_tokenizer_configuration,
+    parse_configuration,
+)
 from roundledger.owner.models.documents import list_data_files
 from roundledger.owner.models.sources import (
-    WEIGHTS_PATTERNS,
-    list_weights_files,
+    check_tied_head,
     locate_files,
+    locate_weights,
     read_stripe,
 )
 from roundledger.owner.models.tokenization import TOKENIZER_NAME, FileTokenizer
@@ -40,12 +44,16 @@ from roundledger.training.llama.dimensions import SETTINGS, Dimensions
 from roundledger.training.registry import load_program
 from roundledger.training.tiles import estimate_proof_bytes
 
+TOKENIZER_CONFIGURATION_NAME = "tokenizer_config.json"
+TEMPLATE_NAME = "chat_template.jinja"
 TOKENIZER_NAMES = (
     TOKENIZER_NAME,
-    "tokenizer_config.json",
+    TOKENIZER_CONFIGURATION_NAME,
     "special_tokens_map.json",
-    "chat_template.jinja",
+    TEMPLATE_NAME,
 )
+NAMED_TEMPLATES_PATTERN = "additional_chat_templates/*.jinja"
+TOKENIZER_PATTERNS = (*TOKENIZER_NAMES, NAMED_TEMPLATES_PATTERN)
 GENERATION_NAME = "generation_config.json"
 # Without a validation set, this share of the tokens is held out, up to the limit.
 HELD_OUT_DIVISOR, MAX_HELD_OUT_TOKENS = 20, 2**22
@@ -62,16 +70,10 @@ class ModelPreparation:
     def __init__(
         self, run_directory: Path, model: ModelSettings, training: TrainingSettings
     ) -> None:
-        patterns = [CONFIGURATION_NAME, GENERATION_NAME, *TOKENIZER_NAMES]
-        patterns += [] if model.random_weights else WEIGHTS_PATTERNS
+        patterns = [CONFIGURATION_NAME, GENERATION_NAME, *TOKENIZER_PATTERNS]
         path = locate_files(run_directory, model.source, patterns)
         self._directory = path if path.is_dir() else path.parent
         self._base_model = "" if model.random_weights or not path.is_dir() else model.source
-        if self._base_model and not list_weights_files(path):
-            raise ConfigurationError(
-                f"{model.source} has no {WEIGHTS_PATTERNS[0]}; to start from random weights, "
-                f"name its {CONFIGURATION_NAME} or pass --random-weights"
-            )
         if self._base_model and training.rate_shift is None:
             training = replace(training, rate_shift=FINE_TUNING_RATE_SHIFT)
         if (run_directory / Path(model.source).expanduser()).exists():
@@ -80,6 +82,13 @@ class ModelPreparation:
         # The content of each file that the run's files are made from.
         self.source_files: dict[Path, bytes] = {}
         configuration, text = parse_configuration(str(path), self._read_source_file(path))
+        self._weights_paths: list[Path] = []
+        if self._base_model:
+            self._weights_paths = locate_weights(
+                run_directory, model.source, self._directory, configuration.transformers_weights
+            )
+            if configuration.tie_word_embeddings:
+                check_tied_head(self._weights_paths)
         self._files = {CONFIGURATION_NAME: text, **self._read_files(run_directory, model)}
         self._tokenizer = FileTokenizer(
             self._files[TOKENIZER_NAME], configuration, model.text_field
@@ -101,7 +110,7 @@ class ModelPreparation:
             get_stripe(0)
 
     def select_weights(self, recipe: RecipeV2) -> StripeSource | None:
-        return partial(read_stripe, self._directory, recipe) if self._base_model else None
+        return partial(read_stripe, self._weights_paths, recipe) if self._base_model else None
 
     def write_dataset(self, directory: Path) -> RecipeV2:
         tokenizer, token_bytes, training_tokens = self._tokenizer, self._dimensions.token_bytes, 0
@@ -136,7 +145,7 @@ class ModelPreparation:
     def _read_files(self, run_directory: Path, model: ModelSettings) -> dict[str, bytes]:
         source = self._directory
         if model.tokenizer:
-            source = locate_files(run_directory, model.tokenizer, TOKENIZER_NAMES)
+            source = locate_files(run_directory, model.tokenizer, TOKENIZER_PATTERNS)
         directory = source if source.is_dir() else source.parent
         optional = [
             self._directory / GENERATION_NAME,
@@ -148,7 +157,17 @@ class ModelPreparation:
             raise ConfigurationError(f"{source} has no {TOKENIZER_NAME}; name one with --tokenizer")
         if model.license_file:
             paths[LICENSE_NAME] = run_directory / model.license_file
-        return {name: self._read_source_file(path) for name, path in paths.items()}
+        files = {name: self._read_source_file(path) for name, path in paths.items()}
+        # A checkpoint has no subdirectory, so named templates move into the configuration.
+        template_paths = sorted(directory.glob(NAMED_TEMPLATES_PATTERN))
+        templates = {path.stem: self._read_source_file(path) for path in template_paths}
+        if templates and TEMPLATE_NAME in files:
+            templates = {"default": files.pop(TEMPLATE_NAME), **templates}
+        if templates or TOKENIZER_CONFIGURATION_NAME in files:
+            files[TOKENIZER_CONFIGURATION_NAME] = build_tokenizer_configuration(
+                str(directory), files.get(TOKENIZER_CONFIGURATION_NAME, b"{}"), templates
+            )
+        return files
 
     def _read_source_file(self, path: Path) -> bytes:
         if not (data := read_file(path, MAX_MODEL_FILE_BYTES)):

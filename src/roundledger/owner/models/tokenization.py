@@ -1,9 +1,11 @@
 """Turns data files into one stream of tokens."""
 
+import json
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from itertools import chain
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pyarrow
@@ -12,19 +14,21 @@ from tokenizers import Tokenizer
 from roundledger.owner.models.configuration import LlamaConfiguration
 from roundledger.owner.models.documents import read_documents
 from roundledger.protocol.errors import ConfigurationError
-from roundledger.protocol.recipe import Recipe
-from roundledger.training.dataset import Dataset
-from roundledger.training.llama.dimensions import Dimensions
 
 TOKENIZER_NAME = "tokenizer.json"
 # The tokenizer spreads a batch over all cores, and needs about 100 bytes per character.
 BATCH_CHARACTERS = 2 * 1024**2
 
+
+class _Continuation(str):
+    """A passage that is not the first of its document."""
+
+
 # A passage of text, or the special tokens that start or end a document.
 _Part = str | list[int]
 
 
-def _load_tokenizer(definition: bytes) -> Tokenizer:
+def load_tokenizer(definition: bytes) -> Tokenizer:
     try:
         tokenizer = Tokenizer.from_buffer(definition)
     except ValueError as error:
@@ -37,7 +41,7 @@ def _load_tokenizer(definition: bytes) -> Tokenizer:
 
 
 @contextmanager
-def _report_read_errors(path: Path) -> Iterator[None]:
+def report_read_errors(path: Path) -> Iterator[None]:
     try:
         yield
     except UnicodeDecodeError as error:
@@ -46,24 +50,38 @@ def _report_read_errors(path: Path) -> Iterator[None]:
         raise ConfigurationError(f"cannot read {path}: {error}") from error
 
 
-def encode_documents(recipe: Recipe, dataset: Dataset, path: Path, text_field: str) -> list[bytes]:
-    """Return each document of `path` as a run's dataset holds it, without its delimiters."""
-    (file,) = (item for item in recipe.files if item.name == TOKENIZER_NAME)
-    tokenizer = _load_tokenizer(dataset.read_range(file.byte_range))
-    token_type, results = f"<u{Dimensions(**recipe.program.settings).token_bytes}", []
-    with _report_read_errors(path):
-        for document in read_documents(path, text_field):
-            encodings = tokenizer.encode_batch_fast(list(document), add_special_tokens=False)
-            tokens = chain.from_iterable(item.ids for item in encodings)
-            results.append(np.fromiter(tokens, token_type).tobytes())
-    return results
+def iterate_steps(node: Any) -> Iterator[dict[str, Any]]:
+    """Yield each normalizer and pre-tokenizer of a parsed tokenizer.json, also in sequences."""
+    for name in ("normalizer", "pre_tokenizer", "normalizers", "pretokenizers"):
+        value = node.get(name) or []
+        for step in value if isinstance(value, list) else [value]:
+            yield step
+            yield from iterate_steps(step)
+
+
+def _remove_prefix_space(definition: bytes) -> bytes:
+    """Return a tokenizer for the middle of a document, which leaves its start as it is."""
+    document = json.loads(definition)
+    for step in iterate_steps(document):
+        match step.get("type"):
+            case "Prepend":
+                step["prepend"] = ""
+            case "Metaspace":
+                step.pop("add_prefix_space", None)
+                step["prepend_scheme"] = "never"
+            case "ByteLevel" if "add_prefix_space" in step:
+                step["add_prefix_space"] = False
+            case "Strip":
+                step["strip_left"] = False
+    return json.dumps(document).encode()
 
 
 class FileTokenizer:
     def __init__(
         self, definition: bytes, configuration: LlamaConfiguration, text_field: str
     ) -> None:
-        self._tokenizer = _load_tokenizer(definition)
+        self._tokenizer = load_tokenizer(definition)
+        self._continuation_tokenizer = load_tokenizer(_remove_prefix_space(definition))
         self._text_field = text_field
         self._start_tokens, self._end_tokens = configuration.get_document_delimiters()
         vocabulary = self._tokenizer.get_vocab().values()
@@ -88,16 +106,29 @@ class FileTokenizer:
         yield self._encode_batch(batch, token_bytes)
 
     def _read_parts(self, path: Path) -> Iterator[_Part]:
-        with _report_read_errors(path):
+        with report_read_errors(path):
             for document in read_documents(path, self._text_field):
                 if first_passage := next(document, None):
-                    yield from chain([self._start_tokens, first_passage], document)
+                    yield from chain(
+                        [self._start_tokens, first_passage], map(_Continuation, document)
+                    )
                     yield self._end_tokens
 
     def _encode_batch(self, batch: list[_Part], token_bytes: int) -> bytes:
-        passages = [part for part in batch if isinstance(part, str)]
-        encodings = iter(self._tokenizer.encode_batch_fast(passages, add_special_tokens=False))
-        parts = (next(encodings).ids if isinstance(part, str) else part for part in batch)
+        encodings = {
+            part_type: iter(
+                tokenizer.encode_batch_fast(
+                    [part for part in batch if type(part) is part_type], add_special_tokens=False
+                )
+            )
+            for part_type, tokenizer in (
+                (str, self._tokenizer),
+                (_Continuation, self._continuation_tokenizer),
+            )
+        }
+        parts = (
+            next(encodings[type(part)]).ids if isinstance(part, str) else part for part in batch
+        )
         tokens = np.fromiter(chain.from_iterable(parts), f"<u{token_bytes}")
         self.token_count += len(tokens)
         return tokens.tobytes()

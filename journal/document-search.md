@@ -1,0 +1,34 @@
+# `--document` missed copies (N25), and successors trained on excluded data (K15)
+
+N25 was found by independent tests of models and of orders, by models that had not written the code. The documents admitted K15.
+
+## The search
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| In a Llama run, a copy after a space stayed in the data, and the command reported success | The document was tokenized alone, but its first and last tokens depend on their neighbours | The shards are decoded, and the text is searched |
+| After one removal, most of the next document stayed | Erased chunks were searched as zeros | The start or end of a document is matched against each edge of an erased range |
+| The very file given to `init --text` was not found | `init` drops a byte-order mark and CR, and the search did not | Both use one function |
+
+`Tokenizer.decode` returns no offsets, and replaces a character that a chunk cuts. A table from each token to its bytes has
+neither problem. Spaces are left out on both sides, because tokenizers add a prefix space, and release 0.2.0 added one to each
+passage (N33). So a text that differs only in spaces is excluded too. At an erased edge, fewer than 8 matching bytes are taken
+for chance, since an exclusion cannot be undone; such a remnant stays.
+
+## Successors
+
+`hand-over` refused only a dataset with the same root, and `init --from` checked nothing. Both now search the new dataset for
+every excluded chunk. Deleting a document changes all its chunks, so the check then passes.
+
+An erased chunk has only a digest, and hashing 4 KiB at each of 10^9 offsets is too slow. The 64 bytes on either side of the
+erased range are still served, and give the offsets to hash. Erased shards have no digests, so there the test is whether both
+sides still lie at the same distance.
+
+## What remains of K15
+
+- The ledger names chunks, not documents. A document is missed if other text in each of its chunks has changed. Fingerprints of
+  documents in the ledger would let anybody confirm a guess of the removed text.
+- A checkpoint says nothing of exclusions, so `init --from` needs `--parent-url`, and says what it did not check without it.
+- A slot that read removed data cannot be challenged: a verdict needs the bytes that the removal erases.
+
+**Tests.** `tests/owner/test_dataset_search.py`, `tests/owner/test_hand_over.py` and `tests/integration/llama/test_model_fidelity.py`.

@@ -1,0 +1,92 @@
+"""Finds byte strings in a dataset, also where an erased chunk has cut a copy."""
+
+import codecs
+from bisect import bisect_right
+from collections.abc import Callable, Iterator, Sequence
+from itertools import accumulate
+
+from roundledger.training.dataset import Dataset, count_chunks
+
+SEARCH_BATCH_CHUNKS = 1024
+# Fewer bytes of a pattern next to an erased chunk are likely to match by chance.
+MIN_FRAGMENT_BYTES = 8
+
+ChunkDecoder = Callable[[int, bytes], bytes]
+
+
+def normalize_text(text: bytes) -> bytes:
+    """Return `text` as a dataset holds it: without a byte-order mark, and with LF line ends."""
+    return text.removeprefix(codecs.BOM_UTF8).replace(b"\r\n", b"\n")
+
+
+def _iterate_offsets(data: bytes, pattern: bytes, start: int = 0) -> Iterator[int]:
+    while (start := data.find(pattern, start)) >= 0:
+        yield start
+        start += 1
+
+
+def _measure_fragment(data: bytes, pattern: bytes, is_cut_twice: bool) -> int:
+    """Return the length of the longest end of `pattern` with which `data` starts, or 0.
+
+    With `is_cut_twice`, `data` ends at an erased chunk too, and may be any part of `pattern`.
+    """
+    if len(data) < MIN_FRAGMENT_BYTES:
+        return 0
+    if is_cut_twice and data in pattern:
+        return len(data)
+    view = memoryview(pattern)
+    offsets = _iterate_offsets(pattern, data[:MIN_FRAGMENT_BYTES])
+    return next((len(view[offset:]) for offset in offsets if data.startswith(view[offset:])), 0)
+
+
+def _list_intact_ranges(dataset: Dataset) -> list[range]:
+    erased = dataset.removed.ranges
+    starts = [0, *(item.stop for item in erased)]
+    stops = [*(item.start for item in erased), count_chunks(dataset.spec)]
+    return list(filter(None, map(range, starts, stops)))
+
+
+def _search_chunks(
+    dataset: Dataset, indexes: range, patterns: Sequence[bytes], decode_chunk: ChunkDecoder | None
+) -> Iterator[tuple[int, range]]:
+    chunk_bytes, overlap_bytes = dataset.spec.chunk_bytes, max(map(len, patterns))
+    is_end_cut = indexes.stop < count_chunks(dataset.spec)
+    # The decoded chunks from `first_index` on, of which `searched_bytes` were in the last batch.
+    parts, first_index, searched_bytes = list[bytes](), indexes.start, 0
+    for batch_start in indexes[::SEARCH_BATCH_CHUNKS]:
+        batch = range(batch_start, min(batch_start + SEARCH_BATCH_CHUNKS, indexes.stop))
+        for index in batch:
+            chunk = dataset.get_chunk(index).data
+            parts.append(decode_chunk(index, chunk) if decode_chunk else chunk)
+        ends, is_last = list(accumulate(map(len, parts))), batch.stop == indexes.stop
+        if ends[-1] < searched_bytes + overlap_bytes and not is_last:
+            continue
+        data = b"".join(parts)
+        for pattern_index, pattern in enumerate(patterns):
+            offsets = _iterate_offsets(data, pattern, max(0, searched_bytes - len(pattern) + 1))
+            spans = [(offset, offset + len(pattern)) for offset in offsets]
+            if indexes.start and not searched_bytes:
+                spans.append((0, _measure_fragment(data, pattern, is_last and is_end_cut)))
+            if is_last and is_end_cut:
+                tail = data[-len(pattern) :][::-1]
+                spans.append((len(data) - _measure_fragment(tail, pattern[::-1], False), len(data)))
+            for start, stop in (span for span in spans if span[0] < span[1]):
+                if decode_chunk:
+                    start = bisect_right(ends, start) * chunk_bytes
+                    stop = (bisect_right(ends, stop - 1) + 1) * chunk_bytes
+                offset = first_index * chunk_bytes
+                yield pattern_index, range(offset + start, offset + stop)
+        dropped_count = bisect_right(ends, len(data) - overlap_bytes)
+        parts, first_index = parts[dropped_count:], first_index + dropped_count
+        searched_bytes = sum(map(len, parts))
+
+
+def find_occurrences(
+    dataset: Dataset, patterns: Sequence[bytes], decode_chunk: ChunkDecoder | None = None
+) -> Iterator[tuple[int, range]]:
+    """Yield the index of a pattern and a byte range that holds it, or what an erasure left of it.
+
+    With `decode_chunk(index, data)`, its results are searched, and each range is of whole chunks.
+    """
+    for indexes in _list_intact_ranges(dataset):
+        yield from _search_chunks(dataset, indexes, patterns, decode_chunk)

@@ -1,0 +1,70 @@
+"""The search behind `data exclude --document`."""
+
+import asyncio
+import codecs
+import random
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from roundledger.owner import dataset_search
+from roundledger.owner.dataset_search import find_occurrences
+from roundledger.owner.excluded_data import ExcludedData
+from roundledger.owner.takedowns import TakedownPlanner
+from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.takedowns import ChunkRange, RemovedChunks, list_range_indexes
+from roundledger.training.dataset import WholeDataset, hash_chunk
+from tests.support.commands import create_small_run
+
+TEXT = random.Random(0).randbytes(20_000).hex().encode()
+
+
+def erase_chunks(text, ranges, chunk_bytes=4096):
+    chunks = (text[index * chunk_bytes :][:chunk_bytes] for index in list_range_indexes(ranges))
+    return WholeDataset(text, chunk_bytes, RemovedChunks(ranges, tuple(map(hash_chunk, chunks))))
+
+
+def locate_document(tmp_path, dataset, document):
+    planner = TakedownPlanner(create_small_run(tmp_path / "run").directory, Mock())
+    planner._reader = Mock(fetch_takedowns=AsyncMock())
+    planner._downloader = Mock(fetch_text=AsyncMock(return_value=dataset))
+    (tmp_path / "document").write_bytes(document)
+    return list_range_indexes(asyncio.run(planner.locate_chunks([], [tmp_path / "document"], "")))
+
+
+def test_a_copy_is_found_on_all_sides_of_erased_chunks(tmp_path):
+    document = TEXT[4000:25_000]
+    dataset = erase_chunks(TEXT + document, (ChunkRange(1, 2), ChunkRange(4, 5)))
+    assert locate_document(tmp_path, dataset, document) == [0, 2, 3, 5, 6, *range(9, 15)]
+
+
+def test_line_ends_and_a_byte_order_mark_do_not_matter(tmp_path):
+    document = codecs.BOM_UTF8 + b"one\r\ntwo\r\n"
+    assert locate_document(tmp_path, WholeDataset(TEXT + b"one\ntwo\n"), document) == [9]
+
+
+@pytest.mark.parametrize("is_decoded", [False, True])
+def test_every_surviving_chunk_of_a_copy_is_found(monkeypatch, is_decoded):
+    generator, decode_chunk = random.Random(1), (lambda _, data: data) if is_decoded else None
+    monkeypatch.setattr(dataset_search, "SEARCH_BATCH_CHUNKS", 2)
+    for _ in range(300):
+        start = 8 * generator.randrange(60)
+        stop, erased = start + 8 * generator.randrange(1, 30), generator.sample(range(0, 45, 2), 3)
+        ranges = tuple(ChunkRange(index, index + 1) for index in sorted(erased))
+        dataset = erase_chunks(TEXT[:720], ranges, 16)
+        found = find_occurrences(dataset, [TEXT[start:stop]], decode_chunk)
+        indexes = {offset // 16 for _, byte_range in found for offset in byte_range}
+        assert indexes == {offset // 16 for offset in range(start, stop)} - set(erased)
+
+
+@pytest.mark.parametrize("has_digests", [True, False])
+@pytest.mark.parametrize("index", [0, 3])
+def test_erased_chunks_are_recognized_in_another_dataset(has_digests, index):
+    removed = erase_chunks(TEXT, (ChunkRange(index, index + 2),)).removed
+    excluded = ExcludedData(
+        WholeDataset(TEXT), [], removed if has_digests else RemovedChunks(removed.ranges)
+    )
+    with pytest.raises(ConfigurationError, match="excluded data"):
+        excluded.check_dataset(WholeDataset(b"new" * index + TEXT + b"new"))
+    offset = 4096 * (index + 1)
+    excluded.check_dataset(WholeDataset(TEXT[: offset - 50] + TEXT[offset + 50 :]))
