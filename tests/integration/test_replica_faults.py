@@ -70,8 +70,8 @@ def test_replicas_on_empty_directories_run_no_round(tmp_path):
                 await cluster.copy_node_data(name, tmp_path / name)
                 await cluster.wipe_node(name)
             cluster.start_nodes(*cluster.nodes)
-            for name in cluster.nodes.keys() - REPLICA_NAMES:
-                await wait_for_log_text(test_run, name, "problem ledger_forked")
+            for name in REPLICA_NAMES:
+                await wait_for_log_text(test_run, name, "problem ledger_missing")
             status = await test_run.fetch_status("replica-0")
             assert (status.head_round, status.open_round) == (0, None)
             for name in REPLICA_NAMES:

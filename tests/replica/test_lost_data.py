@@ -96,18 +96,23 @@ def test_no_round_runs_on_a_ledger_that_lost_its_end(is_wiped, restarts_aggregat
         await cluster.wait_for_state_check()
         await asyncio.sleep(0.3)
         images = copy_images()
+        markers = {name: disk.copy_image() for name, disk in cluster.node_disks.items()}
+        for name in cluster.replica_names * is_wiped:
+            cluster.node_disks[name].wipe()  # As on new machines.
         restart_replicas(old_images)
         for index in range(3 * restarts_aggregators):
             cluster.kill_process(f"aggregator-{index}")
             cluster.aggregators[index] = ScriptedAggregator(cluster, index)
         for index in HOSTS:
-            await cluster.enroll_participant(index)
-        await asyncio.sleep(3)
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(cluster.enroll_participant(10 + index), 1)
         assert cluster.state.head_round == 0
         for aggregator in cluster.aggregators:
             assert not aggregator.follower.is_current
             assert [item.code for item in aggregator.problems.list_problems()] == ["ledger_forked"]
 
+        for name, image in markers.items():
+            cluster.node_disks[name].restore_image(image)
         restart_replicas(images)
         await wait_until(lambda: cluster.state.final_round == 2)
         await cluster.finalize_rounds(1)

@@ -108,6 +108,8 @@ def test_snapshot_of_another_run_or_a_later_version_is_refused():
 async def test_wrong_position_or_time_reaches_no_follower_and_no_new_term(cluster):
     node = cluster.nodes[name := cluster.list_follower_names()[0]]
     cluster.expected_errors = (CorruptMemoryError,)
+    # An entry in flight would end the process before the calls.
+    await wait_until(lambda: node.state.log_index == cluster.state.log_index == node.log.last_index)
     node.state.time_ms += 2**30
     for call in (
         (nodes.FOLLOW_LEDGER, nodes.FollowRequest("referee-0", None, 0, 0)),

@@ -28,6 +28,7 @@ class StatusReplica(ScriptedReplica):
         cluster.log.get_status.return_value = Mock(
             stall_reason=None, replicas=[self.replica_health]
         )
+        cluster.forks.describe_fork.return_value = None
         cluster.context.node_urls = ["replica-0", "referee-0"]
         observations = cluster.context.observations
         observations.list_node_names.return_value = ["referee-0", "referee-1"]

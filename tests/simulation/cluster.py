@@ -69,6 +69,7 @@ class SimulatedCluster:
             role.format_name(index) for role, count in node_counts.items() for index in range(count)
         ]
         self.disks = {name: MemoryDisk(loop.random.getrandbits(64)) for name in self.node_names}
+        self.node_disks = {name: MemoryDisk() for name in self.node_names}
         # The live nodes by name, and the live processes of nodes and participants by name.
         self.nodes = {}
         self.processes = {}
@@ -107,6 +108,7 @@ class SimulatedCluster:
             self.network.create_transport(name),
             self.disks[name],
             self.create_random(),
+            node_disk=self.node_disks[name],
         )
         if role == NodeRole.REPLICA:
             keys = [keyed_run.replica_keys[index]]

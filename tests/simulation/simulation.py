@@ -10,8 +10,9 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from roundledger.client.reader import Reader
+from roundledger.protocol.api.common import Read
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
+from roundledger.protocol.api.reads import GET_STATUS
 from roundledger.protocol.digests import hash_values
 from roundledger.protocol.orders import EndRun, Order, Revoke
 from roundledger.protocol.recipe import CHUNK_PARAMETERS
@@ -208,7 +209,7 @@ class Simulation(SimulatedCluster):
         return done.pop().result()
 
     async def report_stall(self, description):
-        status = await Reader(self.create_session("owner")).fetch_status()
+        status = await self.create_session("owner").call_replica(GET_STATUS, Read())
         blockers = status.waiting_for, status.finality_waiting_for
         raise ViolationError("progress", f"timeout while waiting for {description}: {blockers}")
 

@@ -45,9 +45,13 @@ def test_seed_keeps_every_promise(seed):
 )
 def test_wrong_value_does_no_harm(feature_name, pattern, seed):
     set_pattern = partial(dataclasses.replace, corruption_pattern=pattern)
-    scenario = Scenario(seed, adjust_configuration=set_pattern, feature_name=feature_name)
-    with check_recorded_calls(scenario.simulation):
-        scenario.run()
+    # Any change of the code shifts a seed's schedule, which may then inject nothing.
+    for next_seed in range(seed, seed + 5):
+        scenario = Scenario(next_seed, adjust_configuration=set_pattern, feature_name=feature_name)
+        with check_recorded_calls(scenario.simulation):
+            scenario.run()
+        if scenario.simulation.monitor.wrong_value_description:
+            break
     assert scenario.simulation.monitor.wrong_value_description
 
 

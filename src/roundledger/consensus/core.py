@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from roundledger.consensus.guarded import Guarded
 from roundledger.consensus.leadership import Leadership
-from roundledger.consensus.log import Log, StoredState, Write
+from roundledger.consensus.log import LOG_START, Log, StoredState, Write
 from roundledger.consensus.membership import NO_QUORUM, UNUSED_NONCE
 from roundledger.consensus.messages import (
     AppendReply,
@@ -34,6 +34,8 @@ from roundledger.protocol.encoding import MAX_INTEGER
 from roundledger.protocol.replies import UnavailableError
 
 TICKS_PER_HEALTH_REPORT = 10
+# A conflict is reported for this long after its latest message.
+CONFLICT_LIFETIME_MS = 10_000
 
 
 @dataclass
@@ -64,18 +66,26 @@ class Consensus:
         stored: StoredState,
         settings: LogSettings,
         random: RandomSource,
+        anchor: LogPosition = LOG_START,
+        known_origin: int = UNUSED_NONCE,
     ) -> None:
-        """`random` draws the nonce, so it must not repeat the values of an earlier start."""
+        """`random` draws the nonce, so it must not repeat the values of an earlier start.
+
+        `known_origin` is that of a log which this replica has held, recorded apart from its disk.
+        """
         self._settings = settings
         self._random = random
         self.timer = ElectionTimer(settings, random)
-        self.log = Log(replica_count, stored, settings)
+        self.log = Log(replica_count, stored, settings, anchor)
+        self._known_origin = known_origin
         # None while this replica neither knows a leader nor campaigns.
         self.role: Leadership | Following | Candidacy | None = None
         self._outbox: list[Envelope] = []
         # The granted request whose reply waits until the vote is durable.
         self._unanswered_vote: VoteRequest | None = None
         self._last_heard: dict[int, tuple[Incarnation, float]] = {}
+        # By replica index: the nonce of a process with another history, and when it was heard.
+        self._conflicts: dict[int, tuple[int, float]] = {}
         # The term and the nonce of the latest leader that this replica knows of.
         self._leader_term, self._leader_nonce = 0, UNUSED_NONCE
         self._tick_count = 0
@@ -133,7 +143,16 @@ class Consensus:
         elif is_expired and isinstance(self.role, Following):
             self.role = None  # A replica does not campaign while it waits for its disk.
 
-    def receive(self, message: PeerMessage, now_ms: float) -> None:
+    def receive(self, message: PeerMessage, now_ms: float) -> bool:
+        """Return False if `message` is of another history. It then changes nothing."""
+        sender = message.sender
+        if self._is_conflicting(message):
+            self._conflicts[sender.replica_index] = (sender.nonce, now_ms)
+            self._last_heard.pop(sender.replica_index, None)
+            if self.leader_index == sender.replica_index:
+                self.role = None
+            return False
+        self._conflicts.pop(sender.replica_index, None)
         self._last_heard[message.sender.replica_index] = (message.sender, now_ms)
         if message.term > self.term:
             self._enter_term(HardState(message.term))
@@ -144,6 +163,19 @@ class Consensus:
         elif message.term == self.term and message.requester_nonce == self.own.nonce:
             self._handle_reply(message)
         self._advance_state()
+        return True
+
+    def list_conflicting_indexes(self, now_ms: float) -> list[int]:
+        return sorted(
+            replica_index
+            for replica_index, (_, heard_ms) in self._conflicts.items()
+            if now_ms - heard_ms < CONFLICT_LIFETIME_MS
+        )
+
+    def list_lost_indexes(self) -> list[int]:
+        """Return the replicas that were last known to have started without their logs."""
+        incarnations = [self.own, *(sender for sender, _ in self._last_heard.values())]
+        return sorted(item.replica_index for item in incarnations if item.has_lost_log)
 
     def report_lost(self, envelope: Envelope) -> None:
         """Report that `envelope` got no reply. It may still have arrived."""
@@ -225,9 +257,23 @@ class Consensus:
         return ReplicaState.ACTIVE if incarnation.is_active else ReplicaState.REJOINING
 
     def _start_incarnation(self, replica_index: int) -> None:
-        self.own = Incarnation(replica_index, self._random.randint(UNUSED_NONCE + 1, MAX_INTEGER))
+        origin = self.log.outline.origin
+        self.own = Incarnation(
+            replica_index,
+            self._random.randint(UNUSED_NONCE + 1, MAX_INTEGER),
+            origin=origin or self._known_origin,
+            has_lost_log=bool(self._known_origin) and not origin,
+        )
         self.role = None
         self.rejoin_index = 0
+
+    def _is_conflicting(self, message: PeerMessage) -> bool:
+        sender, origin = message.sender, self.own.origin
+        known_nonce, _ = self._conflicts.get(sender.replica_index, (UNUSED_NONCE, 0))
+        if sender.nonce == known_nonce or (origin and sender.origin not in (UNUSED_NONCE, origin)):
+            return True
+        is_current = message.term >= self.term
+        return isinstance(message, AppendRequest) and is_current and self.log.contradicts(message)
 
     def _enter_term(self, hard_state: HardState) -> None:
         self.timer.record_new_term()
@@ -242,6 +288,8 @@ class Consensus:
             self._count_votes(self.role)
         if isinstance(self.role, Leadership):
             self.role.advance_commit_index(self.own)
+        if not self.own.origin and (origin := self.log.outline.origin):
+            self.own = replace(self.own, origin=origin)
         # Only durable entries count: a replica has recovered once a crash cannot undo that.
         settled_index = min(self.log.commit_index, self.log.durable_index)
         for log_index, change in self.log.outline.changes[self._settled_change_count :]:
@@ -251,7 +299,8 @@ class Consensus:
             if change.replica_index != self.own.replica_index:
                 continue
             if change.kind is MembershipKind.REJOIN and change.nonce == self.own.nonce:
-                self.own, self.rejoin_index = replace(self.own, is_active=True), log_index
+                self.own = replace(self.own, is_active=True, has_lost_log=False)
+                self.rejoin_index = log_index
             elif self.own.is_active:
                 self._start_incarnation(self.own.replica_index)
 
@@ -290,7 +339,12 @@ class Consensus:
         ]
 
     def _count_votes(self, candidacy: Candidacy) -> None:
-        if not self.log.membership.is_quorum([self.own, *candidacy.voters.values()]):
+        voters, membership = [self.own, *candidacy.voters.values()], self.log.membership
+        # A committed entry is on a majority, so fewer lost logs leave a copy of each. A candidate
+        # without a log would start a second history.
+        max_lost_count = membership.majority - 1 if self.log.outline.origin else 0
+        lost_count = sum(voter.has_lost_log for voter in voters)
+        if lost_count > max_lost_count or not membership.is_quorum(voters):
             return
         if candidacy.is_pre_vote:
             self._start_campaign(is_pre_vote=False)

@@ -197,6 +197,7 @@ class Leadership:
                 batch.entries or (),
                 self._health,
                 self.is_predecessor_alive,
+                self._log.outline.find_rejoin_nonce(batch.previous_index),
             )
             envelopes.append(Envelope(replica_index, request, batch.entries is None))
         self._health = ()

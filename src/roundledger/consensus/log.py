@@ -8,6 +8,7 @@ from operator import itemgetter
 from roundledger.consensus.guarded import Guarded
 from roundledger.consensus.membership import UNUSED_NONCE, Membership
 from roundledger.consensus.messages import (
+    AppendRequest,
     Entry,
     HardState,
     LogPosition,
@@ -18,6 +19,8 @@ from roundledger.consensus.settings import LogSettings
 from roundledger.protocol.encoding import Record
 from roundledger.protocol.errors import CorruptMemoryError, RoundledgerError
 
+LOG_START = LogPosition(0, 0)
+
 
 class LogDivergedError(RoundledgerError):
     """A committed entry is gone, so more disks have lost data than the fault model allows."""
@@ -26,8 +29,13 @@ class LogDivergedError(RoundledgerError):
 class Outline(Record, frozen=True):
     """Terms and membership by log index. It grows with elections and restarts, not with entries."""
 
-    term_starts: tuple[LogPosition, ...] = (LogPosition(0, 0),)
+    term_starts: tuple[LogPosition, ...] = (LOG_START,)
     changes: tuple[tuple[int, MembershipChange], ...] = ()
+
+    @property
+    def origin(self) -> int:
+        """The nonce of the first `REJOIN` entry. It differs between logs that began apart."""
+        return self.changes[0][1].nonce if self.changes else UNUSED_NONCE
 
     def get_term(self, log_index: int) -> int:
         start_count = bisect_right(self.term_starts, log_index, key=itemgetter(1))
@@ -35,10 +43,17 @@ class Outline(Record, frozen=True):
 
     def find_rejoin_nonce(self, log_index: int) -> int:
         """Return the nonce of the latest `REJOIN` entry up to `log_index`."""
-        for index, change in reversed(self.changes):
-            if index <= log_index and change.kind is MembershipKind.REJOIN:
+        for offset in reversed(range(bisect_right(self.changes, log_index, key=itemgetter(0)))):
+            if (change := self.changes[offset][1]).kind is MembershipKind.REJOIN:
                 return change.nonce
         return UNUSED_NONCE
+
+    def describes(self, entry: Entry) -> bool:
+        """Return whether `entry` has the term and the membership change of its index."""
+        count = bisect_right(self.changes, entry.log_index, key=itemgetter(0))
+        index, change = self.changes[count - 1] if count else (0, None)
+        expected_change = change if index == entry.log_index else None
+        return (entry.term, entry.change) == (self.get_term(entry.log_index), expected_change)
 
     def add_entries(self, entries: Iterable[Entry]) -> "Outline":
         term_starts, changes = self.term_starts, self.changes
@@ -79,8 +94,17 @@ class Log:
     """The log and the hard state in memory, and how much of them is durable and committed."""
 
     hard_state = Guarded[HardState]()
+    # A position that an earlier process committed in its own term. Every later leader has it.
+    anchor = Guarded[LogPosition]()
 
-    def __init__(self, replica_count: int, stored: StoredState, settings: LogSettings) -> None:
+    def __init__(
+        self,
+        replica_count: int,
+        stored: StoredState,
+        settings: LogSettings,
+        anchor: LogPosition = LOG_START,
+    ) -> None:
+        self.anchor = anchor
         self._replica_count = replica_count
         self._settings = settings
         self.hard_state = self.durable_hard_state = stored.hard_state
@@ -116,6 +140,28 @@ class Log:
     def contains(self, position: LogPosition) -> bool:
         term, log_index = position
         return log_index <= self.last_index and self.outline.get_term(log_index) == term
+
+    def get_anchored_index(self) -> int:
+        """Return the index up to which the entries were committed before this process started."""
+        return self.anchor.log_index if self.contains(self.anchor) else 0
+
+    def find_next_anchor(self) -> LogPosition | None:
+        position = self.get_position(min(self.commit_index, self.durable_index))
+        return position if position.log_index and position.term == self.hard_state.term else None
+
+    def contradicts(self, request: AppendRequest) -> bool:
+        """Return whether a current leader's `request` continues another history than this log."""
+        previous = request.previous
+        if not self.contains(previous):
+            return False
+        if request.rejoin_nonce not in (None, self.outline.find_rejoin_nonce(previous.log_index)):
+            return True
+        for entry in request.entries:
+            if not self.contains(LogPosition(entry.term, entry.log_index)):
+                return entry.log_index <= self.get_anchored_index()
+            if not self.outline.describes(entry):
+                return True
+        return False
 
     def find_possible_match(self, other: LogPosition) -> LogPosition:
         """Return the last position that can also be in a log that ends at `other`."""

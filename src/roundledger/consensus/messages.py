@@ -69,6 +69,10 @@ class Incarnation(Record, frozen=True):
     # Its `REJOIN` entry is committed and on its own disk.
     is_active: bool = False
     is_disk_failing: bool = False
+    # The `Outline.origin` of its log, or of the log that it has lost. 0 if there is neither.
+    origin: Unsigned = 0
+    # It has held the ledger before, started without it, and has not rejoined yet.
+    has_lost_log: bool = False
 
 
 class _PeerMessage(Message, frozen=True, tag=True, omit_defaults=True):
@@ -103,6 +107,9 @@ class AppendRequest(_PeerMessage, frozen=True):
     health: tuple[ReplicaHealth, ...] = ()
     # The previous leader was only slow, so the election timeout may be too tight for the load.
     is_predecessor_alive: bool = False
+    # That of the latest `REJOIN` entry up to `previous`. A restored cluster reuses terms, so
+    # `previous` alone can match an entry of another history.
+    rejoin_nonce: Unsigned | None = None
 
 
 class AppendReply(_PeerMessage, frozen=True):

@@ -35,6 +35,26 @@ class LogStatus(Message, frozen=True):
     replicas: tuple[ReplicaHealth, ...]
 
 
+def _format_names(replica_indexes: list[int]) -> str:
+    return ", ".join(map(NodeRole.REPLICA.format_name, replica_indexes))
+
+
+def explain_conflict(replica_indexes: list[int]) -> str:
+    return (
+        f"the log of {_format_names(replica_indexes)} has another history than this replica's, so "
+        "it ignores their messages; start every replica on its latest data directory, or on an "
+        "empty one if it has only the history that you abandon"
+    )
+
+
+def explain_lost_logs(replica_indexes: list[int]) -> str:
+    return (
+        f"{_format_names(replica_indexes)} held the ledger before and started on an empty data "
+        "directory; mount or restore those directories. If their data is gone for good, delete "
+        "origin.* in their node directories and restart them, which abandons what only they had"
+    )
+
+
 def explain_stall(
     replicas: tuple[ReplicaHealth, ...], leader_index: int | None
 ) -> tuple[tuple[int, ...], str]:

@@ -1,4 +1,4 @@
-"""A node directory: everything that one node needs. Only its data directory ever changes."""
+"""A node directory: everything that one node needs. The node stores its state elsewhere."""
 
 from pathlib import Path
 from typing import Literal
@@ -70,7 +70,7 @@ class NodeConfig(Struct, frozen=True, forbid_unknown_fields=True):
     role: NodeRole
     index: Unsigned
     addresses: Addresses
-    # The node writes nowhere else. With an empty one, it recovers its state from its peers.
+    # All of the node's state. With an empty one, it recovers that from its peers.
     data_directory: str = "data"
     tls: TlsSettings = TlsSettings()
     settings: NodeSettings = NodeSettings()

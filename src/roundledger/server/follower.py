@@ -190,11 +190,14 @@ class LedgerFollower:
             )
         except InvalidRequestError as error:
             advice = (
-                "restore the replicas' data directories, or, to accept their ledger, stop this "
-                f"node and delete its {ANCHOR_NAME}"
+                "start the replicas on their latest data directories, or restore this node from "
+                f"the same backup as them. Deleting its {ANCHOR_NAME} suffices only if no round "
+                "has become final since that backup"
             )
             self._problems.report_problem("ledger_forked", f"{error}: {advice}", is_disabling=True)
             self._is_anchored = False
+            # Every replica must see the anchor soon, so that it refuses its clients.
+            self._penalty_end_ms = dict.fromkeys(self._penalty_end_ms, 0)
             raise UnavailableError(str(error)) from error
         self._problems.clear_problem("ledger_forked")
         self._is_anchored = True
@@ -227,6 +230,9 @@ class LedgerFollower:
         if reply.entries or reply.leadership_id > self.leadership_id or not self.is_current:
             self._changes.notify()
         if reply.leadership_id >= self.leadership_id:
+            if self.leader_name and self.leader_name != reply.leader_name:
+                # A leader that has lost power resets no connection.
+                self._calls.abort_calls(self.leader_name)
             self.leader_name, self.leadership_id = reply.leader_name, reply.leadership_id
         numbered = list(enumerate(reply.entries, self._applied_index + 1))
         check_index = max((index for index, payload in numbered if not payload), default=0)

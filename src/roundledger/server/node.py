@@ -29,6 +29,8 @@ class NodeContext:
     # Equal for the nodes whose disks share their free space. Empty if no other node does.
     file_system_id: str = ""
     core_count: int = 4
+    # The node directory, which outlives a failed mount of `disk`.
+    node_disk: Disk | None = None
     # Filled by the probes of the node's process.
     observations: NodeObservations = field(default_factory=NodeObservations)
 

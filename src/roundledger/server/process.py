@@ -73,10 +73,8 @@ def run_node(
             uvloop.run(
                 _serve_node(directory, config, run, FileDisk(data_directory), file_system_id)
             )
-        except ConfigurationError:
-            raise
         except Exception as error:
-            _raise_version_error(error)
+            _raise_setup_error(error)
             if ExceptionGroup("", [error]).subgroup(CorruptMemoryError):
                 logger.exception("starting again, because a value in memory is wrong")
                 logging.shutdown()
@@ -87,13 +85,13 @@ def run_node(
     return 0
 
 
-def _raise_version_error(error: Exception) -> None:
-    """Raise any `FormatVersionError` that task groups have wrapped in `error`."""
-    if isinstance(error, FormatVersionError):
+def _raise_setup_error(error: Exception) -> None:
+    """Raise any error of the node's files, also if task groups have wrapped it in `error`."""
+    if isinstance(error, ConfigurationError | FormatVersionError):
         raise error
     if isinstance(error, ExceptionGroup):
         for member in error.exceptions:
-            _raise_version_error(member)
+            _raise_setup_error(member)
 
 
 def _claim_data_directory(data_directory: Path, run: Run, node_name: str) -> None:
@@ -171,6 +169,7 @@ async def _serve_node(
         *(run, config.index, urls, transport, disk, SystemRandom()),
         file_system_id=file_system_id,
         core_count=runtime.count_usable_cores(),
+        node_disk=FileDisk(directory.path),
     )
     node = build_node(directory, config, context)
     checks = SelfChecks(node, context, config.node_name, config.settings.health)

@@ -5,12 +5,15 @@ The log and the final rounds before that snapshot are copied while the replica s
 
 import asyncio
 import logging
+from contextlib import closing
 
+from roundledger.consensus.membership import UNUSED_NONCE
 from roundledger.ledger.snapshots import compute_layout_digest
 from roundledger.protocol.api.nodes import SnapshotRequest
-from roundledger.protocol.replies import RequestError
+from roundledger.protocol.replies import RequestError, UnavailableError
 from roundledger.protocol.rpc import CheckedTransport
 from roundledger.server.node import NodeContext
+from roundledger.server.replica.log.anchor import read_anchor
 from roundledger.server.replica.log.endpoints import GET_OUTLINE, OutlineReply, OutlineRequest
 from roundledger.server.replica.log.store import LogStore
 from roundledger.server.replica.peer_api import COPY_SNAPSHOT
@@ -27,9 +30,12 @@ logger = logging.getLogger(__name__)
 
 
 async def copy_peer_snapshot(
-    context: NodeContext, peer_names: list[str], min_log_index: int
+    context: NodeContext, peer_names: list[str], min_log_index: int, known_origin: int
 ) -> Snapshot | None:
-    """Store and return a confirmed snapshot, if a peer has one from `min_log_index` or later."""
+    """Store and return a confirmed snapshot, if a peer has one from `min_log_index` or later.
+
+    It must be of the history that this replica has held.
+    """
     transport, request = (
         CheckedTransport(context.transport),
         SnapshotRequest(compute_layout_digest()),
@@ -41,9 +47,13 @@ async def copy_peer_snapshot(
             if (log_index := snapshot.state.log_index) < min_log_index:
                 return None
             first_index = round_down_to_segment(log_index - 1) + 1
-            prefix = await transport.call(
-                name, GET_OUTLINE, OutlineRequest(first_index), timeout_ms=CALL_TIMEOUT_MS
-            )
+            prefix, whole = [
+                await transport.call(
+                    name, GET_OUTLINE, OutlineRequest(index), timeout_ms=CALL_TIMEOUT_MS
+                )
+                for index in (first_index, log_index)
+            ]
+            await asyncio.to_thread(_require_same_history, context.disk, whole, known_origin)
             await asyncio.to_thread(_store_snapshot, context.disk, reply.data, prefix)
         except (RequestError, StorageError) as error:
             logger.debug("cannot start from the snapshot of %s: %s", name, error)
@@ -51,6 +61,18 @@ async def copy_peer_snapshot(
             logger.info("starting from the snapshot of %s at log_index=%d", name, log_index)
             return snapshot
     return None
+
+
+def _require_same_history(disk: Disk, peer_log: OutlineReply, known_origin: int) -> None:
+    with closing(LogStore(disk, is_only_copy=False)) as store:
+        own = store.initial_state
+    anchor, outline = read_anchor(disk), peer_log.outline
+    shared_index = 0
+    if anchor.log_index <= own.last_index and own.outline.get_term(anchor.log_index) == anchor.term:
+        shared_index = min(anchor.log_index, peer_log.last_entry.log_index)
+    origins = {known_origin, own.outline.origin, outline.origin} - {UNUSED_NONCE}
+    if len(origins) > 1 or own.outline.get_prefix(shared_index) != outline.get_prefix(shared_index):
+        raise UnavailableError("its log has another history")
 
 
 def _store_snapshot(disk: Disk, payload: bytes, prefix: OutlineReply) -> None:

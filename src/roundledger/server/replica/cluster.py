@@ -3,6 +3,7 @@
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.rpc import Endpoint, NodeRole, ReplyT, RequestT, Service
 from roundledger.server.node import NodeContext
+from roundledger.server.replica.fork_guard import ForkGuard
 from roundledger.server.replica.log.replicated_log import ReplicatedLog
 from roundledger.server.replica.peer_api import PEER_TIMEOUT_MS
 from roundledger.server.waiting import AbortableCalls, ChangeNotifier
@@ -15,8 +16,8 @@ BRIEF_WAIT_MS = 250
 class Cluster:
     def __init__(self, context: NodeContext, log: ReplicatedLog, service: Service) -> None:
         self.context = context
-        self.context = context
         self.log = log
+        self.forks = ForkGuard(context, log)
         self.node_name = NodeRole.REPLICA.format_name(context.node_index)
         self.replica_names = context.run.manifest.list_replica_names()
         self.peer_names = [name for name in self.replica_names if name != self.node_name]

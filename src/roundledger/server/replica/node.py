@@ -9,7 +9,7 @@ from roundledger.protocol.api.common import Read
 from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.digests import hash_bytes
 from roundledger.protocol.replies import UnavailableError
-from roundledger.protocol.rpc import Service
+from roundledger.protocol.rpc import NodeRole, Service
 from roundledger.protocol.signatures import SigningKey
 from roundledger.server.node import NodeContext
 from roundledger.server.replica import peer_api
@@ -20,7 +20,7 @@ from roundledger.server.replica.api.duties import DutyService
 from roundledger.server.replica.api.feed import FeedService
 from roundledger.server.replica.api.ledger_notices import LedgerNoticeService
 from roundledger.server.replica.api.ownership import OwnershipService
-from roundledger.server.replica.api.permissions import check_reporter
+from roundledger.server.replica.api.permissions import PROPOSER_ROLES, check_reporter
 from roundledger.server.replica.api.reads import ReadService
 from roundledger.server.replica.api.status import StatusService
 from roundledger.server.replica.api.writes import WriteService
@@ -33,6 +33,7 @@ from roundledger.server.replica.leader.rechecks import RecheckRequester
 from roundledger.server.replica.liveness import LivenessReporter
 from roundledger.server.replica.log.handover import Handover
 from roundledger.server.replica.log.replicated_log import ReplicatedLog
+from roundledger.server.replica.origin_marker import read_origin_marker, write_origin_marker
 from roundledger.server.replica.settings import ReplicaSettings
 from roundledger.server.replica.state.applier import Applier
 from roundledger.server.replica.state.event_logger import EventLogger
@@ -62,6 +63,7 @@ class Replica:
         self.state = snapshot.state
         self._has_snapshot = snapshot.known_link.log_index > 0
         self._context = context
+        self._known_origin = read_origin_marker(context)
         self._settings = settings
         self._keys = keys
         self._beacons = beacons
@@ -84,6 +86,7 @@ class Replica:
             settings.scale_log_settings(run.manifest),
             applied_index=self.state.log_index,
             known_commit_index=snapshot.known_link.log_index,
+            known_origin=self._known_origin,
         )
         peer_indexes = [i for i in range(len(run.manifest.replica_keys)) if i != context.node_index]
         self._handover = Handover(
@@ -121,12 +124,15 @@ class Replica:
         applier.entry_listeners.append(EventLogger(self.state, self.log.is_ready_leader).log_entry)
         self._bind_public_endpoints()
         self._bind_node_endpoints()
+        self._guard_client_endpoints()
 
     async def run(self) -> None:
         interval_entries = self._settings.snapshot_interval_entries
         if not self._has_snapshot:
-            peer_names = self._cluster.peer_names
-            if snapshot := await copy_peer_snapshot(self._context, peer_names, interval_entries):
+            snapshot = await copy_peer_snapshot(
+                self._context, self._cluster.peer_names, interval_entries, self._known_origin
+            )
+            if snapshot:
                 self._assemble_parts(snapshot)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(
@@ -134,6 +140,8 @@ class Replica:
             )
             for run_part in (
                 self._cluster.run,
+                self._cluster.forks.report_problems,
+                self._record_origin,
                 self._history.run,
                 self.voided_passes.run,
                 self.applier.run,
@@ -150,7 +158,7 @@ class Replica:
                 tasks.create_task(run_part())
 
     def is_ready(self) -> bool:
-        return self.log.is_available()
+        return self.log.is_available() and not self._cluster.forks.describe_fork()
 
     def collect_metrics(self) -> dict[str, float]:
         status = self._status.build_status()
@@ -189,6 +197,28 @@ class Replica:
             "roundledger_advisories_total": status.advisory_count,
             "roundledger_accepted_contributions_total": self.state.next_contribution_id,
         }
+
+    async def _record_origin(self) -> None:
+        if not self._known_origin:
+            await self._cluster.role_changes.wait_until(self.log.is_available, None)
+            await write_origin_marker(self._context, self.log.origin)
+
+    def _guard_client_endpoints(self) -> None:
+        for name, binding in self.service.bindings.items():
+            route = binding.endpoint.route
+            if (
+                route
+                and route.role is NodeRole.REPLICA
+                and binding.endpoint is not reads.GET_STATUS
+            ):
+                self.service.bindings[name] = self._cluster.forks.guard_binding(binding)
+
+    async def _propose(self, request: nodes.ProposeRequest) -> nodes.ProposeReply:
+        # A follower proposes only to a ledger that contains its anchor.
+        if self.log.is_leader and type(request.command) not in PROPOSER_ROLES:
+            await self._cluster.wait_until_serving()
+            await self._cluster.forks.wait_until_verified()
+        return await self._leader.propose(request)
 
     async def _forward_report(self, report: nodes.AggregatorReport) -> nodes.ReportReply:
         check_reporter(report)
@@ -244,7 +274,7 @@ class Replica:
         bind(nodes.GET_SNAPSHOT, self._feed.get_snapshot)
         bind(nodes.GET_COMMIT_POSITION, self._feed.get_commit_position)
         bind(nodes.GET_SKETCH_SEED, self._get_sketch_seed)
-        bind(peer_api.LEADER_PROPOSE, self._leader.propose)
+        bind(peer_api.LEADER_PROPOSE, self._propose)
         bind(peer_api.LEADER_REPORT_STRIPES, self._leader.report_stripes)
         bind(peer_api.LEADER_REPORT_LIVENESS, self._leader.report_liveness)
         bind(peer_api.GET_STORED_ROUND, self._history.get_stored_round)

@@ -57,6 +57,7 @@ class FeedService:
 
     async def follow_ledger(self, request: nodes.FollowRequest) -> nodes.FollowReply:
         state, log, first_index = self._state, self._log, request.first_index
+        self._cluster.forks.observe_poll(request)
         if request.anchor:
             await self._check_anchor(request.anchor)
         self._liveness.observe_node(request.node_name)

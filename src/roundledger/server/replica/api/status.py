@@ -64,7 +64,7 @@ class StatusService:
 
     def build_status(self) -> Status:
         cluster, state, presence = self._cluster, self._applier.state, self._liveness.presence
-        log_status = cluster.log.get_status()
+        log_status = self._get_log_status()
         nodes = self._assess_nodes(log_status)
         waiting_for, finality_waiting_for = (
             item and replace(item, causes=tuple(iterate_causes(item.code, state, presence, nodes)))
@@ -105,11 +105,17 @@ class StatusService:
             audit_assurance=describe_assurance(state.audits.policy),
         )
 
+    def _get_log_status(self) -> LogStatus:
+        status = self._cluster.log.get_status()
+        if status.is_available and (cause := self._cluster.forks.describe_fork()):
+            return replace(status, is_available=False, stall_reason=cause)
+        return status
+
     def _sample_durations(self) -> None:
         """A wait starts when it starts, not when somebody first asks."""
         if (now_ms := get_monotonic_ms()) >= self._sample_due_ms:
             self._sample_due_ms = now_ms + SAMPLE_INTERVAL_MS
-            log_status = self._cluster.log.get_status()
+            log_status = self._get_log_status()
             nodes = self._assess_nodes(log_status)
             self._measure_waits(log_status)
             self._list_run_problems(nodes)

@@ -23,6 +23,8 @@ class ReadIndexReply(CheckedMessage, frozen=True):
 
 class CopyRequest(CheckedMessage, frozen=True):
     first: LogPosition
+    # As in `AppendRequest`.
+    rejoin_nonce: Unsigned | None = None
 
 
 class CopyReply(CheckedMessage, frozen=True):

@@ -35,7 +35,9 @@ class LogReader:
         self._transport = transport
         self._settings = settings
         self._write_lock = write_lock
-        self._known_commit_index = max(known_commit_index, store.skipped_index)
+        self._known_commit_index = max(
+            known_commit_index, store.skipped_index, core.log.get_anchored_index()
+        )
         # The skipped entries that are not known to be on this replica's disk.
         self.uncopied_entry_count = store.skipped_index
 
@@ -60,6 +62,9 @@ class LogReader:
     async def handle_copy_request(self, request: CopyRequest) -> CopyReply:
         if not self._log.contains(request.first):
             return CopyReply(())
+        nonce = self._log.outline.find_rejoin_nonce(request.first.log_index)
+        if request.rejoin_nonce not in (None, nonce):
+            raise UnavailableError(f"entry {request.first.log_index} is of another history")
         try:
             entries = await self._read_own_copy(
                 request.first.log_index, self._log.last_index, self._settings.max_batch_bytes
@@ -140,10 +145,11 @@ class LogReader:
         return entries
 
     def _select_matching(self, entries: Sequence[Entry], first_index: int) -> Sequence[Entry]:
-        """Return the prefix of `entries` that is in the log now; index and term identify each."""
+        """Return the prefix of `entries` that is in the log now."""
+        log = self._log
         for offset, entry in enumerate(entries):
-            position = LogPosition(entry.term, first_index + offset)
-            if entry.log_index != position.log_index or not self._log.contains(position):
+            is_in_log = entry.log_index == first_index + offset <= log.last_index
+            if not is_in_log or not log.outline.describes(entry):
                 return entries[:offset]
         return entries
 
@@ -159,7 +165,7 @@ class LogReader:
                 reply = await self._transport.call(
                     NodeRole.REPLICA.format_name(replica_index),
                     COPY_ENTRIES,
-                    CopyRequest(first),
+                    CopyRequest(first, log.outline.find_rejoin_nonce(first.log_index)),
                     timeout_ms=self._settings.peer_timeout_ms,
                 )
             except RequestError:

@@ -13,6 +13,7 @@ from roundledger.concurrency import get_monotonic_ms
 from roundledger.consensus.core import Consensus
 from roundledger.consensus.leadership import Leadership
 from roundledger.consensus.log import LogDivergedError, StoredState
+from roundledger.consensus.membership import UNUSED_NONCE
 from roundledger.consensus.messages import (
     AppendReply,
     AppendRequest,
@@ -22,12 +23,18 @@ from roundledger.consensus.messages import (
     VoteReply,
 )
 from roundledger.consensus.settings import LogSettings
-from roundledger.consensus.status import LogStatus, explain_stall
+from roundledger.consensus.status import (
+    LogStatus,
+    explain_conflict,
+    explain_lost_logs,
+    explain_stall,
+)
 from roundledger.protocol.api.common import Empty
-from roundledger.protocol.errors import CorruptMemoryError, RoundledgerError
+from roundledger.protocol.errors import ConfigurationError, CorruptMemoryError, RoundledgerError
 from roundledger.protocol.replies import RequestError, UnavailableError
 from roundledger.protocol.rpc import CheckedTransport, NodeRole, Service, Transport
 from roundledger.server.replica.log import endpoints
+from roundledger.server.replica.log.anchor import read_anchor, save_anchors
 from roundledger.server.replica.log.endpoints import MessageReply, MessageRequest, ReadIndexReply
 from roundledger.server.replica.log.read_barrier import ReadIndexBatcher
 from roundledger.server.replica.log.reader import LogReader
@@ -51,9 +58,10 @@ class ReplicatedLog:
         settings: LogSettings,
         applied_index: int = 0,
         known_commit_index: int = 0,
+        known_origin: int = UNUSED_NONCE,
     ) -> None:
         """`applied_index` is the index of the owner's snapshot. `known_commit_index` is an index
-        that an earlier process applied, if that is later.
+        that an earlier process applied, if that is later. `known_origin` is as in `Consensus`.
 
         `random` draws the nonce, so it must not repeat the values of an earlier start.
         """
@@ -63,6 +71,7 @@ class ReplicatedLog:
         self._transport = CheckedTransport(transport)
         self._random = random
         self._settings = settings
+        self._known_origin = known_origin
         self.applied_index = applied_index
         self._snapshot_index = max(applied_index, known_commit_index)
         # An idle core answers for the properties until `run` has read the disk.
@@ -107,6 +116,20 @@ class ReplicatedLog:
     def uncopied_entry_count(self) -> int:
         return self._reader.uncopied_entry_count if self._reader else 0
 
+    @property
+    def origin(self) -> int:
+        return self._core.log.outline.origin
+
+    def describe_conflict(self) -> str | None:
+        indexes = self._core.list_conflicting_indexes(get_monotonic_ms())
+        return explain_conflict(indexes) if indexes else None
+
+    def describe_lost_logs(self) -> str | None:
+        """Return the cause if replicas without their logs keep a leader from being elected."""
+        indexes = self._core.list_lost_indexes()
+        is_blocking = len(indexes) >= (self._core.log.membership.majority if self.origin else 1)
+        return explain_lost_logs(indexes) if is_blocking and self.leader_index is None else None
+
     def list_unsuspended_indexes(self) -> list[int]:
         return self._core.log.membership.cold_quorum
 
@@ -140,6 +163,8 @@ class ReplicatedLog:
         replicas = self._core.get_health(get_monotonic_ms())
         is_available = self.is_available()
         waiting_for, stall_reason = explain_stall(replicas, self.leader_index)
+        if not is_available:
+            stall_reason = self.describe_conflict() or self.describe_lost_logs() or stall_reason
         return LogStatus(
             self._replica_index,
             self.term,
@@ -238,12 +263,16 @@ class ReplicatedLog:
         try:
             if is_only_copy:
                 self._require_snapshot_entries(store.initial_state.last_index)
+            self._require_known_origin(store.initial_state.outline.origin)
+            anchor = await asyncio.to_thread(read_anchor, self._disk)
             self._core = Consensus(
                 self._replica_index,
                 self._replica_count,
                 store.initial_state,
                 self._settings,
                 self._random,
+                anchor,
+                self._known_origin,
             )
             reader = LogReader(
                 self._core,
@@ -258,6 +287,7 @@ class ReplicatedLog:
                 self._tasks.create_task(self._send_requests())
                 self._tasks.create_task(self._read_indexes.run())
                 self._tasks.create_task(reader.scrub_entries())
+                self._tasks.create_task(save_anchors(self._disk, self._core.log.find_next_anchor))
                 self._reader = reader
                 try:
                     await self._send_ticks()
@@ -267,6 +297,14 @@ class ReplicatedLog:
             raise errors.exceptions[0] from None
         finally:
             store.close()
+
+    def _require_known_origin(self, origin: int) -> None:
+        if origin and self._known_origin not in (UNUSED_NONCE, origin):
+            raise ConfigurationError(
+                f"the data directory holds a log of origin {origin:014x}, but this replica has "
+                f"held one of origin {self._known_origin:014x}: start it on that data directory, "
+                "or delete origin.* in its node directory to use this one"
+            )
 
     def _require_snapshot_entries(self, last_index: int) -> None:
         if last_index < self._snapshot_index:
@@ -358,8 +396,11 @@ class ReplicatedLog:
             self._changed = asyncio.Event()
 
     def _receive_message(self, message: PeerMessage) -> None:
+        """Raise `UnavailableError` for a message of another history, which thus counts as lost."""
         try:
-            self._core.receive(message, get_monotonic_ms())
+            if not self._core.receive(message, get_monotonic_ms()):
+                self._publish_changes()
+                raise UnavailableError("the logs of the two replicas have different histories")
         except LogDivergedError as error:
             self.stop_with_error(error)
 

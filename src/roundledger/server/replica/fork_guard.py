@@ -1,0 +1,121 @@
+"""Keeps clients from a ledger that the aggregators contradict, and reports lost or forked logs."""
+
+import asyncio
+from dataclasses import replace
+from typing import Any, NoReturn
+
+from roundledger.concurrency import get_monotonic_ms
+from roundledger.protocol.api.nodes import FollowRequest, StateCheck
+from roundledger.protocol.checksums import is_intact
+from roundledger.protocol.manifest import compute_majority
+from roundledger.protocol.replies import UnavailableError
+from roundledger.protocol.rpc import Binding
+from roundledger.server.node import NodeContext
+from roundledger.server.replica.log.replicated_log import ReplicatedLog
+from roundledger.server.waiting import ChangeNotifier
+
+# A follower that finds no ledger with its anchor polls every replica in turn, well within this.
+ANCHOR_LIFETIME_MS = 5_000
+REPORT_INTERVAL_MS = 500
+# After a start, proposals wait at most this long for the aggregators to present their anchors.
+ANCHOR_TIMEOUT_MS = 2_000
+
+
+class ForkGuard:
+    def __init__(self, context: NodeContext, log: ReplicatedLog) -> None:
+        self._context = context
+        self._log = log
+        # By node name: the latest anchor, if the log lacked it, and when it arrived.
+        self._anchors: dict[str, tuple[StateCheck, int]] = {}
+        # The followers that have polled since the start, and when the wait for the others ends.
+        self._polled_names: set[str] = set()
+        self._polls = ChangeNotifier()
+        self._deadline_ms: int | None = None
+        manifest = context.run.manifest
+        self._groups = list(map(manifest.list_group_names, range(len(manifest.stripe_groups))))
+
+    def observe_poll(self, request: FollowRequest) -> None:
+        """Call this even while the replica does not serve, so that it knows before it starts to."""
+        if request.anchor and not self._contains(request.anchor):
+            self._anchors[request.node_name] = request.anchor, get_monotonic_ms()
+        else:
+            self._anchors.pop(request.node_name, None)
+        self._polled_names.add(request.node_name)
+        self._polls.notify()
+
+    async def wait_until_verified(self) -> None:
+        """Raise unless the aggregators accept this ledger, or none is there to contradict it."""
+        if (timeout_ms := self._start_deadline() - get_monotonic_ms()) > 0:
+            await self._polls.wait_until(self._is_decided, timeout_ms)
+        self._require_no_fork()
+
+    def describe_fork(self) -> str | None:
+        """Return the cause if a majority of a group follows another ledger.
+
+        No round can commit then. Fewer followers must not stop the genuine ledger.
+        """
+        now_ms = get_monotonic_ms()
+        self._anchors = {
+            name: (anchor, seen_ms)
+            for name, (anchor, seen_ms) in self._anchors.items()
+            if now_ms - seen_ms < ANCHOR_LIFETIME_MS
+            and is_intact(anchor)
+            and not self._contains(anchor)
+        }
+        for group in self._groups if self._anchors else ():
+            names = [name for name in group if name in self._anchors]
+            if len(names) >= compute_majority(len(group)):
+                return (
+                    f"its ledger lacks committed entries that {', '.join(names)} have applied; "
+                    "start the replicas on their latest data directories"
+                )
+        return None
+
+    def guard_binding(self, binding: Binding[Any, Any]) -> Binding[Any, Any]:
+        async def handle_request(request: object) -> object:
+            self._require_no_fork()
+            reply = await binding.handler(request)
+            self._require_no_fork()  # The handler may have waited for the replica to start serving.
+            return reply
+
+        return replace(binding, handler=handle_request)
+
+    async def report_problems(self) -> NoReturn:
+        log, problems = self._log, self._context.problems
+        while True:
+            await asyncio.sleep(REPORT_INTERVAL_MS / 1000)
+            if log.is_available():
+                self._start_deadline()
+            for code, message in (
+                ("ledger_forked", self.describe_fork() if log.is_available() else None),
+                ("ledger_conflict", log.describe_conflict()),
+                ("ledger_missing", log.describe_lost_logs()),
+            ):
+                if message:
+                    is_disabling = code == "ledger_forked" or not log.is_available()
+                    problems.report_problem(code, message, is_disabling=is_disabling)
+                else:
+                    problems.clear_problem(code)
+
+    def _start_deadline(self) -> int:
+        if self._deadline_ms is None:
+            self._deadline_ms = get_monotonic_ms() + ANCHOR_TIMEOUT_MS
+        return self._deadline_ms
+
+    def _is_decided(self) -> bool:
+        has_fork = bool(self.describe_fork())
+        accepting_names = self._polled_names - self._anchors.keys()
+        return has_fork or all(
+            len(set(group) - accepting_names) < compute_majority(len(group))
+            for group in self._groups
+        )
+
+    def _require_no_fork(self) -> None:
+        if self._log.is_available() and (cause := self.describe_fork()):
+            raise UnavailableError(f"this replica is not serving: {cause}")
+
+    def _contains(self, anchor: StateCheck) -> bool:
+        log, log_index = self._log, anchor.log_index
+        return (
+            log_index <= log.last_index and log.find_rejoin_nonce(log_index) == anchor.rejoin_nonce
+        )

@@ -1,0 +1,183 @@
+"""Replicas on empty or restored data directories, whose node directories have survived."""
+
+import asyncio
+
+import pytest
+
+from roundledger.protocol.api import participation, reads
+from roundledger.protocol.api.common import Read
+from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.orders import Revoke
+from roundledger.protocol.replies import UnavailableError
+from roundledger.server.replica.settings import ReplicaSettings
+from roundledger.server.replica.state.snapshots import SNAPSHOT_NAME
+from tests.replica.cluster import ReplicaCluster, ScriptedAggregator, simulate
+from tests.simulation.loop import wait_until
+
+
+def copy_images(cluster):
+    return {name: cluster.disks[name].copy_image() for name in cluster.replica_names}
+
+
+def restart_replicas(cluster, images):
+    for name, image in images.items():
+        if name in cluster.processes:
+            cluster.kill_process(name)
+        cluster.disks[name].restore_image(image)
+        cluster.start_node(name)
+    cluster.session = cluster.create_session("client")
+
+
+def wipe_aggregators(cluster, indexes=range(3)):
+    for index in indexes:
+        cluster.kill_process(f"aggregator-{index}")
+        cluster.disks[f"aggregator-{index}"].wipe()
+        cluster.aggregators[index] = ScriptedAggregator(cluster, index)
+
+
+def list_problem_codes(cluster, name):
+    problems = cluster.nodes[name]._context.problems
+    return [item.code for item in cluster.processes[name].call(problems.list_problems)]
+
+
+async def start_second_ledger(cluster):
+    for name in cluster.replica_names:
+        cluster.node_disks[name].wipe()
+    restart_replicas(cluster, {name: {} for name in cluster.replica_names})
+    wipe_aggregators(cluster)
+    await wait_until(lambda: all(map(cluster.is_ready, cluster.replica_names)))
+    await asyncio.sleep(0.1)
+
+
+@pytest.mark.parametrize("marked_count", [1, 3])
+def test_failed_mount_of_every_node_starts_no_second_ledger(marked_count):
+    cluster = ReplicaCluster()
+
+    async def run_scenario():
+        await cluster.finalize_rounds(2)
+        images = copy_images(cluster)
+        for name in cluster.replica_names[marked_count:]:
+            cluster.node_disks[name].wipe()
+        restart_replicas(cluster, {name: {} for name in images})
+        wipe_aggregators(cluster)
+        await asyncio.sleep(5)
+        for name, node in cluster.nodes.items():
+            assert node.log.last_index == 0
+            assert list_problem_codes(cluster, name) == ["ledger_missing"]
+            assert "mount or restore" in (await cluster.fetch_status(name)).waiting_for.message
+
+        restart_replicas(cluster, images)
+        await wait_until(lambda: cluster.state.final_round == 2)
+        await cluster.finalize_rounds(1)
+
+    cluster.run_scenario(run_scenario)
+
+
+def test_single_replica_does_not_start_again_from_an_empty_directory():
+    cluster = ReplicaCluster(replica_count=1)
+
+    async def run_scenario():
+        cluster.start_node("replica-0")
+        await wait_until(cluster.node_disks["replica-0"].list_files)
+        restart_replicas(cluster, {"replica-0": {}})
+        await asyncio.sleep(5)
+        assert list_problem_codes(cluster, "replica-0") == ["ledger_missing"]
+        assert cluster.nodes["replica-0"].log.last_index == 0
+
+    cluster.loop.run(run_scenario())
+
+
+@simulate()
+async def test_lagging_replica_that_returns_first_is_not_elected_by_empty_ones(cluster):
+    lagging_name = cluster.list_follower_names()[0]
+    cluster.kill_process(lagging_name)
+    await cluster.finalize_rounds(2)
+    images = copy_images(cluster)
+    restart_replicas(cluster, {name: {} for name in images})
+    restart_replicas(cluster, {lagging_name: images.pop(lagging_name)})
+    await asyncio.sleep(5)
+    assert not any(map(cluster.is_ready, cluster.replica_names))
+    assert list_problem_codes(cluster, lagging_name) == ["ledger_missing"]
+
+    restart_replicas(cluster, dict([images.popitem()]))
+    await wait_until(lambda: cluster.state.final_round == 2)
+    await cluster.finalize_rounds(1)
+
+
+@pytest.mark.parametrize("anchored_count", [1, 2])
+def test_restored_replicas_refuse_clients_while_a_majority_of_a_group_is_ahead(anchored_count):
+    cluster = ReplicaCluster()
+
+    async def run_scenario():
+        backups = copy_images(cluster)
+        await cluster.finalize_rounds(2)
+        await cluster.wait_for_state_check()
+        await asyncio.sleep(0.3)
+        restart_replicas(cluster, backups)
+        wipe_aggregators(cluster, range(anchored_count, 3))
+        request = cluster.build_order_request(1, Revoke((1,)))
+        if anchored_count == 2:
+            for name in cluster.replica_names * 200:  # Also at the moment of the election.
+                with pytest.raises(UnavailableError):
+                    await cluster.call_node(name, participation.SUBMIT_ORDER, request)
+            for name in cluster.replica_names:
+                assert cluster.nodes[name].log.is_available() and not cluster.is_ready(name)
+                assert not (await cluster.fetch_status(name)).is_serving
+                with pytest.raises(UnavailableError, match="aggregator-0, aggregator-1"):
+                    await cluster.call_node(name, reads.GET_INCIDENTS, Read())
+            assert not cluster.state.orders
+            wipe_aggregators(cluster, [1])
+        async with asyncio.timeout(10):
+            await cluster.session.call_replica(participation.SUBMIT_ORDER, request)
+
+    cluster.run_scenario(run_scenario)
+
+
+@pytest.mark.parametrize("is_same_origin", [False, True])
+def test_replica_copies_no_snapshot_of_another_history(is_same_origin):
+    cluster = ReplicaCluster()
+
+    async def run_scenario():
+        backups = copy_images(cluster)
+        restart_replicas(cluster, backups)
+        await cluster.finalize_rounds(1)
+        await asyncio.sleep(3)
+        image, markers = copy_images(cluster)["replica-0"], cluster.node_disks["replica-0"]
+        marker_image = markers.copy_image()
+        cluster.replica_settings = ReplicaSettings(snapshot_interval_entries=2)
+        if is_same_origin:
+            restart_replicas(cluster, backups)
+            wipe_aggregators(cluster)
+        else:
+            await start_second_ledger(cluster)
+        await asyncio.sleep(3)
+        markers.restore_image(marker_image)
+        restart_replicas(cluster, {"replica-0": image})
+        await asyncio.sleep(5)
+        assert SNAPSHOT_NAME not in cluster.disks["replica-0"].list_files()
+        assert list_problem_codes(cluster, "replica-0") == ["ledger_conflict"]
+
+    cluster.run_scenario(run_scenario)
+
+
+@simulate()
+async def test_data_directory_of_another_origin_than_the_marker_is_refused(cluster):
+    image = copy_images(cluster)["replica-0"]
+    await start_second_ledger(cluster)
+    cluster.expected_errors = (ConfigurationError,)
+    restart_replicas(cluster, {"replica-0": image})
+    errors = await wait_until(lambda: cluster.exit_errors.get("replica-0"))
+    assert "delete origin.*" in str(errors.exceptions[0])
+
+
+@simulate()
+async def test_unwritable_node_directory_is_reported_and_tried_again(cluster):
+    disk = cluster.node_disks["replica-0"]
+    disk.wipe()
+    disk.failure_rate = 1.0
+    await cluster.restart_replica("replica-0")
+    await asyncio.sleep(1)
+    assert list_problem_codes(cluster, "replica-0") == ["node_directory_failing"]
+    disk.failure_rate = 0.0
+    await asyncio.sleep(6)
+    assert disk.list_files() and not list_problem_codes(cluster, "replica-0")
