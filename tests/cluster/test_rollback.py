@@ -135,3 +135,43 @@ async def run_late_proof(path, first_round, kills_leader):
 )
 def test_new_lineage_equals_a_run_without_the_offender(tmp_path, first_round, kills_leader):
     asyncio.run(run_late_proof(tmp_path, first_round, kills_leader))
+
+
+async def run_selective_rollback(path):
+    async with (
+        start_test_run(
+            path / "run",
+            HOST_COUNT,
+            training=DECODER_TRAINING,
+            last_round=LAST_ROUND,
+            substitute_timeout_seconds=3 if IS_FULL_SIZE else 0.5,
+        ) as test_run,
+        TaskScope() as scope,
+    ):
+        auditor_indexes = await commit_rounds_on_fake(test_run, FAULT_ROUND)
+        await test_run.fleet.stop_participants(DEPARTED_INDEXES)
+        old_lineage, readers = await fetch_lineage(test_run, 0), LineageReaders(test_run)
+        for name in test_run.run.manifest.list_replica_names():
+            scope.create_task(readers.poll_replica(name))
+        await readers.wait_for_epoch(0)
+
+        challenge_task = scope.create_task(challenge_fake(test_run, path / "challenger"))
+        await test_run.wait_for_state(lambda state: state.taints and state.head_round > FAULT_ROUND)
+        test_run.cluster.kill_nodes(await test_run.cluster.find_leader())
+        await test_run.fleet.resume_participants(auditor_indexes)
+        state = await test_run.wait_for_state(lambda state: state.is_run_complete)
+        await challenge_task
+        await readers.wait_for_epoch(state.epoch)
+        new_lineage = await fetch_lineage(test_run, state.epoch)
+
+    assert list(state.convictions) == [OFFENDER_INDEX]
+    rosters = [range(HOST_COUNT)] * (FAULT_ROUND - 1)
+    assert_final_lineage(test_run, rosters + [range(1, HOST_COUNT)] * 4)
+    # The conviction and the proof of the taint can start an epoch each.
+    outer = {item for item in readers.observations if item[0] in (0, state.epoch)}
+    assert outer <= old_lineage | new_lineage
+    assert len({item[:2] for item in readers.observations}) == len(readers.observations)
+
+
+def test_leader_is_killed_halfway_through_a_default_rollback(tmp_path):
+    asyncio.run(run_selective_rollback(tmp_path))

@@ -26,8 +26,8 @@ FIRST_GROUPS = {
 }
 
 
-def run_small_scenario(name, directory):
-    scenario = read_small_scenario(name)
+def run_small_scenario(name, directory, has_default_audits=False):
+    scenario = read_small_scenario(name, has_default_audits)
     first_groups = json.dumps(list(FIRST_GROUPS.get(name, {}).items()))
     with (
         patch.dict(os.environ, {ordered_participants.FIRST_GROUPS_VARIABLE: first_groups}),
@@ -50,6 +50,13 @@ def test_promises_hold_under_faults(tmp_path, name):
     run_small_scenario(name, tmp_path)
 
 
+@pytest.mark.parametrize(
+    "name", ["minority", "disks-and-clocks", "owner-orders", "history-bound", "volunteers"]
+)
+def test_promises_hold_under_faults_with_the_default_audits(tmp_path, name):
+    run_small_scenario(name, tmp_path, has_default_audits=True)
+
+
 async def wait_for_suspension(cluster):
     for name in cluster.run.manifest.list_replica_names():
         while name in cluster.list_running_nodes():
@@ -61,7 +68,8 @@ async def wait_for_suspension(cluster):
             await asyncio.sleep(0.1)
 
 
-def test_cold_starts_after_the_loss_of_a_machine(tmp_path, monkeypatch):
+@pytest.mark.parametrize("has_default_audits", [False, True])
+def test_cold_starts_after_the_loss_of_a_machine(tmp_path, monkeypatch, has_default_audits):
     """A cold start waits for the lost replica unless its suspension preceded the power loss."""
     resolve_targets, suspension_tasks = NodeFaults.resolve_targets, []
 
@@ -73,11 +81,12 @@ def test_cold_starts_after_the_loss_of_a_machine(tmp_path, monkeypatch):
         return await resolve_targets(faults, targets)
 
     monkeypatch.setattr(NodeFaults, "resolve_targets", resolve_after_suspension)
-    run_small_scenario("machine-loss", tmp_path)
+    run_small_scenario("machine-loss", tmp_path, has_default_audits)
 
 
-def test_second_conviction_and_leader_kills_during_a_rollback(tmp_path):
-    report = run_small_scenario("leader-kills", tmp_path)
+@pytest.mark.parametrize("has_default_audits", [False, True])
+def test_second_conviction_and_leader_kills_during_a_rollback(tmp_path, has_default_audits):
+    report = run_small_scenario("leader-kills", tmp_path, has_default_audits)
     # A fraud proof and the re-execution that taints can start an epoch each.
     assert len(report.rollbacks) >= len(report.convicted_participants) == 2
     assert report.rollbacks[0].round_count >= 5

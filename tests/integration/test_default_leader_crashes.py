@@ -1,0 +1,38 @@
+"""Cuts the leader's power at every disk write, under the default rules of a new run."""
+
+import dataclasses
+import itertools
+
+import pytest
+from msgspec.structs import asdict
+
+from roundledger.owner.settings import RunSettings
+from roundledger.protocol.checkpoints import build_checkpoint
+from roundledger.protocol.manifest import PolicyV2
+from tests.simulation import test_leader_crashes
+from tests.simulation.test_leader_crashes import OPERATIONS, CrashRun, build_configuration
+
+
+def build_default_configuration(operation, replica_count):
+    configuration = build_configuration(operation, replica_count)
+    fields = asdict(configuration.policy) | {"audit": RunSettings().build_policy().audit}
+    return dataclasses.replace(configuration, policy=PolicyV2(**fields))
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+@pytest.mark.parametrize("operation_name", OPERATIONS)
+def test_no_crash_changes_the_final_checkpoint(operation_name, replica_count, monkeypatch):
+    """The simulation's own checkers compare each run with a single-process computation."""
+    monkeypatch.setattr(test_leader_crashes, "build_configuration", build_default_configuration)
+    operation, checkpoints = OPERATIONS[operation_name], set()
+    for write_index in itertools.count():
+        run = CrashRun(operation, replica_count, write_index)
+        assert len(run.state.convictions) == len(operation.conviction_conditions)
+        assert (
+            run.state.lineage_contribution_count == run.state.final_round == operation.round_count
+        )
+        checkpoints.add(build_checkpoint(run.state.final_commit.results))
+        if not run.has_crashed:
+            break
+    assert write_index >= 2
+    assert len(checkpoints) == 1
