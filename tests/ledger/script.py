@@ -196,8 +196,8 @@ class LedgerScript:
         proof = FraudProof("operation", 0, Signed(claim, SIGNATURE), b"")
         return entries.RecordVerdict(Verdict(header, (proof,), None))
 
-    def convict_participant(self, index):
+    def convict_participant(self, index, round_number=1):
         """Convict by an equivocation on a slot that no round holds."""
-        slot = Slot(1, bytes(32), index)
+        slot = Slot(round_number, bytes(32), index)
         proof = EquivocationProof(build_header(slot, index, "a"), build_header(slot, index, "b"))
         self.apply(entries.RecordEquivocation(proof))

@@ -7,11 +7,13 @@ from roundledger.harness.checker.inputs import Decision
 from roundledger.ledger.state import Contribution, create_state
 from roundledger.ledger.transition import Outcome, apply_entry
 from roundledger.protocol import entries
+from roundledger.protocol.audits import AuditPass
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.identifiers import (
     ContributionId,
 )
 from roundledger.protocol.manifest import Run
+from roundledger.protocol.signatures import Signed
 
 
 class DecisionReader:
@@ -24,6 +26,8 @@ class DecisionReader:
         state = self.state
         command = decode(encoded_entry, entries.Entry).command if encoded_entry else None
         earlier_passes, earlier_offenders = self._count_passes(command), set(state.convictions)
+        passes = command.passes if isinstance(command, entries.RecordPasses) else ()
+        earlier_answers = self._count_answers(passes)
         outcome = apply_entry(state, encoded_entry)
         if isinstance(command, entries.Accept):
             found = filter(None, (state.find_contribution(item.body) for item in command.headers))
@@ -32,6 +36,15 @@ class DecisionReader:
             is_rejected=outcome.rejection is not None,
             offenders=frozenset(state.convictions.keys() - earlier_offenders),
             counted_passes=frozenset(self._count_passes(command) - earlier_passes),
+            answered_passes=frozenset(self._count_answers(passes) - earlier_answers),
+        )
+
+    def _count_answers(self, passes: Iterable[Signed[AuditPass]]) -> Counter[tuple[int, int]]:
+        return Counter(
+            (contribution_id, auditor_index)
+            for contribution_id in {item.body.contribution_id for item in passes}
+            if (item := self._contributions.get(contribution_id))
+            for auditor_index in item.audits.auditor_indexes + item.audits.uncounted_indexes
         )
 
     def _count_passes(self, command: entries.Command | None) -> Counter[tuple[int, int]]:

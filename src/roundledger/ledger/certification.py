@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Mapping, Sequence
 
-from roundledger.ledger.audits.pardons import list_offenders
+from roundledger.ledger.audits.pardons import find_conviction, list_offenders
 from roundledger.ledger.audits.standing import is_still_verified
 from roundledger.ledger.authentication import get_public_key
 from roundledger.ledger.state import LedgerState
@@ -45,6 +45,24 @@ def list_voided_contributions(
     ]
 
 
+def _count_unaudited_convicted(
+    state: LedgerState,
+    unaudited_counts: Mapping[ParticipantIndex, int],
+    voided: Sequence[tuple[RoundNumber, FinalContribution]],
+) -> int:
+    """Under revision 1, leave out the rounds that opened after a key's last pardon."""
+    counts = {index: unaudited_counts.get(index, 0) for index in list_offenders(state)}
+    if not state.revision:
+        return sum(counts.values()) + sum(item.executor_index in counts for _, item in voided)
+    for index in counts.keys() - state.convictions.keys():
+        # Both count from round 1 on, so the lower one ends with the earlier round.
+        counts[index] = min(
+            counts[index], state.participants[index].audits.pardoned_unaudited_count
+        )
+    convictions = (find_conviction(state, item.executor_index, number) for number, item in voided)
+    return sum(counts.values()) + sum(item is not None for item in convictions)
+
+
 def build_finalization(
     state: LedgerState,
     final_round: FinalRound,
@@ -53,9 +71,9 @@ def build_finalization(
     voided_by_round: Mapping[RoundNumber, Sequence[FinalContribution]],
 ) -> Finalization:
     """`unaudited_counts` covers `final_round` and every round before it."""
-    commit, offenders = final_round.commit, set(list_offenders(state))
+    commit = final_round.commit
     voided = [
-        item
+        (number, item)
         for number, items in voided_by_round.items()
         if number <= commit.round_number
         for item in items
@@ -70,8 +88,7 @@ def build_finalization(
         lineage_contribution_count=final_round.lineage_contribution_count,
         lineage_reexecuted_count=final_round.lineage_reexecuted_count - len(voided),
         as_of=max(final_round.link, state.certificate_link, key=lambda link: link.log_index),
-        unaudited_convicted_count=sum(unaudited_counts.get(index, 0) for index in offenders)
-        + sum(item.executor_index in offenders for item in voided),
+        unaudited_convicted_count=_count_unaudited_convicted(state, unaudited_counts, voided),
         advisories=tuple(
             advisory
             for advisory in state.advisories
@@ -117,5 +134,6 @@ def build_final_slot(
 ) -> FinalSlot:
     """`parent_commit` is that of the round before the contribution's, or None in round 1."""
     return FinalSlot(
-        state.build_checkpoint(parent_commit).stripe_weights, contribution.auditor_indexes
+        state.build_checkpoint(parent_commit).stripe_weights,
+        contribution.auditor_indexes + contribution.uncounted_indexes,
     )

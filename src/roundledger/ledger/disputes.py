@@ -3,7 +3,12 @@
 from collections.abc import Iterable, Iterator
 
 from roundledger.ledger.audits import hooks as audit_hooks
-from roundledger.ledger.audits.pardons import is_pardoned, is_round_pardoned, is_slot_pardoned
+from roundledger.ledger.audits.pardons import (
+    is_pardoned,
+    is_round_pardoned,
+    is_slot_pardoned,
+    record_disproved_pass,
+)
 from roundledger.ledger.audits.rechecks import complete_recheck, has_recheck
 from roundledger.ledger.rollback import apply_convictions
 from roundledger.ledger.state import (
@@ -39,7 +44,7 @@ def _list_records(state: LedgerState, header: Header) -> list[Contribution | Dis
 def _list_passing_auditors(state: LedgerState, header: Header) -> tuple[ParticipantIndex, ...]:
     auditors = {index for item in state.list_disputes(header) for index in item.auditor_indexes}
     for contribution in _list_contributions(state, header):
-        auditors.update(audit_hooks.list_liable_auditors(contribution))
+        auditors.update(audit_hooks.list_liable_auditors(state, contribution))
     return tuple(sorted(auditors))
 
 
@@ -224,11 +229,26 @@ def needs_reexecution(state: LedgerState, header: Header, proofs: Iterable[Fraud
     )
 
 
+def _is_about_final_slot(state: LedgerState, command: RecordVerdict) -> bool:
+    disputes = state.list_disputes(command.verdict.header.body)
+    return command.final_slot is not None or any(dispute.is_final for dispute in disputes)
+
+
+def _list_false_passers(state: LedgerState, command: RecordVerdict) -> list[ParticipantIndex]:
+    """Include the signers of voided passes, whom only revision 1 convicts."""
+    if not _is_header_false(command.verdict):
+        return []
+    offences = _iterate_offences(state, command)
+    indexes = [index for index, offence, _ in offences if offence is Offence.FALSE_PASS]
+    for contribution in _list_contributions(state, command.verdict.header.body):
+        indexes += contribution.audits.voided_indexes
+    return indexes
+
+
 def _needs_advisory(state: LedgerState, command: RecordVerdict) -> bool:
     header = command.verdict.header.body
-    is_disputed_as_final = any(dispute.is_final for dispute in state.list_disputes(header))
     return (
-        (command.final_slot is not None or is_disputed_as_final)
+        _is_about_final_slot(state, command)
         and _is_header_false(command.verdict)
         and all(advisory.slot != header.slot for advisory in state.advisories)
     )
@@ -256,6 +276,8 @@ def record_verdict(state: LedgerState, command: RecordVerdict) -> None:
     check_verdict(state, command)
     verdict, header = command.verdict, command.verdict.header.body
     convictions = list_convictions(state, command)
+    false_passers = _list_false_passers(state, command)
+    is_final = _is_about_final_slot(state, command)
     if _needs_advisory(state, command):
         state.advisories.append(Advisory(state.log_index, header.slot, header.executor_index))
         state.certificate_link = state.link
@@ -267,11 +289,13 @@ def record_verdict(state: LedgerState, command: RecordVerdict) -> None:
         if not is_false:
             audit_hooks.record_referee_pass(state, contribution)
     _set_unconfirmed_challenges(state, header, unconfirmed_challenges)
-    complete_recheck(state, header, is_correct=verdict.reexecution == get_claimed_result(header))
+    complete_recheck(state, header, verdict.reexecution == get_claimed_result(header), is_final)
     round_ = state.rounds.get(header.slot.round_number)
     disproved = round_.select_influential(contributions) if round_ and is_false else []
     if convictions or disproved:
         apply_convictions(state, convictions, disproved)
+    for index in false_passers:
+        record_disproved_pass(state, index, header.slot)
 
 
 def check_equivocation(state: LedgerState, proof: EquivocationProof) -> None:

@@ -149,10 +149,13 @@ def apply_order(state: LedgerState, signed_order: Signed[Order]) -> None:
         case AmendAuditPolicy(policy):
             audit_hooks.amend_policy(state, policy)
         case AmendSchedule(schedule):
-            # Step n never precedes round n, so no round that has opened is affected.
-            next_step = state.manifest.initial_step_count + state.last_opened_round + 1
-            first_step = max(schedule.first_step, next_step)
-            state.amended_schedules.append(replace(schedule, first_step=first_step))
+            first_round = state.last_opened_round + 1
+            if not state.revision:
+                # Late by one round for each empty round, which is no step.
+                next_step = state.manifest.initial_step_count + first_round
+                schedule = replace(schedule, first_step=max(schedule.first_step, next_step))
+            state.amended_schedules.append(schedule)
+            state.schedule_first_rounds.append(first_round)
         case ReplaceReplicaKey(replica_index, public_key):
             state.replica_keys[replica_index] = public_key
             state.key_replacement_indexes.append(state.log_index)

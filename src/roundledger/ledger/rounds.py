@@ -24,7 +24,7 @@ from roundledger.ledger.state import (
 from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.entries import Appointment
-from roundledger.protocol.history import CommittedRound, FinalContribution, FinalRound
+from roundledger.protocol.history import CommittedRound, FinalRound
 from roundledger.protocol.identifiers import (
     ContributionId,
     LogIndex,
@@ -146,14 +146,8 @@ def finalize_round(state: LedgerState, seal_index: LogIndex) -> FinalRound:
     advance_phase(round_, RoundEvent.FINALIZE)
     audit_hooks.record_finalization(state, round_)
     contributions = tuple(
-        FinalContribution(
-            host_index,
-            contribution.header.executor_index,
-            contribution.accept_index,
-            contribution.audits.auditor_indexes,
-            contribution.is_reexecuted,
-        )
-        for host_index, contribution in sorted(round_.contributions.items())
+        audit_hooks.build_final_contribution(state, contribution)
+        for _, contribution in sorted(round_.contributions.items())
     )
     for final_contribution in contributions:
         state.participants[final_contribution.host_index].credited_round_count += 1

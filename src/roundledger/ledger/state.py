@@ -4,6 +4,7 @@ It holds the non-final rounds only, so its size does not depend on the length of
 `transition.apply_entry` changes it; every other package reads it.
 """
 
+from bisect import bisect_right
 from collections.abc import Iterable, Iterator
 from itertools import takewhile
 
@@ -225,6 +226,8 @@ class LedgerState(Struct):
     log_index: LogIndex = LogIndex(0)
     time_ms: int = 0
     epoch: int = 0
+    # See `revisions`.
+    revision: int = 0
     is_paused: bool = False
     is_ending: bool = False
     amended_policy: PolicyV2 | None = None
@@ -232,7 +235,9 @@ class LedgerState(Struct):
     orders: list[Signed[Order]] = field(default_factory=list)
     # The log index of each of `orders` that replaces a replica's key.
     key_replacement_indexes: list[LogIndex] = field(default_factory=list)
+    # Read them with `list_schedules`. The second list has the first round of each.
     amended_schedules: list[Schedule] = field(default_factory=list)
+    schedule_first_rounds: list[int] = field(default_factory=list)
     exclusions: tuple[Exclusion, ...] = ()
     removal: RemoveData | None = None
     # By round number: the losses that were measured after their round became final.
@@ -331,6 +336,10 @@ class LedgerState(Struct):
         self.losses.add_loss(loss)
         if 0 < self.policy.divergence_loss_count <= self.losses.excess_count:
             self.is_paused = self.losses.is_diverged = True
+
+    def list_schedules(self, round_number: int) -> list[Schedule]:
+        """Return the amended schedules under which every commit of `round_number` is derived."""
+        return self.amended_schedules[: bisect_right(self.schedule_first_rounds, round_number)]
 
     def build_checkpoint(self, commit: CommittedRound | None) -> Checkpoint:
         return build_commit_checkpoint(self.manifest, commit)

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from roundledger.ledger import disputes, participants, rounds, variations
 from roundledger.ledger.audits.commands import apply_audit_command
 from roundledger.ledger.losses import record_late_loss
+from roundledger.ledger.revisions import activate_revision
 from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.protocol import entries
 from roundledger.protocol.encoding import Buffer, decode
@@ -49,6 +50,8 @@ def _apply_command(state: LedgerState, command: Command) -> FinalRound | None:
             participants.enroll_participant(state, enrollment)
         case entries.ApplyOrder(order):
             participants.apply_order(state, order)
+        case entries.ActivateRevision():
+            activate_revision(state, command)
 
         case entries.OpenRound(round_number):
             rounds.open_round(state, round_number)

@@ -1,5 +1,7 @@
 """Ledger entries. `roundledger.ledger.transition` defines what each one does."""
 
+from typing import Literal
+
 from roundledger.protocol.audits import AuditPass, Challenge
 from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.contributions import SignedHeader
@@ -146,6 +148,13 @@ class Finalize(Record, frozen=True, tag="finalize"):
     seal_index: LogIndexField
 
 
+class ActivateRevision(Record, frozen=True, tag="revision"):
+    """Later entries follow the rules of `revision`. Version 2 only."""
+
+    # A later one is a decoding error, because this release would apply other rules than the run.
+    revision: Literal[1]
+
+
 Command = (
     Tick
     | Enroll
@@ -170,6 +179,7 @@ Command = (
     | UpdateAuditors
     | DrawAudits
     | RequestRechecks
+    | ActivateRevision
 )
 
 

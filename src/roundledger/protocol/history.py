@@ -37,6 +37,10 @@ class FinalContribution(Record, frozen=True, gc=False):
     accept_index: LogIndexField
     auditor_indexes: tuple[ParticipantField, ...]
     is_reexecuted: bool
+    # Only a round that became final under revision 1 has these two.
+    # The keys whose passes do not count. They are liable like `auditor_indexes`.
+    uncounted_indexes: tuple[ParticipantField, ...] = ()
+    is_passed_by_referee: bool = False
 
 
 class Finding(StrEnum):

@@ -87,8 +87,9 @@ class Recomputation:
         directory, program = runner.context.directory, runner.context.program
         # Complete once `window` has closed.
         self.mismatches: list[Mismatch] = []
-        # An amendment or exclusion changes only later rounds, so earlier tasks may see it too.
+        # Those of the round that is submitted next.
         self.amended_schedules: Sequence[Schedule] = ()
+        # An exclusion changes only later rounds, so earlier tasks may see it too.
         self.exclusions: tuple[Exclusion, ...] = ()
         self._directory = directory
         self._run_id = directory.run.run_id
@@ -128,7 +129,7 @@ class Recomputation:
 
         def submit_commit(item: RetainedCommit, parent: _Checkpoint) -> _Checkpoint:
             checkpoint = self._checkpoints[item.commit.commit_index] = [
-                submit_task(self._derive_stripe, files, item, index, stripe)
+                submit_task(self._derive_stripe, files, item, index, stripe, self.amended_schedules)
                 for index, stripe in enumerate(parent)
             ]
             submit_task(self._verify_round, item.commit, update_digests, checkpoint)
@@ -181,6 +182,7 @@ class Recomputation:
         item: RetainedCommit,
         stripe_index: int,
         previous: Future[_DerivedStripe],
+        schedules: Sequence[Schedule],
     ) -> _DerivedStripe:
         recipe, path = self._program.recipe, files.paths[stripe_index]
         for writer in files.writers:
@@ -197,7 +199,7 @@ class Recomputation:
         for header in item.struck_headers:
             payloads = self._directory.read_struck_update(header.update_digest)
             stripe_sum.add_payloads([payloads[stripe_index]])
-        recipe = recipe.append_schedules(self.amended_schedules)
+        recipe = recipe.append_schedules(schedules)
         state, _, result = advance_stripe(recipe, previous.result().state, stripe_sum)
         return _DerivedStripe(state, result, digests)
 

@@ -184,7 +184,9 @@ class SpanJob(Struct, frozen=True, tag=True):
                 yield RoundCommitted(state.head_commit)
             case entries.Finalize() if entry.outcome.final_round:
                 event = _describe_final_round(entry.outcome.final_round, entry.final_contributions)
-                yield replace(event, amended_schedules=tuple(state.amended_schedules))
+                yield replace(
+                    event, amended_schedules=tuple(state.list_schedules(state.final_round))
+                )
             case entries.ApplyOrder(order) if isinstance(order.body.action, ExcludeData):
                 yield DataExcluded(state.exclusions)
             case entries.RecordEquivocation():

@@ -40,6 +40,9 @@ class AuditRules:
                 for audit_pass in dict.fromkeys(signed.body for signed in passes):
                     key = (audit_pass.contribution_id, audit_pass.auditor_index)
                     self._record_pass(audit_pass, key in decision.counted_passes, log_index)
+                    accepted = self._timeline.find_contribution(audit_pass.contribution_id)
+                    if accepted and key in decision.answered_passes:
+                        accepted.signers |= {audit_pass.auditor_index}
             case entries.RecordScreens(seal_index, host_indexes):
                 for attempt in self._timeline.list_pending_attempts():
                     if attempt.seal_index == seal_index and attempt.abandon_index == NEVER:

@@ -17,6 +17,8 @@ class Decision(NamedTuple):
     offenders: frozenset[int] = frozenset()
     # (contribution id, auditor index) of each pass that counts toward an audit.
     counted_passes: frozenset[tuple[int, int]] = frozenset()
+    # The same of each pass that answers an assignment, whether or not it counts.
+    answered_passes: frozenset[tuple[int, int]] = frozenset()
 
 
 class GroundTruth(NamedTuple):

@@ -76,6 +76,10 @@ class LedgerInterpreter:
                     timeline.invite_keys.setdefault(invite.participant_index, invite.invite_key)
             case entries.ApplyOrder(order):
                 self._apply_order(order.body)
+            case entries.ActivateRevision():
+                if not timeline.draws_at_acceptance or timeline.revision_index < log_index:
+                    self._report_stale_entry(Check.DURABLE_LEDGER, "no revision applies")
+                timeline.revision_index = min(timeline.revision_index, log_index)
             case entries.OpenRound(round_number):
                 self._open_round(round_number)
             case entries.Accept(headers):
@@ -118,7 +122,8 @@ class LedgerInterpreter:
         return matches
 
     def _apply_order(self, order: Order) -> None:
-        if terms := apply_order(self._terms, order, len(self._timeline.attempts) - 1):
+        is_revised = self._timeline.revision_index < self._log_index
+        if terms := apply_order(self._terms, order, len(self._timeline.attempts) - 1, is_revised):
             self._terms = terms
             for index in (
                 order.action.participant_indexes if isinstance(order.action, Pardon) else ()

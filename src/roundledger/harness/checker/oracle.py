@@ -13,6 +13,7 @@ from roundledger.network.runtime import count_usable_cores
 from roundledger.protocol.contributions import Header
 from roundledger.training.execution import Execution
 from roundledger.training.layout import get_update_bytes
+from roundledger.training.registry import load_program
 from roundledger.training.sequential import SequentialRun
 from roundledger.verify.export_directory import ExportDirectory
 
@@ -31,7 +32,7 @@ def check_rederived_rounds(
     for number in range(last_round, 0, -1):
         for attempt in commits[number]:
             commits[number - 1].update(filter(None, (attempt.parent, attempt.base)))
-    recipe = timeline.run.manifest.recipe.append_schedules(timeline.states[-1].terms.schedules)
+    recipe, amendments = timeline.run.manifest.recipe, timeline.states[-1].terms.schedules
     runs: dict[RoundAttempt | None, SequentialRun] = {
         timeline.lineage[0]: SequentialRun(recipe, export.read_dataset())
     }
@@ -49,7 +50,10 @@ def check_rederived_rounds(
             }
             executions.update(zip(jobs, pool.map(lambda job: job(), jobs.values()), strict=True))
             runs = {attempt: copy.copy(runs[attempt.parent]) for attempt in attempts}
+            schedules = [item for number, item in amendments if number <= final.round_number]
+            program = load_program(recipe.append_schedules(schedules))
             for attempt in attempts:
+                runs[attempt].program = program
                 runs[attempt].apply_executions(
                     executions[item.header] for item in attempt.slots.values()
                 )

@@ -25,7 +25,8 @@ class RunTerms:
     is_ended: bool = False
     # By participant index: the last round that had opened at its revocation.
     revocations: Mapping[int, int] = field(default_factory=dict)
-    schedules: tuple[Schedule, ...] = ()
+    # (first round, schedule) of each amendment.
+    schedules: tuple[tuple[int, Schedule], ...] = ()
     applied_orders: tuple[orders.Order, ...] = ()
 
 
@@ -41,7 +42,9 @@ def build_initial_terms(manifest: Manifest) -> RunTerms:
     )
 
 
-def apply_order(terms: RunTerms, order: orders.Order, last_opened_round: int) -> RunTerms | None:
+def apply_order(
+    terms: RunTerms, order: orders.Order, last_opened_round: int, is_revised: bool
+) -> RunTerms | None:
     """Return None if the order has no effect."""
     if any(order.sequence_number <= earlier.sequence_number for earlier in terms.applied_orders):
         return None
@@ -56,20 +59,26 @@ def apply_order(terms: RunTerms, order: orders.Order, last_opened_round: int) ->
             return replace(terms, revocations={index: terms.revocations[index] for index in kept})
         case orders.Pardon() | orders.Probation():
             return terms
+        case orders.AddReferee() | orders.RemoveReferee() | orders.Withdraw():
+            return terms
+        case orders.ExcludeData() | orders.RemoveData():
+            return terms
         case orders.Pause():
             return replace(terms, is_paused=True)
         case orders.Resume() if not terms.is_ended:
             return replace(terms, is_paused=False)
-        case orders.EndRun():
+        case orders.EndRun() | orders.HandOver():
             return replace(terms, last_round=last_opened_round, is_ended=True)
         case orders.AmendAuditPolicy(policy):
             return replace(terms, audit_policy=policy)
         case orders.AmendTiming(round_ms, window_ms):
             return replace(terms, round_ms=round_ms, window_ms=window_ms)
         case orders.AmendSchedule(schedule):
-            first_step = max(schedule.first_step, last_opened_round + 1)
-            schedule = structs.replace(schedule, first_step=first_step)
-            return replace(terms, schedules=(*terms.schedules, schedule))
+            first_round = last_opened_round + 1
+            if not is_revised:
+                first_step = max(schedule.first_step, first_round)
+                schedule = structs.replace(schedule, first_step=first_step)
+            return replace(terms, schedules=(*terms.schedules, (first_round, schedule)))
         case orders.ReplaceReplicaKey(index, key) if index < len(keys) and key not in keys:
             return replace(terms, replica_keys=(*keys[:index], key, *keys[index + 1 :]))
         case orders.ReplaceBeacon(commitment) if commitment not in commitments:

@@ -4,7 +4,7 @@ from functools import cache, lru_cache
 from typing import Any
 
 from roundledger.harness.checker import participants
-from roundledger.harness.checker.rounds import RoundAttempt
+from roundledger.harness.checker.rounds import NEVER, AcceptedHeader, RoundAttempt
 from roundledger.harness.checker.timeline import Timeline
 from roundledger.harness.checker.violations import (
     Check,
@@ -16,7 +16,7 @@ from roundledger.protocol.api import attestations, browsing, reads
 from roundledger.protocol.api.participation import ChallengeRequest
 from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.certificates import Certificate, Finalization, InclusionProof
-from roundledger.protocol.contributions import hash_header
+from roundledger.protocol.contributions import Header, hash_header
 from roundledger.protocol.encoding import decode, encode
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.history import ChainLink
@@ -211,19 +211,30 @@ class ReadChecker:
         log_index = finalization.as_of.log_index
         attempts = timeline.list_final_attempts()[:round_number]
         slots = [accepted for attempt in attempts for accepted in attempt.slots.values()]
-        convicted = {
-            key for key, items in timeline.conviction_indexes.items() if items[0] <= log_index
-        }
-        # The ledger may have lost track of a referee's pass, and then asks for it again.
-        doubtful = [item for item in slots if not timeline.is_still_verified(item, log_index)]
-        unverified = [item for item in doubtful if not item.has_referee_pass(log_index)]
+
+        def is_convicted_later(header: Header) -> bool:
+            number = header.slot.round_number
+            if log_index >= timeline.revision_index:
+                return timeline.is_suspect(number, log_index, header.executor_index)
+            return timeline.conviction_indexes.get(header.executor_index, [NEVER])[0] <= log_index
+
+        doubtful: list[AcceptedHeader] = []
+        unverified: list[AcceptedHeader] = []
+        for item in slots:
+            if timeline.is_still_verified(item, log_index):
+                continue
+            # Before revision 1, the ledger can lose a referee's pass, and then asks for it again.
+            is_exact = timeline.is_final_under_revision(item.header.slot.round_number)
+            if not item.has_referee_pass(log_index) or (is_exact and not item.is_reexecuted):
+                doubtful.append(item)
+                unverified.append(item)
+            elif not is_exact:
+                doubtful.append(item)
         bounds = [
             {
                 "reexecuted_count": len(set(attempts[-1].slots.values()).difference(items)),
                 "lineage_reexecuted_count": len(slots) - len(items),
-                "unaudited_convicted_count": sum(
-                    item.header.executor_index in convicted for item in items
-                ),
+                "unaudited_convicted_count": sum(is_convicted_later(item.header) for item in items),
             }
             for items in (doubtful, unverified)
         ]

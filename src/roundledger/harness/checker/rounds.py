@@ -30,6 +30,8 @@ class AcceptedHeader:
     passes: list[tuple[int, int | None]] = field(default_factory=list)
     # The auditors whose passes count. This and the next field do not change after finality.
     auditors: frozenset[int] = frozenset()
+    # All whose passes answered an assignment, also uncounted and voided ones.
+    signers: frozenset[int] = frozenset()
     # Whether a referee's re-execution confirmed the header.
     is_cleared: bool = False
     # The log index of the entry that drew it for the sample.

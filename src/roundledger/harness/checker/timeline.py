@@ -9,7 +9,7 @@ from typing import NamedTuple
 from roundledger.harness.checker.orders import RunTerms, build_initial_terms
 from roundledger.harness.checker.rounds import NEVER, AcceptedHeader, RoundAttempt
 from roundledger.protocol.api.reads import Phase
-from roundledger.protocol.contributions import Header
+from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.history import Advisory, Rollback
 from roundledger.protocol.manifest import Run
@@ -63,6 +63,13 @@ class Timeline:
         self.conviction_indexes: dict[int, list[int]] = {}
         # (participant index, log index) of each conviction for a pass.
         self.false_pass_convictions: set[tuple[int, int]] = set()
+        # By (participant index, slot): (log index of the verdict that disproved its pass, log index
+        # of its latest conviction by then).
+        self.disproved_passes: dict[tuple[int, Slot], tuple[int, int]] = {}
+        # (participant index, slot) of each conviction.
+        self.convicted_slots: set[tuple[int, Slot]] = set()
+        # The log index of the entry that activated revision 1.
+        self.revision_index = NEVER
         # The headers that a referee has re-executed.
         self.judged_headers: set[Header] = set()
         self.rollbacks: list[Rollback] = []
@@ -143,7 +150,7 @@ class Timeline:
     def is_still_verified(self, accepted: AcceptedHeader, log_index: int) -> bool:
         """Return whether a final contribution has a pass that later convictions left standing."""
         auditors, header = accepted.auditors, accepted.header
-        is_suspect = partial(self._is_suspect, header.slot.round_number, log_index)
+        is_suspect = partial(self.is_suspect, header.slot.round_number, log_index)
         if not auditors or not all(map(is_suspect, auditors)):
             return accepted.is_reexecuted
         is_executor_convicted = is_suspect(header.executor_index)
@@ -151,7 +158,16 @@ class Timeline:
         false_passers = {
             key for key, index in self.false_pass_convictions if open_index < index <= log_index
         }
+        if log_index >= self.revision_index:
+            false_passers.update(
+                key
+                for (key, _), (verdict_index, index) in self.disproved_passes.items()
+                if open_index < index and verdict_index <= log_index
+            )
         return not (is_executor_convicted or auditors <= false_passers)
+
+    def is_final_under_revision(self, round_number: int) -> bool:
+        return self.revision_index < self.attempts[round_number][-1].final_index < NEVER
 
     def find_pardon_index(self, participant_index: int) -> int:
         """Return the log index of the key's latest pardon, or 0."""
@@ -197,7 +213,7 @@ class Timeline:
             and self.can_fill_slot(attempt, slot.host_index, header.executor_index, log_index)
         )
 
-    def _is_suspect(self, round_number: int, log_index: int, participant_index: int) -> bool:
+    def is_suspect(self, round_number: int, log_index: int, participant_index: int) -> bool:
         """A conviction casts doubt on every round that opened before its pardon."""
         open_index = self.attempts[round_number][0].open_index
         log_indexes = self.conviction_indexes.get(participant_index, ())

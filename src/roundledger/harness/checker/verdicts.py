@@ -42,24 +42,47 @@ class VerdictRules:
                 elif not decision.is_rejected:
                     self._confirm_challenge(challenge.body, log_index)
             case entries.RecordEquivocation(proof) if proof.is_conflicting:
-                executor_index = proof.first.body.executor_index
-                if not (decision.is_rejected and executor_index in timeline.conviction_indexes):
-                    required.add(executor_index)
+                header = proof.first.body
+                required.add(header.executor_index)
             case entries.RecordVerdict(verdict) if not decision.is_rejected:
+                header = verdict.header.body
                 required, disproved = self._apply_verdict(verdict, decision.offenders, log_index)
             case entries.RecordVerdict(verdict) if is_proved_false(verdict):
                 header = verdict.header.body
-                if (
-                    not self._is_final(header)
-                    and header.executor_index not in timeline.conviction_indexes
-                ):
+                if not self._is_final(header):
                     required.add(header.executor_index)
             case entries.RecordVariation(signed_header) if not decision.is_rejected:
                 self._settle_header(signed_header.body)
+        if not (required or disproved):
+            return self._report_convictions(required, disproved, decision, log_index)
         required = {index for index in required if not timeline.is_convicted(index, log_index)}
         # A pardon covers old evidence. A fake that stays in the lineage is a violation by itself.
-        disproved |= set(filter(timeline.find_pardon_index, required))
-        required = {index for index in required if not timeline.find_pardon_index(index)}
+        is_verdict = isinstance(command, entries.RecordVerdict)
+        pardoned = {i for i in required if self._is_pardoned(i, header, is_verdict, log_index)}
+        offenders = self._report_convictions(
+            required - pardoned, disproved | pardoned, decision, log_index
+        )
+        timeline.convicted_slots.update((index, header.slot) for index in offenders)
+        return offenders
+
+    def _is_pardoned(self, index: int, header: Header, is_verdict: bool, log_index: int) -> bool:
+        """Return whether the key's latest pardon may cover its statement about `header`."""
+        timeline, slot = self._timeline, header.slot
+        if not (pardon_index := timeline.find_pardon_index(index)):
+            return False
+        if index != header.executor_index:
+            verdict_index, _ = timeline.disproved_passes.get((index, slot), (log_index, 0))
+            return (index, slot) in timeline.convicted_slots or verdict_index < log_index
+        accept_indexes = (item.accept_index for item in timeline.list_acceptances(header))
+        is_new = is_verdict and max(accept_indexes, default=0) > pardon_index
+        if is_new and log_index > timeline.revision_index:
+            return False
+        is_old_round = timeline.find_attempt(slot.round_number, pardon_index) is not None
+        return is_old_round or (index, slot) in timeline.convicted_slots
+
+    def _report_convictions(
+        self, required: set[int], disproved: set[int], decision: Decision, log_index: int
+    ) -> set[int]:
         for index in sorted(required - decision.offenders):
             message = f"the evidence at {log_index=} did not convict participant {index}"
             self._log.add_violation(Check.OFFENDER_CONVICTED, message)
@@ -117,13 +140,29 @@ class VerdictRules:
                 self._timeline.false_pass_convictions.update(
                     (index, log_index) for index in (passers & offenders) - signers
                 )
+                # An earlier final round keeps only the passes that count.
+                is_kept = self._timeline.is_final_under_revision(header.slot.round_number)
+                known = accepted.signers if is_kept or not is_final else accepted.auditors
                 if not is_final or accepted.removal_index == NEVER:
-                    required |= accepted.auditors
+                    is_revised = log_index > self._timeline.revision_index
+                    required |= known if is_revised else accepted.auditors
+                if is_disputed or not is_final or accepted.removal_index == NEVER:
+                    self._record_disproved_passes(known, header, offenders, log_index)
             else:
                 self._audits.record_referee_pass(accepted, log_index)
         if is_final and is_proved_false(verdict):
             self._add_advisory(header, log_index)
         return required, disproved
+
+    def _record_disproved_passes(
+        self, signers: frozenset[int], header: Header, offenders: frozenset[int], log_index: int
+    ) -> None:
+        for index in signers:
+            convictions = self._timeline.conviction_indexes.get(index, [])[::2]
+            conviction_index = log_index if index in offenders else max(convictions, default=0)
+            self._timeline.disproved_passes.setdefault(
+                (index, header.slot), (log_index, conviction_index)
+            )
 
     def _settle_header(self, header: Header) -> None:
         self._audits.held_rounds.pop(header, None)

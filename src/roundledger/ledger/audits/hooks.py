@@ -7,12 +7,14 @@ from roundledger.ledger.audits.lifecycle import (
     discard_audit,
     refresh_audit,
 )
+from roundledger.ledger.audits.pardons import is_round_pardoned, record_unpardoned_header
 from roundledger.ledger.audits.standing import find_standing_blocker
 from roundledger.ledger.audits.state import ContributionAudits, ParticipantAudits, RoundAudits
 from roundledger.ledger.state import Contribution, LedgerState, Round
 from roundledger.protocol.api.reads import Blocker
 from roundledger.protocol.digests import Digest, hash_values
 from roundledger.protocol.enrollment import Invite
+from roundledger.protocol.history import FinalContribution
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
     RoundNumber,
@@ -57,6 +59,8 @@ def record_acceptance(state: LedgerState, round_: Round, contribution: Contribut
     """Call after `contribution` has filled its slot."""
     if state.audits.draws_at_acceptance:
         draws.start_audit(state, round_, contribution)
+    if state.audits.pardons:
+        record_unpardoned_header(state, contribution.header)
 
 
 def record_removal(state: LedgerState, round_: Round, contribution: Contribution) -> None:
@@ -88,6 +92,9 @@ def record_voided_seal(round_: Round) -> None:
 
 
 def _void_passes(state: LedgerState, facts: ContributionAudits) -> None:
+    for index in facts.auditor_indexes + facts.uncounted_indexes:
+        if index in state.convictions:
+            facts.voided_indexes += (index,)
     if facts.uncounted_indexes:
         facts.uncounted_indexes = tuple(
             i for i in facts.uncounted_indexes if i not in state.convictions
@@ -125,9 +132,26 @@ def record_referee_pass(state: LedgerState, contribution: Contribution) -> None:
     refresh_audit(state, contribution)
 
 
-def list_liable_auditors(contribution: Contribution) -> tuple[ParticipantIndex, ...]:
+def list_liable_auditors(
+    state: LedgerState, contribution: Contribution
+) -> tuple[ParticipantIndex, ...]:
     """Return the auditors to convict if `contribution` proves false."""
-    return contribution.audits.auditor_indexes + contribution.audits.uncounted_indexes
+    facts = contribution.audits
+    voided_indexes = facts.voided_indexes if state.revision else ()
+    return facts.auditor_indexes + facts.uncounted_indexes + voided_indexes
+
+
+def build_final_contribution(state: LedgerState, contribution: Contribution) -> FinalContribution:
+    facts, header = contribution.audits, contribution.header
+    return FinalContribution(
+        header.slot.host_index,
+        header.executor_index,
+        contribution.accept_index,
+        facts.auditor_indexes,
+        facts.is_reexecuted,
+        facts.uncounted_indexes + facts.voided_indexes if state.revision else (),
+        facts.is_passed_by_referee and state.revision > 0,
+    )
 
 
 def has_pending_audit(state: LedgerState, contribution: Contribution) -> bool:
@@ -190,3 +214,9 @@ def record_finalization(state: LedgerState, round_: Round) -> None:
     for contribution in (*round_.iterate_all_contributions(), *round_.struck.values()):
         discard_audit(state, contribution.contribution_id)  # Only best-effort audits remain.
         extend_coverage(state, contribution, is_final=True)
+    for contribution in round_.contributions.values():
+        if not contribution.is_reexecuted:
+            index = contribution.header.executor_index
+            facts = state.participants[index].audits
+            facts.unaudited_count += 1
+            facts.pardoned_unaudited_count += is_round_pardoned(state, index, round_.round_number)

@@ -1,7 +1,9 @@
 """The owner's pardon of a convicted key, whose hardware may have been at fault."""
 
 from collections.abc import Sequence
+from functools import partial
 
+from roundledger.ledger.audits.state import DisprovedPass
 from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.history import Conviction, Offence, PardonedConviction
@@ -35,7 +37,30 @@ def apply_pardon(state: LedgerState, participant_index: ParticipantIndex) -> Non
     conviction = state.convictions.pop(participant_index)
     pardon = PardonedConviction(conviction, state.log_index, state.last_opened_round)
     state.audits.pardons.setdefault(participant_index, []).append(pardon)
-    state.participants[participant_index].audits.probation_count = PROBATION_CONTRIBUTION_COUNT
+    state.audits.unpardoned_headers.pop(participant_index, None)
+    facts = state.participants[participant_index].audits
+    facts.probation_count = PROBATION_CONTRIBUTION_COUNT
+    facts.pardoned_unaudited_count = facts.unaudited_count
+
+
+def record_unpardoned_header(state: LedgerState, header: Header) -> None:
+    """Call when `header` is accepted."""
+    if is_slot_pardoned(state, header.executor_index, header.slot):
+        state.audits.unpardoned_headers.setdefault(header.executor_index, []).append(header)
+
+
+def record_disproved_pass(state: LedgerState, index: ParticipantIndex, slot: Slot) -> None:
+    """Call after the verdict's convictions, when `index` is convicted or has a pardon."""
+    if not _has_disproved_pass(state, index, slot):
+        conviction = state.convictions.get(index) or state.audits.pardons[index][-1].conviction
+        disproved = DisprovedPass(slot, conviction.log_index)
+        state.audits.disproved_passes.setdefault(index, []).append(disproved)
+        if state.revision:
+            state.certificate_link = state.link
+
+
+def _has_disproved_pass(state: LedgerState, index: ParticipantIndex, slot: Slot) -> bool:
+    return any(item.slot == slot for item in state.audits.disproved_passes.get(index, ()))
 
 
 def list_pardons(state: LedgerState) -> list[PardonedConviction]:
@@ -57,8 +82,16 @@ def find_conviction(
         return current
     pardons = state.audits.pardons[index]
     pardoned = (item.conviction for item in pardons if round_number <= item.last_round)
-    convictions = filter(None, (*pardoned, current))
-    return max(convictions, key=lambda item: item.offence is Offence.FALSE_PASS)
+    return max(filter(None, (*pardoned, current)), key=partial(includes_false_pass, state))
+
+
+def includes_false_pass(state: LedgerState, conviction: Conviction) -> bool:
+    """Under revision 1, a conviction includes the passes that were disproved since."""
+    disproved = state.audits.disproved_passes.get(conviction.participant_index, ())
+    return conviction.offence is Offence.FALSE_PASS or (
+        state.revision > 0
+        and any(item.conviction_index == conviction.log_index for item in disproved)
+    )
 
 
 def is_round_pardoned(
@@ -72,7 +105,11 @@ def is_round_pardoned(
 def is_pardoned(state: LedgerState, index: ParticipantIndex, header: Header) -> bool:
     """Return whether evidence about `header` is old, and must not convict `index` again."""
     if index != header.executor_index:
+        if state.revision and _has_disproved_pass(state, index, header.slot):
+            return True
         return _was_convicted_for(state, index, header.slot) and not state.list_disputes(header)
+    if state.revision and header in state.audits.unpardoned_headers.get(index, ()):
+        return False
     return is_slot_pardoned(state, index, header.slot) and state.find_contribution(header) is None
 
 

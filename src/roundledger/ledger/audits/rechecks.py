@@ -21,10 +21,12 @@ def request_rechecks(state: LedgerState, command: RequestRechecks) -> None:
             state.audits.rechecks.append(recheck)
 
 
-def complete_recheck(state: LedgerState, header: Header, is_correct: bool) -> None:
-    """Call when the referee has re-executed `header`."""
+def complete_recheck(
+    state: LedgerState, header: Header, is_correct: bool, is_final: bool = False
+) -> None:
+    """Call when the referee has re-executed `header`, which `is_final` if a dispute says so."""
     audits, slot = state.audits, header.slot
-    if has_recheck(state, header):
+    if has_recheck(state, header) or (is_final and state.revision):
         audits.rechecks = [item for item in audits.rechecks if item.header.body != header]
         if is_correct:
             audits.rechecked_hosts.setdefault(slot.round_number, []).append(slot.host_index)

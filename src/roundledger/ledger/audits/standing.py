@@ -4,10 +4,10 @@ from collections.abc import Iterator, Set
 
 from roundledger.ledger.audits.coverage import iterate_coverable
 from roundledger.ledger.audits.lifecycle import PHASE_RULES
-from roundledger.ledger.audits.pardons import find_conviction
+from roundledger.ledger.audits.pardons import find_conviction, includes_false_pass
 from roundledger.ledger.state import Contribution, LedgerState, Round
 from roundledger.protocol.api.reads import Blocker
-from roundledger.protocol.history import FinalContribution, Finding, Offence
+from roundledger.protocol.history import FinalContribution, Finding
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
     RoundNumber,
@@ -43,14 +43,14 @@ def is_still_verified(
     state: LedgerState, round_number: RoundNumber, contribution: FinalContribution
 ) -> bool:
     """Return whether a contribution of the final round `round_number` has a standing pass."""
-    offences = set()
+    if contribution.is_passed_by_referee or not contribution.auditor_indexes:
+        return contribution.is_reexecuted
+    has_only_false_passers = True
     for index in contribution.auditor_indexes:
         if (conviction := find_conviction(state, index, round_number)) is None:
             return True
-        offences.add(conviction.offence)
-    if not offences:
-        return contribution.is_reexecuted
-    is_discredited = offences == {Offence.FALSE_PASS} or find_conviction(
+        has_only_false_passers &= includes_false_pass(state, conviction)
+    is_discredited = has_only_false_passers or find_conviction(
         state, contribution.executor_index, round_number
     )
     rechecked_hosts = state.audits.rechecked_hosts.get(round_number, ())

@@ -8,7 +8,7 @@ from enum import IntEnum, auto
 from msgspec import Struct, field
 
 from roundledger.protocol.audits import AuditReason
-from roundledger.protocol.contributions import SignedHeader
+from roundledger.protocol.contributions import Header, SignedHeader, Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.draws import UNCOUNTED_KINDS, DrawKind, Recheck
 from roundledger.protocol.history import PardonedConviction
@@ -51,6 +51,9 @@ class ParticipantAudits(Struct, array_like=True, gc=False):
     latency_ms: int = 0
     # The number of its next contributions that are audited twice.
     probation_count: int = 0
+    # Its final contributions that nobody re-executed, and those of rounds that a pardon covers.
+    unaudited_count: int = 0
+    pardoned_unaudited_count: int = 0
 
 
 class ContributionAudits(Struct, array_like=True, gc=False):
@@ -60,6 +63,8 @@ class ContributionAudits(Struct, array_like=True, gc=False):
     # The unconvicted auditors whose passes count, and those who passed a duplicate or a spare.
     auditor_indexes: tuple[ParticipantIndex, ...] = ()
     uncounted_indexes: tuple[ParticipantIndex, ...] = ()
+    # Those whose passes a conviction has voided.
+    voided_indexes: tuple[ParticipantIndex, ...] = ()
     is_passed_by_referee: bool = False
     has_voided_pass: bool = False
     # None until the beacon has decided whether a second auditor repeats the pass.
@@ -183,6 +188,12 @@ class AuditorPool(Struct):
     dealt_counts: dict[ParticipantIndex, int] = field(default_factory=dict)
 
 
+class DisprovedPass(Struct, frozen=True):
+    slot: Slot
+    # The log index of its signer's latest conviction, which may be for another offence.
+    conviction_index: int
+
+
 class AuditState(Struct):
     draws_at_acceptance: bool
     policy: AuditPolicy
@@ -208,8 +219,11 @@ class AuditState(Struct):
     rechecks: list[Recheck] = field(default_factory=list)
     # By final round: the hosts whose contributions the referee has confirmed since finality.
     rechecked_hosts: dict[RoundNumber, list[ParticipantIndex]] = field(default_factory=dict)
-    # By participant index.
+    # These three are by participant index.
     pardons: dict[ParticipantIndex, list[PardonedConviction]] = field(default_factory=dict)
+    # The headers that were accepted after the key's latest pardon, for slots that it covers.
+    unpardoned_headers: dict[ParticipantIndex, list[Header]] = field(default_factory=dict)
+    disproved_passes: dict[ParticipantIndex, list[DisprovedPass]] = field(default_factory=dict)
 
 
 def create_audit_state(manifest: Manifest) -> AuditState:

@@ -184,7 +184,8 @@ class Deriver:
         self, parent: HeldState, seal_index: int, stripe_sum: StripeSum
     ) -> HeldState:
         memory, self._next_memory = self._next_memory, None
-        recipe = self._stripe.recipe.append_schedules(self._ledger.state.amended_schedules)
+        schedules = self._ledger.state.list_schedules(parent.round_number + 1)
+        recipe = self._stripe.recipe.append_schedules(schedules)
         async with self._pacer.derivation_permits:
             state, delta, result = await asyncio.to_thread(
                 advance_stripe, recipe, parent.state, stripe_sum, memory

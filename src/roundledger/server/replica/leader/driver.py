@@ -34,6 +34,7 @@ from roundledger.server.replica.cluster import BRIEF_WAIT_MS, Cluster
 from roundledger.server.replica.leader.clock import CLOCK_INTERVAL_MS
 from roundledger.server.replica.leader.entry_checks import EntryChecker, SignatureCache
 from roundledger.server.replica.leader.planner import LIVENESS_TIMEOUT_MS, Planner
+from roundledger.server.replica.leader.revisions import request_revision
 from roundledger.server.replica.peer_api import PEER_TIMEOUT_MS, LeaderView, LivenessReport
 from roundledger.server.replica.presence import PresenceCollector
 from roundledger.server.replica.request_checks import check_request
@@ -92,6 +93,13 @@ class Leader:
         applier.entry_listeners.append(self._observe_entry)
 
     async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(
+                request_revision(self._cluster, self._applier, self._checker, self.propose)
+            )
+            await self._lead_terms()
+
+    async def _lead_terms(self) -> None:
         while True:
             await self._applier.changes.wait_until(self._log.is_ready_leader, None)
             planner = self._get_planner()

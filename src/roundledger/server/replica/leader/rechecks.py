@@ -1,25 +1,27 @@
 """Has the referee re-execute the final contributions whose passes no longer stand."""
 
 import asyncio
+import logging
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import suppress
-from itertools import islice
 from typing import NoReturn
 
 from roundledger.ledger.audits.rechecks import MAX_PENDING_RECHECKS
-from roundledger.ledger.state import LedgerState
+from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.ledger.takedowns import has_removed_data
 from roundledger.protocol.api.nodes import ProposeRequest
 from roundledger.protocol.contributions import Header
 from roundledger.protocol.draws import Recheck, RequestRechecks
 from roundledger.protocol.entries import FinalSlot
-from roundledger.protocol.replies import UnavailableError
+from roundledger.protocol.replies import RequestError, UnavailableError
 from roundledger.server.replica.cluster import Cluster
 from roundledger.server.replica.peer_api import LEADER_PROPOSE
 from roundledger.server.replica.state.final_rounds import FinalRounds
 from roundledger.server.replica.state.voided_passes import VoidedPasses
 
 INTERVAL_MS = 1_000
+
+logger = logging.getLogger(__name__)
 
 
 class RecheckRequester:
@@ -45,7 +47,7 @@ class RecheckRequester:
             await asyncio.sleep(INTERVAL_MS / 1000)
             is_idle = not self._select_executable(audits.rechecks)
             if audits.draws_at_acceptance and is_idle and self._cluster.log.is_leader:
-                with suppress(UnavailableError):
+                with suppress(RequestError):
                     await self._request_batch()
 
     def _select_executable(self, rechecks: list[Recheck]) -> tuple[Recheck, ...]:
@@ -68,12 +70,25 @@ class RecheckRequester:
 
     async def _request_batch(self) -> None:
         await self._voided_passes.wait_until_current()
-        rechecks = []
-        for round_number, host_index in list(islice(self._iterate_slots(), MAX_PENDING_RECHECKS)):
-            headers = (await self._final_rounds.get_round(round_number)).headers
-            header = next(item for item in headers if item.body.slot.host_index == host_index)
-            if final_slot := await self._load_final_slot(header.body):
-                rechecks.append(Recheck(header, final_slot.stripe_weights))
+        rechecks: list[Recheck] = []
+        failed_round = 0
+        for round_number, host_index in list(self._iterate_slots()):
+            if len(rechecks) == MAX_PENDING_RECHECKS:
+                break
+            if round_number != failed_round:
+                try:
+                    rechecks.append(await self._build_recheck(round_number, host_index))
+                except (RequestError, RejectedCommandError) as error:
+                    logger.warning("cannot request a recheck of round %d: %s", round_number, error)
+                    failed_round = round_number
         if executable := self._select_executable(rechecks):
             request = ProposeRequest(RequestRechecks(executable))
             await self._cluster.call_leader(LEADER_PROPOSE, request)
+
+    async def _build_recheck(self, round_number: int, host_index: int) -> Recheck:
+        for header in (await self._final_rounds.get_round(round_number)).headers:
+            if header.body.slot.host_index == host_index and (
+                final_slot := await self._load_final_slot(header.body)
+            ):
+                return Recheck(header, final_slot.stripe_weights)
+        raise UnavailableError(f"the record of round {round_number} lacks host {host_index}")

@@ -21,10 +21,10 @@ from roundledger.storage.record_log import RecordLog
 from roundledger.storage.snapshot import write_snapshot
 
 # The directory names carry the format version. A new version starts empty and is derived again.
-DETAILS_DIRECTORY = "history-2/details"
-TOTALS_DIRECTORY = "history-2/totals"
+DETAILS_DIRECTORY = "history-3/details"
+TOTALS_DIRECTORY = "history-3/totals"
 # This empty file exists until the rounds before a peer's snapshot have been copied.
-INCOMPLETE_MARKER = "history-2/incomplete"
+INCOMPLETE_MARKER = "history-3/incomplete"
 COMPRESSION_LEVEL = 1
 
 

@@ -7,7 +7,6 @@ from typing import NoReturn
 from roundledger.ledger.certification import list_voided_contributions, list_voiding_convictions
 from roundledger.protocol.history import FinalContribution
 from roundledger.protocol.identifiers import (
-    ParticipantIndex,
     RoundNumber,
 )
 from roundledger.protocol.replies import UnavailableError
@@ -26,13 +25,13 @@ class VoidedPasses:
         self._history = history
         # By round number. A later re-execution can restore any of them.
         self._candidates: dict[RoundNumber, list[FinalContribution]] = {}
-        self._scanned_convictions: list[ParticipantIndex] = []
+        self._scanned_causes: tuple[int, ...] = ()
         self._scans = ChangeNotifier()
 
     async def run(self) -> NoReturn:
         while True:
             await self._applier.changes.wait_until(lambda: not self._is_current(), None)
-            convictions = list_voiding_convictions(self._state)
+            causes = self._list_causes()
             self._candidates = {
                 number: voided
                 for number in map(RoundNumber, range(1, self._state.final_round + 1))
@@ -42,7 +41,7 @@ class VoidedPasses:
                     )
                 )
             }
-            self._scanned_convictions = convictions
+            self._scanned_causes = causes
             self._scans.notify()
 
     async def wait_until_current(self) -> None:
@@ -56,12 +55,19 @@ class VoidedPasses:
 
     def group_by_round(self) -> dict[RoundNumber, list[FinalContribution]]:
         return self._applier.memoize(
-            ("voided_passes", *self._scanned_convictions),
+            ("voided_passes", *self._scanned_causes),
             lambda: {number: self.list_contributions(number) for number in self._candidates},
         )
 
     def _is_current(self) -> bool:
-        return self._scanned_convictions == list_voiding_convictions(self._state)
+        return self._scanned_causes == self._list_causes()
+
+    def _list_causes(self) -> tuple[int, ...]:
+        """Return a value that changes whenever a further pass may have become void."""
+        if not (convictions := list_voiding_convictions(self._state)):
+            return ()
+        disproved = self._state.audits.disproved_passes.values() if self._state.revision else ()
+        return sum(map(len, disproved)), *convictions
 
     async def _load_contributions(self, round_number: int) -> Sequence[FinalContribution]:
         while True:
