@@ -22,6 +22,9 @@ list of exclusions, replicas compared only the list's length, and a participant 
 - In that case, if the exclusions of a confirmed round change, or if two replicas refuse a poll that
   they accepted before, the participant cancels its uploads, audits and cached results, and enrolls again.
 - A host compares the round's exclusions once more before it signs.
+- An upload names the digest of the exclusions that it applied. An aggregator with others refuses it,
+  and does not keep its header. Deterministic training can give a round the same base in both histories,
+  so an upload that was in flight across the restore would be a fake, or one half of an equivocation.
 - A plug-in's signing history stores the digest of the exclusions with each header, so a slot can be
   signed again under other exclusions, also after a restart.
 - Volunteers of release 0.2.0 send only a count. If it exceeds the ledger's after a barrier, the poll is
@@ -30,6 +33,10 @@ list of exclusions, replicas compared only the list's length, and a participant 
 The first design restarted only if the new list did not extend the old one. That misses an owner who
 excludes data for the first time just after the restore: the list grows, but for rounds that the client
 has already computed. The test is now whether any confirmed round reads other data.
+
+What remains needs `pardon`: somebody who kept a header of the lost history can still prove an
+equivocation if its slot recurs under other exclusions. So can an aggregator that received the header
+before the owner added such an exclusion. A header does not name its exclusions, and its format is signed.
 
 Readers do not reset. They fail with `UnavailableError` until the ledger reaches their position.
 

@@ -1,8 +1,11 @@
 """Running participants continue, unconvicted, after every node is restored from a backup."""
 
 import asyncio
+from contextlib import suppress
+from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
 from roundledger.client.reader import Reader
 from roundledger.harness.observer import LedgerObserver
@@ -15,8 +18,10 @@ from roundledger.protocol.api.participation import (
     PollRequest,
     Presence,
 )
+from roundledger.protocol.api.stripes import UPLOAD_STRIPE
 from roundledger.protocol.manifest import PolicyV2
-from roundledger.protocol.replies import InvalidRequestError
+from roundledger.protocol.replies import InvalidRequestError, RequestError
+from roundledger.protocol.rpc import Service
 from roundledger.protocol.takedowns import ChunkRange
 from tests.client.scenarios import ROUND_MS, build_decoder_recipe, create_cluster
 
@@ -105,6 +110,44 @@ def test_host_trains_on_the_exclusions_of_the_restored_ledger(before, after, is_
         await run.wait_for_credit(0, 8)
 
     cluster.loop.run(run_scenario())
+
+
+@pytest.mark.parametrize("arrival", ["at the start", "before the round", "in the round"])
+def test_upload_in_flight_across_a_restore_is_neither_a_fake_nor_an_equivocation(arrival):
+    run, uploads = RestorableRun(build_decoder_recipe()), []
+    cluster, dispatch = run.cluster, Service.dispatch
+
+    async def record_upload(service, endpoint, request):
+        if endpoint is UPLOAD_STRIPE and request.header.body.slot.round_number == 4:
+            uploads.append(request)
+        return await dispatch(service, endpoint, request)
+
+    async def run_scenario():
+        await run.start_run()
+        await cluster.wait_for_state(lambda state: state.last_opened_round == 3)
+        await run.exclude_data()
+        await cluster.wait_for_state(lambda state: state.head_round == 4)
+        cluster.kill_process("participant-0")
+        run.restore_backup()
+        upload, transport = uploads[0], cluster.network.create_transport("late")
+        if arrival != "at the start":
+            cluster.start_participant(0)
+            await cluster.wait_for_state(lambda state: state.last_opened_round == 3)
+            await asyncio.sleep(ROUND_MS / 2000)
+            cluster.kill_process("participant-0")
+        if arrival == "in the round":
+            await cluster.wait_for_state(lambda state: state.last_opened_round == 4)
+        await asyncio.sleep(0.02)
+        with suppress(RequestError):
+            request = replace(upload, min_log_index=0)
+            await transport.call("aggregator-0", UPLOAD_STRIPE, request, timeout_ms=ROUND_MS)
+        cluster.start_participant(0)
+        await run.wait_for_credit(0, 5)
+        old, new = upload.header.body, uploads[-1].header.body
+        assert old.slot == new.slot and old != new
+
+    with patch.object(Service, "dispatch", record_upload):
+        cluster.loop.run(run_scenario())
 
 
 def test_client_that_counts_more_exclusions_than_the_ledger_has_is_refused():

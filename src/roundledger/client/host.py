@@ -194,6 +194,7 @@ class Host:
             execution,
             self._get_remaining_ms,
             round_ms=context.resources.round_ms,
+            exclusions_digest=job.exclusions_digest,
         )
         try:
             status = await upload.deliver_update()

@@ -8,6 +8,7 @@ import asyncio
 from contextlib import suppress
 
 from roundledger.protocol.contributions import Header, SignedHeader
+from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Record, encode
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.identifiers import (
@@ -16,6 +17,7 @@ from roundledger.protocol.identifiers import (
 )
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.signatures import PublicKey, verify_signature
+from roundledger.protocol.takedowns import is_digest_of_round
 from roundledger.server.aggregator.ingest.equivocation import (
     MAX_HEADERS_PER_EXECUTOR,
     EquivocationDetector,
@@ -47,6 +49,8 @@ class HeaderSpool:
         # Both by participant index.
         self._keys: dict[ParticipantIndex, PublicKey] = {}
         self._headers: dict[int, dict[Header, SignedHeader]] = {}
+        # A header under other exclusions than the ledger's is from before a restore.
+        self._exclusions_digests: dict[Header, Digest | None] = {}
         self._is_recovered = False
 
     async def recover(self) -> None:
@@ -61,7 +65,7 @@ class HeaderSpool:
             self._keys = dict(decode_stored(payload, _StoredKeys).keys)
         self._is_recovered = True
 
-    async def keep_header(self, signed: SignedHeader) -> None:
+    async def keep_header(self, signed: SignedHeader, exclusions_digest: Digest | None) -> None:
         """Make `signed` durable, if a known key signed it and is within its limit."""
         header = signed.body
         if header.executor_index not in self._keys:
@@ -72,7 +76,7 @@ class HeaderSpool:
                 verify_signature(
                     self._ledger.state.run_id, signed, self._keys[header.executor_index]
                 )
-                kept[header] = signed
+                kept[header], self._exclusions_digests[header] = signed, exclusions_digest
                 self.log.add_header(signed)
             await self.log.flush()
 
@@ -96,11 +100,15 @@ class HeaderSpool:
 
     async def _transfer_headers(self) -> None:
         if headers := [kept.header for kept in self._list_kept_headers()]:
-            self._detector.add_headers(headers)
+            self._detector.add_headers(filter(self._has_current_exclusions, headers))
             await self._detector.flush_headers()
             await self.log.flush()
             await asyncio.to_thread(self._disk.delete_file, SPOOL_FILE_NAME)
-            self._headers = {}
+            self._headers, self._exclusions_digests = {}, {}
+
+    def _has_current_exclusions(self, signed: SignedHeader) -> bool:
+        digest, slot = self._exclusions_digests.get(signed.body), signed.body.slot
+        return is_digest_of_round(digest, self._ledger.state.exclusions, slot.round_number)
 
     async def _store_keys(self) -> None:
         keys = {index: item.public_key for index, item in self._ledger.state.participants.items()}

@@ -19,6 +19,7 @@ from roundledger.protocol.replies import (
     UnavailableError,
 )
 from roundledger.protocol.signatures import verify_signature
+from roundledger.protocol.takedowns import is_digest_of_round
 from roundledger.server.aggregator.ingest.equivocation import EquivocationDetector
 from roundledger.server.aggregator.ingest.pending import PendingUpdates, Stage
 from roundledger.server.aggregator.ingest.replication import Replicator
@@ -71,6 +72,7 @@ class UploadHandler:
 
     async def _answer_upload(self, upload: StripeUpload, tracked: TrackedRequest) -> UploadReply:
         await self._verify_header(upload.header)
+        await self._verify_exclusions(upload)
         try:
             status = await self._process_upload(upload, tracked)
         except asyncio.CancelledError:
@@ -94,6 +96,20 @@ class UploadHandler:
         accepted = ledger.state.find_contribution(header)
         if accepted is None or accepted.signed_header != signed_header:
             verify_signature(ledger.state.run_id, signed_header, executor.public_key)
+
+    async def _verify_exclusions(self, upload: StripeUpload) -> None:
+        """An upload from before a restore may apply other exclusions than the same slot does now.
+
+        Accepted, it would be a fake. Kept as evidence, it would make the right one an equivocation.
+        """
+        digest, round_number = upload.exclusions_digest, upload.header.body.slot.round_number
+        if not is_digest_of_round(digest, self._ledger.state.exclusions, round_number):
+            await self._ledger.synchronize()
+            if not is_digest_of_round(digest, self._ledger.state.exclusions, round_number):
+                raise UnavailableError(
+                    f"round {round_number} has other exclusions than the update applies",
+                    retry_after_ms=self._stripe.settings.retry_interval_ms,
+                )
 
     def _verify_payload(self, upload: StripeUpload) -> StoredObject:
         stripe = self._stripe
