@@ -45,6 +45,9 @@ def test_replica_serves_from_a_peers_snapshot_and_copies_history_behind_it(monke
         )
         cluster.start_node(name)
         assert cluster.nodes[name].log.uncopied_entry_count == 0
+        metrics = cluster.processes[name].call(cluster.nodes[name].collect_metrics)
+        assert metrics["roundledger_replica_uncopied_entries"] > 0
+        assert metrics["roundledger_replica_uncopied_rounds"] > 0
         early_request = nodes.FollowRequest("referee-0", None, 0, wait_ms=400)
         early_read = cluster.processes[name].create_task(
             cluster.nodes[name].service.dispatch(nodes.FOLLOW_LEDGER, early_request)

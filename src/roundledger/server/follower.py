@@ -18,7 +18,8 @@ from roundledger.protocol.api.common import Empty
 from roundledger.protocol.checksums import is_intact
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.entries import Command
-from roundledger.protocol.replies import InvalidRequestError, UnavailableError
+from roundledger.protocol.errors import DecodingError
+from roundledger.protocol.replies import InvalidRequestError, RequestError, UnavailableError
 from roundledger.protocol.rpc import CheckedTransport, Endpoint, NodeRole, ReplyT, RequestT
 from roundledger.server.caching import LruCache
 from roundledger.server.ledger_anchor import ANCHOR_NAME, LedgerAnchor
@@ -34,6 +35,7 @@ MAX_POLL_MARGIN_MS = 6_400
 # How long a replica that timed out is tried last.
 TIMEOUT_PENALTY_MS = 3_000
 RETRY_DELAY_MS = 20
+UNREADABLE_RETRY_DELAY_MS = 1_000
 CALL_TIMEOUT_MS = 5_000
 # Longer than an election, so that a node keeps serving through a failover.
 MAX_STALENESS_MS = 2_000
@@ -58,6 +60,7 @@ class LedgerFollower:
         self._node_name = role.format_name(context.node_index)
         self._transport = CheckedTransport(context.transport)
         self._problems = context.problems
+        self._ledger_listeners = context.ledger_listeners
         self._anchor = LedgerAnchor(context.disk)
         # Apart from the state, so that a wrong `state.log_index` cannot stop the checks.
         self._applied_index = 0
@@ -98,7 +101,16 @@ class LedgerFollower:
             tasks.create_task(self._anchor.save_changes())
             tasks.create_task(self._barriers.run())
             while True:
-                await self._follow_replica(self._rank_replicas()[0])
+                try:
+                    await self._follow_replica(self._rank_replicas()[0])
+                except DecodingError as error:
+                    message = (
+                        f"cannot decode the ledger, which a later release may have written: {error}"
+                    )
+                    self._problems.report_problem("ledger_unreadable", message, is_disabling=True)
+                    self._caught_up_ms = None
+                    self._replica_names.append(self._replica_names.pop(0))
+                    await asyncio.sleep(UNREADABLE_RETRY_DELAY_MS / 1000)
 
     async def wait_for_change(self) -> None:
         """Wait until the state or the leadership changes, or `is_current` becomes true."""
@@ -161,7 +173,7 @@ class LedgerFollower:
             if first_index is None or reply.position.log_index - first_index > MAX_LAG_ENTRIES:
                 await self._load_snapshot(name)
                 return
-        except UnavailableError:
+        except RequestError:
             self._replica_names.sort(key=lambda other_name: other_name == name)
             # Timers may fire a millisecond early.
             if get_monotonic_ms() - start_ms >= timeout_ms - 1:
@@ -172,6 +184,7 @@ class LedgerFollower:
         self._poll_margin_ms = max(self._min_margin_ms, self._poll_margin_ms * 31 // 32)
         self._replica_names.sort(key=lambda other_name: other_name != reply.leader_name)
         self._apply_reply(reply)
+        self._problems.clear_problem("ledger_unreadable")
 
     def _record_timeout(self, name: str) -> None:
         self._penalty_end_ms[name] = get_monotonic_ms() + TIMEOUT_PENALTY_MS
@@ -245,6 +258,8 @@ class LedgerFollower:
                 listener(outcome)
         if self._applied_index >= reply.position.log_index:
             self._caught_up_ms = get_monotonic_ms()
+            for ledger_listener in self._ledger_listeners:
+                ledger_listener(self.state)
         if reply.state_check and is_intact(reply.state_check):
             self._anchor.advance(reply.state_check)
             self._compare_state(reply.state_check)

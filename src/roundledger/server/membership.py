@@ -1,62 +1,88 @@
 """Applies the orders that add and remove referees to the connections of a node's process."""
 
-import asyncio
 import logging
 import ssl
 from collections.abc import Sequence
-from dataclasses import dataclass
-from typing import NoReturn
 
+from roundledger.ledger.state import LedgerState
 from roundledger.network.certificates import decode_peer_certificates
 from roundledger.network.peer_handshake import PeerIdentity
 from roundledger.network.peer_server import PeerServer
 from roundledger.network.peer_transport import PeerTransport
+from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.orders import AddReferee, RemoveReferee
 from roundledger.protocol.rpc import NodeRole
-from roundledger.server.node import Node
-
-POLL_INTERVAL_SECONDS = 0.2
+from roundledger.protocol.signatures import PublicKey
+from roundledger.server.referee_orders import verify_referee_order
 
 logger = logging.getLogger(__name__)
 
 
-@dataclass
-class Membership:
-    node: Node
-    node_urls: dict[str, str]
-    identity: PeerIdentity
-    transport: PeerTransport
-    server: PeerServer
-    tls_contexts: Sequence[ssl.SSLContext | None]
+def omit_referees(peer_keys: dict[str, PublicKey]) -> dict[str, PublicKey]:
+    """Return the callers that a node accepts before it knows which referees are removed."""
+    referee_names = NodeRole.REFEREE.select_names(peer_keys)
+    return {name: key for name, key in peer_keys.items() if name not in referee_names}
 
-    async def run(self) -> NoReturn:
-        applied_count = 0
-        while True:
-            for order in self.node.state.orders[applied_count:]:
-                applied_count += 1
-                match order.body.action:
-                    case AddReferee() as action:
+
+class Membership:
+    def __init__(
+        self,
+        node_urls: dict[str, str],
+        identity: PeerIdentity,
+        caller_keys: dict[str, PublicKey],
+        transport: PeerTransport,
+        server: PeerServer,
+        tls_contexts: Sequence[ssl.SSLContext | None],
+    ) -> None:
+        """`identity` is that of `transport`, and `caller_keys` are the peers of `server`."""
+        self._node_urls = node_urls
+        self._peer_keys = identity.peer_keys
+        self._caller_keys = caller_keys
+        self._transport = transport
+        self._server = server
+        self._tls_contexts = tls_contexts
+        self._applied_count = 0
+        self._removed_names: set[str] = set()
+
+    def admit_referees(self, state: LedgerState) -> None:
+        """`state` must be current, or it may lack a removal."""
+        self.apply_orders(state)
+        if len(self._caller_keys) != len(self._peer_keys):
+            self._caller_keys.update(self._peer_keys)
+
+    def apply_orders(self, state: LedgerState) -> None:
+        for order in state.orders[self._applied_count :]:
+            self._applied_count += 1
+            match order.body.action:
+                case AddReferee() as action:
+                    try:
                         self._add_referee(action)
-                    case RemoveReferee(index):
-                        self._remove_referee(NodeRole.REFEREE.format_name(index))
-            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+                    except (ConfigurationError, ssl.SSLError) as error:
+                        logger.warning("ignoring order %d: %s", order.body.sequence_number, error)
+                case RemoveReferee(index):
+                    self._remove_referee(NodeRole.REFEREE.format_name(index))
 
     def _add_referee(self, action: AddReferee) -> None:
         """The node's own files take precedence: they change when a referee moves or a key leaks."""
         name = NodeRole.REFEREE.format_name(action.referee_index)
-        if name not in self.identity.peer_keys:
-            certificate = decode_peer_certificates(action.certificate_pem.encode())[name]
-            self.identity.peer_keys[name] = certificate.public_key
-            for context in filter(None, self.tls_contexts):
+        if name in self._removed_names:
+            raise ConfigurationError(f"{name} is removed for good")
+        verify_referee_order(action)
+        if name not in self._peer_keys:
+            for context in filter(None, self._tls_contexts):
                 context.load_verify_locations(cadata=action.certificate_pem)
-        if name not in self.node_urls:
-            self.node_urls[name] = action.url
-            self.transport.add_peer(name, action.peer_address)
+            certificate = decode_peer_certificates(action.certificate_pem.encode())[name]
+            self._peer_keys[name] = certificate.public_key
+        if name not in self._node_urls:
+            self._node_urls[name] = action.url
+            self._transport.add_peer(name, action.peer_address)
             logger.info("the owner has added %s at %s", name, action.url)
 
     def _remove_referee(self, name: str) -> None:
-        self.node_urls.pop(name, None)
-        self.identity.peer_keys.pop(name, None)
-        self.transport.remove_peer(name)
-        self.server.disconnect_peer(name)
+        self._removed_names.add(name)
+        self._node_urls.pop(name, None)
+        self._peer_keys.pop(name, None)
+        self._caller_keys.pop(name, None)
+        self._transport.remove_peer(name)
+        self._server.disconnect_peer(name)
         logger.info("the owner has removed %s", name)

@@ -1,6 +1,6 @@
 """What a node's logic receives from its process or from the simulator, and what it offers."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from random import Random
 from typing import Protocol
@@ -31,6 +31,8 @@ class NodeContext:
     core_count: int = 4
     # The node directory, which outlives a failed mount of `disk`.
     node_disk: Disk | None = None
+    # Called whenever the node has caught up with the ledger or applied further entries since.
+    ledger_listeners: list[Callable[[LedgerState], None]] = field(default_factory=list)
     # Filled by the probes of the node's process.
     observations: NodeObservations = field(default_factory=NodeObservations)
 

@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import dataclasses
 import logging
 import os
 import signal
@@ -33,7 +34,7 @@ from roundledger.server.dashboard.routes import add_dashboard_routes
 from roundledger.server.health.certificate import ServerCertificate
 from roundledger.server.health.probes import Prober
 from roundledger.server.health.self_checks import SelfChecks
-from roundledger.server.membership import Membership
+from roundledger.server.membership import Membership, omit_referees
 from roundledger.server.node import Node, NodeContext
 from roundledger.server.roles import build_node
 from roundledger.server.telemetry import MetricsPage, collect_log_metrics, configure_logging
@@ -174,7 +175,14 @@ async def _serve_node(
     node = build_node(directory, config, context)
     checks = SelfChecks(node, context, config.node_name, config.settings.health)
     http_server = _build_http_server(node, context, config, checks)
-    peer_server = PeerServer(node.service, identity, peer_settings)
+    caller_keys = omit_referees(identity.peer_keys)
+    server_identity = dataclasses.replace(identity, peer_keys=caller_keys)
+    peer_server = PeerServer(node.service, server_identity, peer_settings)
+    membership = Membership(
+        urls, identity, caller_keys, transport, peer_server, (caller_context, peer_context)
+    )
+    membership.apply_orders(node.state)
+    context.ledger_listeners.append(membership.admit_referees)
     http_listener, peer_listener = map(_bind_listener, (addresses.listen, addresses.peer_listen))
     runtime.tune_garbage_collector()
     logger.info(
@@ -186,9 +194,6 @@ async def _serve_node(
     try:
         await _run_until_signal(
             node.run(),
-            Membership(
-                node, urls, identity, transport, peer_server, (caller_context, peer_context)
-            ).run(),
             peer_server.serve(peer_listener, peer_context),
             http_server.serve(http_listener, certificate.context if certificate else None),
             _monitor_health(context, config, checks, certificate, http_server),

@@ -113,6 +113,11 @@ class RecordLog:
     def _open_segment(self, number: int, *, create: bool = False) -> SegmentFile:
         return SegmentFile(self._disk, self._format_name(number), create=create)
 
+    def _get_segment_bytes(self, number: int) -> int:
+        with suppress(MissingFileError):
+            return self._disk.get_size(self._format_name(number))
+        return 0
+
     def _open_tail(self) -> SegmentFile:
         """Open the segment of the next record, and remove whatever follows `last_index`."""
         number, position = divmod(self.last_index, RECORDS_PER_SEGMENT)
@@ -122,9 +127,11 @@ class RecordLog:
             for later_number in range(self._tail_number, number, -1):
                 self._cached_offsets.pop(later_number, None)
                 self._disk.delete_file(self._format_name(later_number))
-            if len(self._load_offsets(number)) <= position:
-                self._rewrite_segment(number, {})
-            offsets = self._load_offsets(number)[: position + 1]
+            offsets = self._load_offsets(number)
+            # The file may have vanished or shrunk. An append would then take a lost record's index.
+            if len(offsets) <= position or self._get_segment_bytes(number) < offsets[position]:
+                offsets = self._rewrite_segment(number, {})
+            offsets = offsets[: position + 1]
             self._cached_offsets.pop(number, None)
             self._tail_number, self._tail_offsets = number, offsets
             tail = self._open_segment(number, create=True)
@@ -145,7 +152,9 @@ class RecordLog:
             offsets = [0]
             with suppress(MissingFileError), self._open_segment(number) as segment:
                 offsets += [record.end_offset for record in segment.scan()]
-        self._cached_offsets[number] = offsets
+        # A scan also ends early at a read error, which may pass.
+        if len(offsets) > RECORDS_PER_SEGMENT:
+            self._cached_offsets[number] = offsets
         if len(self._cached_offsets) > MAX_CACHED_SEGMENTS:
             del self._cached_offsets[next(iter(self._cached_offsets))]
         return offsets
@@ -165,8 +174,11 @@ class RecordLog:
                     payloads.append(record.payload)
         return payloads
 
-    def _rewrite_segment(self, number: int, replacements: dict[int, bytes]) -> None:
-        """Replace records by position. Those that stay unreadable keep their positions."""
+    def _rewrite_segment(self, number: int, replacements: dict[int, bytes]) -> list[int]:
+        """Replace records by position, and return the new offsets.
+
+        Those that stay unreadable keep their positions.
+        """
         record_count = min(RECORDS_PER_SEGMENT, self.last_index - number * RECORDS_PER_SEGMENT)
         stored: dict[int, bytes | None] = {}
         with self._lock:
@@ -178,7 +190,13 @@ class RecordLog:
                 self.close()
                 self._tail_offsets = []  # Unknown until the segment is scanned again.
             with replace_segment(self._disk, self._format_name(number)) as segment:
-                segment.append([stored.get(position) for position in range(record_count - 1)])
+                offsets = segment.append([stored.get(index) for index in range(record_count - 1)])
                 # Recovery then keeps the damaged records, instead of taking them for a torn tail.
                 segment.sync()
-                segment.append([stored.get(record_count - 1)])
+                offsets += [*segment.append([stored.get(record_count - 1)]), segment.get_size()]
+                # While every read fails, the old file's records only look damaged.
+                if next(segment.scan(offsets[-2]), None) is None:
+                    raise StorageError(f"cannot read {segment.name} back")
+            if number == self._tail_number:
+                self._tail_offsets = offsets
+            return offsets

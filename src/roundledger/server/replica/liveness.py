@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 from roundledger.concurrency import get_monotonic_ms, wait_for_event
 from roundledger.protocol.api.participation import Presence
-from roundledger.protocol.replies import UnavailableError
+from roundledger.protocol.replies import RequestError
 from roundledger.server.replica.cluster import Cluster
 from roundledger.server.replica.peer_api import LEADER_REPORT_LIVENESS, LeaderView, LivenessReport
 from roundledger.server.replica.presence import PresenceTable
@@ -66,7 +66,7 @@ class LivenessReporter:
             self._recent_nodes = {}
             try:
                 self.view = await self._cluster.call_leader(LEADER_REPORT_LIVENESS, report)
-            except UnavailableError:
+            except RequestError:
                 self.view, reported_term = LeaderView(), None
                 self._recent_presences |= dict.fromkeys(presences)
             self.presence.update_sets(self.view.online, get_monotonic_ms())

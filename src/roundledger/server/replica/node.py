@@ -142,6 +142,7 @@ class Replica:
                 self._cluster.run,
                 self._cluster.forks.report_problems,
                 self._record_origin,
+                self._publish_state,
                 self._history.run,
                 self.voided_passes.run,
                 self.applier.run,
@@ -169,6 +170,8 @@ class Replica:
             "roundledger_online_hosts": status.online_host_count,
             "roundledger_online_auditors": status.online_auditor_count,
         }
+        # Until it has rejoined, a replica cannot know what it lacks.
+        min_uncopied_count = int(not self.log.has_rejoined)
         return {
             **{name: value for name, value in optional.items() if isinstance(value, int | float)},
             "roundledger_lapsed_auditors": len(self.state.audits.pool.lapsed),
@@ -181,8 +184,12 @@ class Replica:
             "roundledger_inactive_nodes": sum(node.state != "active" for node in status.nodes),
             "roundledger_replica_failed_checks_total": self._leader.failed_check_count,
             "roundledger_replica_confirmed_log_index": self._checker.confirmed_index,
-            "roundledger_replica_uncopied_entries": self.log.uncopied_entry_count,
-            "roundledger_replica_uncopied_rounds": self._history.uncopied_round_count,
+            "roundledger_replica_uncopied_entries": max(
+                self.log.uncopied_entry_count, min_uncopied_count
+            ),
+            "roundledger_replica_uncopied_rounds": max(
+                self._history.uncopied_round_count, min_uncopied_count
+            ),
             "roundledger_log_index": status.position.log_index,
             "roundledger_epoch": status.position.epoch,
             "roundledger_head_round": status.head_round,
@@ -202,6 +209,13 @@ class Replica:
         if not self._known_origin:
             await self._cluster.role_changes.wait_until(self.log.is_available, None)
             await write_origin_marker(self._context, self.log.origin)
+
+    async def _publish_state(self) -> None:
+        while True:
+            await self.applier.changes.wait_for_change()
+            if self.is_ready():
+                for listener in self._context.ledger_listeners:
+                    listener(self.state)
 
     def _guard_client_endpoints(self) -> None:
         for name, binding in self.service.bindings.items():

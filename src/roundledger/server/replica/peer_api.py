@@ -4,7 +4,7 @@ from roundledger.protocol.api import nodes
 from roundledger.protocol.api.participation import Presence
 from roundledger.protocol.api.reads import Blocker, NodeHealth, RoundRead
 from roundledger.protocol.checksums import CheckedMessage
-from roundledger.protocol.encoding import Message, Positive
+from roundledger.protocol.encoding import Message, Positive, Unsigned
 from roundledger.protocol.identifiers import PositiveRoundField
 from roundledger.protocol.rpc import define_replica_endpoint
 from roundledger.protocol.signatures import Signature
@@ -52,6 +52,11 @@ class StoredBytesReply(CheckedMessage, frozen=True):
     data: bytes
 
 
+class StoredRoundReply(StoredBytesReply, frozen=True):
+    # That of the latest `Rejoin` entry before the round's finalization. It names the history.
+    rejoin_nonce: Unsigned
+
+
 class StateCheckRequest(CheckedMessage, frozen=True):
     log_index: Positive
 
@@ -75,7 +80,7 @@ COSIGN_ROUND = define_replica_endpoint(
 GET_STORED_ROUND = define_replica_endpoint(
     "get_stored_round",
     StoredRoundRequest,
-    StoredBytesReply,
+    StoredRoundReply,
     "This replica's record of a final round.",
 )
 GET_STATE_CHECK = define_replica_endpoint(

@@ -25,6 +25,12 @@ from roundledger.server.replica.state.applier import Applier
 # How long one reply is shared while no entry is applied.
 STATUS_LIFETIME_MS = 50
 SAMPLE_INTERVAL_MS = 1_000
+# A state of the log, and a problem that says less.
+LOG_STATE_PRECEDENCES = (
+    ("suspended", "unreachable"),
+    ("suspended", "not_ready"),
+    ("rejoining", "not_ready"),
+)
 
 
 def _find_round_blocker(state: LedgerState, time_ms: int) -> Blocker | None:
@@ -134,8 +140,7 @@ class StatusService:
         context, name, now_ms = self._context, node.node_name, get_monotonic_ms()
         problems = tuple(context.observations.iterate_problems(name, context.run.manifest, now_ms))
         state = next((item.code for item in problems if item.is_disabling), node.state)
-        # The log's own states say more than these two.
-        if (node.state, state) in (("suspended", "unreachable"), ("rejoining", "not_ready")):
+        if (node.state, state) in LOG_STATE_PRECEDENCES:
             state = node.state
         duration_ms = self._durations.measure_ms(name, state, now_ms)
         return NodeHealth(name, state, node.durable_index, duration_ms, problems)

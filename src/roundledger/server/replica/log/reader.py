@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections import deque
 from collections.abc import Sequence
 from contextlib import suppress
 from itertools import takewhile
@@ -75,24 +76,39 @@ class LogReader:
 
     async def scrub_entries(self) -> None:
         """Read the stored log over and over, so that damage is repaired while copies exist."""
-        await self._copy_skipped_entries()
+        missed_indexes = await self._copy_skipped_entries()
         next_index, last_index = 1, 0
         while True:
             await asyncio.sleep(self._settings.scrub_interval_ms / 1000)
+            await self._retry_skipped_entries(missed_indexes)
             if next_index > last_index:
                 # A pass has a fixed end. Otherwise it would follow a growing log forever.
                 next_index, last_index = 1, min(self._log.commit_index, self._log.durable_index)
             next_index += await self._scrub_batch(next_index, last_index) or 1
 
-    async def _copy_skipped_entries(self) -> None:
-        last_index = self._store.skipped_index
-        while self.uncopied_entry_count:
-            first_index = last_index + 1 - self.uncopied_entry_count
-            if entry_count := await self._count_stored_entries(first_index, last_index):
-                self.uncopied_entry_count -= entry_count
-            elif not await self._repair_entries(first_index, last_index):
+    async def _copy_skipped_entries(self) -> deque[int]:
+        """Make one pass, and return the indexes of the entries that no peer has supplied."""
+        next_index, last_index, missed_indexes = 1, self._store.skipped_index, deque[int]()
+        while next_index <= last_index:
+            if entry_count := await self._count_stored_entries(next_index, last_index):
+                self._record_copies(entry_count)
+                next_index += entry_count
+            elif not await self._repair_entries(next_index, last_index):
+                missed_indexes.append(next_index)
+                next_index += 1
                 await asyncio.sleep(self._settings.scrub_interval_ms / 1000)
-        self._store.skipped_index = 0
+        return missed_indexes
+
+    async def _retry_skipped_entries(self, missed_indexes: deque[int]) -> None:
+        while missed_indexes and await self._scrub_batch(missed_indexes[0], missed_indexes[0]):
+            missed_indexes.popleft()
+            self._record_copies(1)
+        missed_indexes.rotate(-1)
+
+    def _record_copies(self, entry_count: int) -> None:
+        self.uncopied_entry_count -= entry_count
+        if not self.uncopied_entry_count:
+            self._store.skipped_index = 0
 
     async def _scrub_batch(self, first_index: int, last_index: int) -> int:
         """Repair entries from `first_index` up to an intact batch. Return the count of both."""

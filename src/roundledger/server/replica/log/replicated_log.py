@@ -117,6 +117,12 @@ class ReplicatedLog:
         return self._reader.uncopied_entry_count if self._reader else 0
 
     @property
+    def has_rejoined(self) -> bool:
+        """Whether this process has stored and applied the log up to its own `REJOIN` entry."""
+        core = self._core
+        return core.own.is_active and self.applied_index >= core.rejoin_index > self._snapshot_index
+
+    @property
     def origin(self) -> int:
         return self._core.log.outline.origin
 
@@ -144,13 +150,11 @@ class ReplicatedLog:
 
         It reads the clock, so it is also right in the first callback after a process pause.
         """
-        core = self._core
         return (
             self._reader is not None
-            and core.own.is_active
-            and self.applied_index >= core.rejoin_index > self._snapshot_index
+            and self.has_rejoined
             and self._read_error is None
-            and core.has_quorum_contact(get_monotonic_ms())
+            and self._core.has_quorum_contact(get_monotonic_ms())
         )
 
     def is_ready_leader(self) -> bool:

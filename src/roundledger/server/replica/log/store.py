@@ -109,9 +109,15 @@ class LogStore:
             self._records.append(records)
 
     def read_entries(self, first_index: int, last_index: int, max_bytes: int) -> list[Entry]:
-        """Read as `RecordLog.read` does."""
+        """Read as `RecordLog.read` does. A record of another index counts as damaged."""
         records = self._records.read(first_index, last_index, max_bytes)
-        return [create_entry(*astuple(decode(record, _StoredEntry))) for record in records]
+        entries = [create_entry(*astuple(decode(record, _StoredEntry))) for record in records]
+        for offset, entry in enumerate(entries):
+            if entry.log_index != first_index + offset:
+                if not offset:
+                    raise DamagedRecordError(f"record {first_index} is entry {entry.log_index}")
+                return entries[:offset]
+        return entries
 
     def repair_entries(self, entries: Sequence[Entry]) -> None:
         with self._lock_for_writing():

@@ -9,7 +9,7 @@ from roundledger.concurrency import get_monotonic_ms
 from roundledger.consensus.log import LogDivergedError
 from roundledger.ledger.transition import Outcome, apply_entry
 from roundledger.protocol.api.common import Read
-from roundledger.protocol.errors import CorruptMemoryError
+from roundledger.protocol.errors import ConfigurationError, CorruptMemoryError, DecodingError
 from roundledger.protocol.history import ChainLink
 from roundledger.protocol.identifiers import (
     LogIndex,
@@ -128,7 +128,13 @@ class Applier:
             self.verify_head()
             check_index = max((index for index, payload in batch if not payload), default=0)
             for log_index, encoded_entry in batch:
-                outcome = apply_entry(self.state, encoded_entry)
+                try:
+                    outcome = apply_entry(self.state, encoded_entry)
+                except DecodingError as error:
+                    raise ConfigurationError(
+                        f"cannot decode ledger entry {log_index}; if a later release wrote it, "
+                        f"upgrade this node: {error}"
+                    ) from error
                 self._applied_bytes += len(encoded_entry)
                 self._memoized_values.clear()
                 if log_index == known_link.log_index and self.state.link != known_link:

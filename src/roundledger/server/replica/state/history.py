@@ -13,18 +13,18 @@ from itertools import count, islice, takewhile
 from roundledger.ledger.transition import apply_entry
 from roundledger.protocol.api.reads import RoundSummary
 from roundledger.protocol.encoding import decode
-from roundledger.protocol.errors import CorruptMemoryError
+from roundledger.protocol.errors import CorruptMemoryError, DecodingError
 from roundledger.protocol.history import FinalRound
 from roundledger.protocol.identifiers import (
     RoundNumber,
 )
-from roundledger.protocol.replies import UnavailableError
+from roundledger.protocol.replies import RequestError, UnavailableError
 from roundledger.server.node import NodeContext
 from roundledger.server.replica.cluster import Cluster
 from roundledger.server.replica.peer_api import (
     GET_STORED_ROUND,
     PEER_TIMEOUT_MS,
-    StoredBytesReply,
+    StoredRoundReply,
     StoredRoundRequest,
 )
 from roundledger.server.replica.state.history_records import (
@@ -34,12 +34,12 @@ from roundledger.server.replica.state.history_records import (
     Records,
     RoundDetails,
     decode_summary,
-    decompress_record,
     derive_records,
     encode_records,
     read_record,
     write_records,
 )
+from roundledger.server.replica.state.record_positions import find_link, unpack_record
 from roundledger.server.replica.state.snapshots import Snapshot, create_snapshot
 from roundledger.server.replica.state.state_checks import StateChecker
 from roundledger.server.waiting import ChangeNotifier
@@ -49,6 +49,8 @@ from roundledger.storage.record_log import RecordLog
 RETRY_DELAY_MS = 200
 MAX_WRITE_BATCH_ROUNDS = 256
 REBUILD_BATCH_BYTES = 256 * 1024
+SCRUB_INTERVAL_MS = 2_000
+SCRUB_BATCH_ROUNDS = 32
 
 logger = logging.getLogger(__name__)
 
@@ -62,6 +64,8 @@ class HistoryStore:
         with suppress(MissingFileError):
             context.disk.get_size(INCOMPLETE_MARKER)
             self.uncopied_round_count = checker.confirmed_final_round
+        # The background copy has yet to reach the rounds up to this one.
+        self._last_skipped_round = self.uncopied_round_count
         # Counted apart from the state, so that no wrong round number replaces a stored record.
         self._last_added_round: int = checker.confirmed_final_round
         self._details = RecordLog(context.disk, DETAILS_DIRECTORY)
@@ -79,6 +83,7 @@ class HistoryStore:
             tasks.create_task(self._save_rounds())
             tasks.create_task(self._copy_skipped_rounds())
             tasks.create_task(self._rebuild_lost_rounds())
+            tasks.create_task(self._scrub_rounds())
 
     def add_round(self, final_round: FinalRound, snapshot: Snapshot) -> None:
         self._last_added_round += 1
@@ -91,7 +96,9 @@ class HistoryStore:
 
     async def load_details(self, round_number: int) -> RoundDetails:
         record = await self._read_details(round_number)
-        record = record or decompress_record((await self._repair_round(round_number)).details)
+        record = record or unpack_record(
+            (await self._repair_round(round_number)).details, round_number
+        )
         return decode(record, RoundDetails)
 
     async def load_summaries(self, round_numbers: Sequence[int]) -> list[RoundSummary]:
@@ -104,27 +111,28 @@ class HistoryStore:
                 )
         return [
             decode_summary(
-                decompress_record(records[number])
-                or decompress_record((await self._repair_round(number)).totals)
+                unpack_record(records[number], number)
+                or unpack_record((await self._repair_round(number)).totals, number)
             )
             for number in round_numbers
         ]
 
-    async def get_stored_round(self, request: StoredRoundRequest) -> StoredBytesReply:
+    async def get_stored_round(self, request: StoredRoundRequest) -> StoredRoundReply:
         """Give out only a record that a majority has derived alike."""
         checker, round_number = self._checker, request.round_number
         if await checker.changes.wait_until(
             lambda: checker.confirmed_final_round >= round_number, PEER_TIMEOUT_MS
         ) and (record := await self._read_details(round_number)):
-            return StoredBytesReply(record)
+            nonce = self._cluster.log.find_rejoin_nonce(find_link(record).log_index)
+            return StoredRoundReply(record, nonce)
         raise UnavailableError(f"no intact, confirmed record of round {round_number}")
 
     async def _read_details(self, round_number: int) -> bytes:
         if records := self._unsaved.get(round_number):
-            return decompress_record(records.details)
+            return unpack_record(records.details, round_number)
         async with self._read_lock:
             record = await asyncio.to_thread(read_record, self._details, round_number)
-        return decompress_record(record)
+        return unpack_record(record, round_number)
 
     def _derive_round(self, round_number: int, final_round: FinalRound, snapshot: Snapshot) -> None:
         if final_round.commit.round_number != round_number:
@@ -141,19 +149,29 @@ class HistoryStore:
         """Move the nodes that fail to the end of `node_names`. If all do, start a rebuild."""
         request = StoredRoundRequest(RoundNumber(round_number))
         for node_name in list(node_names):
-            with suppress(UnavailableError):
+            with suppress(RequestError, DecodingError):
                 reply = await self._cluster.call_replica(node_name, GET_STORED_ROUND, request)
-                return encode_records(decode(reply.data, RoundDetails))
+                details = decode(reply.data, RoundDetails)
+                if self._is_own_round(details.final_round, round_number, reply.rejoin_nonce):
+                    return encode_records(details)
             node_names.append(node_names.pop(0))
         self._last_lost_round = max(self._last_lost_round, round_number)
         self._changes.notify()
         raise UnavailableError(f"the record of round {round_number} is being rebuilt from the log")
 
+    def _is_own_round(self, final_round: FinalRound, round_number: int, rejoin_nonce: int) -> bool:
+        log, log_index = self._cluster.log, final_round.link.log_index
+        return (
+            final_round.commit.round_number == round_number
+            and log_index <= log.last_index
+            and log.find_rejoin_nonce(log_index) == rejoin_nonce
+        )
+
     async def _repair_round(self, round_number: int) -> Records:
         # This replica comes first: its own details can replace damaged totals.
         node_names = [self._cluster.node_name, *self._cluster.peer_names]
         records = await self._fetch_records(round_number, node_names)
-        if round_number > self.uncopied_round_count:
+        if round_number > self._last_skipped_round:
             self.repair_count += 1
             logger.warning("repaired the record of round %d from %s", round_number, node_names[0])
             self._queue_rounds({round_number: records})
@@ -164,19 +182,55 @@ class HistoryStore:
         if not self.uncopied_round_count:
             return
         peer_names = list(self._cluster.peer_names)
-        while numbers := range(1, self.uncopied_round_count + 1)[-MAX_WRITE_BATCH_ROUNDS:]:
-            await self._cluster.role_changes.wait_until(self._cluster.log.is_available, None)
-            try:
-                # A rebuild from the log may have supplied a round that no peer has.
-                names = [*peer_names, self._cluster.node_name]
-                self._queue_rounds({n: await self._fetch_records(n, names) for n in numbers})
-            except UnavailableError:
-                await self._changes.wait_until(lambda: not self._last_lost_round, PEER_TIMEOUT_MS)
-                continue
-            await self.wait_until_saved(numbers[-1])
-            self.uncopied_round_count -= len(numbers)
+        missed_numbers: list[int] = []
+        while numbers := range(1, self._last_skipped_round + 1)[-MAX_WRITE_BATCH_ROUNDS:]:
+            missed_numbers += await self._copy_rounds(numbers, peer_names)
+            self._last_skipped_round -= len(numbers)
+        while missed_numbers:
+            await self._changes.wait_until(lambda: not self._last_lost_round, PEER_TIMEOUT_MS)
+            missed_numbers = await self._copy_rounds(missed_numbers, peer_names)
         with suppress(StorageError):
             await asyncio.to_thread(self._cluster.context.disk.delete_file, INCOMPLETE_MARKER)
+
+    async def _copy_rounds(self, round_numbers: Sequence[int], peer_names: list[str]) -> list[int]:
+        """Return the rounds that no replica has supplied."""
+        # A rebuild from the log may have supplied a round that no peer has.
+        node_names, records = [*peer_names, self._cluster.node_name], {}
+        for number in round_numbers:
+            await self._cluster.role_changes.wait_until(self._cluster.log.is_available, None)
+            with suppress(UnavailableError):
+                records[number] = await self._fetch_records(number, node_names)
+        self._queue_rounds(records)
+        await self.wait_until_saved(max(round_numbers))
+        self.uncopied_round_count -= len(records)
+        return [number for number in round_numbers if number not in records]
+
+    async def _scrub_rounds(self) -> None:
+        """Read the stored rounds over and over, so that a lost one is repaired unasked."""
+        numbers = range(0)
+        while True:
+            await asyncio.sleep(SCRUB_INTERVAL_MS / 1000)
+            if self.uncopied_round_count or not self._cluster.log.is_available():
+                continue
+            # A pass has a fixed end. Otherwise it would follow a growing history forever.
+            numbers = numbers or range(1, self._last_added_round + 1)
+            batch, numbers = numbers[:SCRUB_BATCH_ROUNDS], numbers[SCRUB_BATCH_ROUNDS:]
+            saved_numbers = [number for number in batch if number not in self._unsaved]
+            if not saved_numbers:
+                continue
+            async with self._read_lock:
+                damaged_numbers = await asyncio.to_thread(self._list_damaged_rounds, saved_numbers)
+            for number in damaged_numbers:
+                with suppress(UnavailableError):
+                    await self._repair_round(number)
+
+    def _list_damaged_rounds(self, round_numbers: list[int]) -> list[int]:
+        logs = self._details, self._totals
+        return [
+            number
+            for number in round_numbers
+            if not all(unpack_record(read_record(log, number), number) for log in logs)
+        ]
 
     async def _save_rounds(self) -> None:
         while True:
