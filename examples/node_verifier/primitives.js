@@ -49,9 +49,11 @@ export function computeRoot(leaves) {
   return hashBytes("merkle-root", leafCount, ...level);
 }
 
-export function decodeRecordFile(kind, bytes) {
-  const firstLine = Buffer.from(`roundledger ${kind} 1\n`);
-  ensure(firstLine.equals(bytes.subarray(0, firstLine.length)), `not a version 1 ${kind} file`);
+export function decodeRecordFile(kind, bytes, versions = [1]) {
+  const firstLine = versions
+    .map((version) => Buffer.from(`roundledger ${kind} ${version}\n`))
+    .find((line) => line.equals(bytes.subarray(0, line.length)));
+  ensure(firstLine, `not a version ${versions.join(" or ")} ${kind} file`);
   const payload = bytes.subarray(firstLine.length, -DIGEST_BYTES);
   const checksum = bytes.subarray(-DIGEST_BYTES);
   ensure(isEqual(hashBytes("file", payload), checksum), `wrong checksum in a ${kind} file`);

@@ -14,7 +14,8 @@ function ensureCertified(name, actual, certified) {
 function verifyExport(directory, ownerKey) {
   const certificate = verifyCertificate(readFileSync(join(directory, "certificate.proof")), ownerKey);
   const { run } = certificate;
-  const [manifest] = decodeRecordFile("export", readFileSync(join(directory, "manifest.bin")));
+  const manifestBytes = readFileSync(join(directory, "manifest.bin"));
+  const [manifest] = decodeRecordFile("export", manifestBytes, [1, 2]);
   ensureCertified("manifest", manifest, run.signedManifest);
 
   const entries = readEntries(directory, certificate.logIndex);

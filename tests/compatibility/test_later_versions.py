@@ -113,7 +113,7 @@ def test_volunteer_refuses_its_weights(root, raise_version):
 
 @pytest.mark.parametrize("name", ["manifest.bin", "certificate.proof", "ledger/000000000001.bin"])
 def test_replay_refuses_an_export(root, name):
-    replace_bytes(root / "export" / name, b" 1\n", b" 2\n")
+    replace_bytes(root / "export" / name, b" 1\n", b" 99\n")
     assert re.search(f"{name} {EXPECTED_MESSAGE}", run_failing("replay", root / "export"))
 
 
@@ -121,7 +121,7 @@ def test_export_does_not_repair_a_later_export(root, key_option):
     with start_cluster(root / "run") as cluster:
         arguments = ("export", root / "export", "--url", cluster["node_urls"]["replica-0"])
         for name in ("ledger/000000000001.bin", "manifest.bin"):
-            replace_bytes(root / "export" / name, b" 1\n", b" 2\n")
+            replace_bytes(root / "export" / name, b" 1\n", b" 99\n")
             expected_files = read_files(root / "export")
             assert re.search(f"{name} {EXPECTED_MESSAGE}", run_failing(*arguments, *key_option))
             assert read_files(root / "export") == expected_files

@@ -23,7 +23,7 @@ from roundledger.storage.disk import FileDisk
 from roundledger.storage.settings_files import read_settings
 from tests.cluster.support import ProcessRun
 from tests.compatibility.generate import ACCUSED, DISPUTED_ROUND, EQUIVOCATOR, FORGER, VOLUNTEER
-from tests.support.commands import run_failing, run_json
+from tests.support.commands import run_command, run_failing, run_json
 
 
 def restore_weights(root):
@@ -130,5 +130,14 @@ def test_cluster_and_volunteer_resume(archive_path, root, key_option):
     )
     report = run_json("replay", root / "resumed", *key_option, "--reexecute")
     assert report["final_rounds"] > last_round
+    output = run_command("replay", root / "resumed").stdout
+    assert f"Convicted: participant {FORGER}, for false_" in output
+    assert ("and pardoned." in output) == ("pardoned" in archive_path.name)
+    version = RunDirectory(root / "run").read_run().manifest.format_version
+    assert (
+        (root / "resumed/manifest.bin")
+        .read_bytes()
+        .startswith(b"roundledger export %d\n" % version)
+    )
     for path in (root / "export/updates").iterdir():
         assert (root / "resumed/updates" / path.name).read_bytes() == path.read_bytes()

@@ -63,20 +63,30 @@ def write_file(path: Path, data: Buffer, *, is_secret: bool = False) -> None:
         temporary_path.write_bytes(data)
 
 
-def write_record_file(path: Path, kind: str, value: object, *, is_secret: bool = False) -> None:
+def write_record_file(
+    path: Path, kind: str, value: object, *, is_secret: bool = False, version: int = FORMAT_VERSION
+) -> None:
     """Write the line `roundledger KIND VERSION`, the encoded `value` and its checksum."""
-    header, payload = f"roundledger {kind} {FORMAT_VERSION}\n".encode(), encode(value)
+    header, payload = f"roundledger {kind} {version}\n".encode(), encode(value)
     write_file(path, header + payload + hash_bytes("file", payload), is_secret=is_secret)
 
 
-def read_record_file(path: Path, kind: str, value_type: type[T], *, is_secret: bool = False) -> T:
+def read_record_file(
+    path: Path,
+    kind: str,
+    value_type: type[T],
+    *,
+    is_secret: bool = False,
+    max_version: int = FORMAT_VERSION,
+) -> T:
     header, _, body = read_file(path, MAX_RECORD_FILE_BYTES, is_secret=is_secret).partition(b"\n")
     prefix, _, version = header.rpartition(b" ")
     if prefix != f"roundledger {kind}".encode():
         raise ConfigurationError(f"{path} is not a roundledger {kind} file")
     if not (version.isdigit() and version.strip(b"0")):
         raise ConfigurationError(f"{path} is damaged: its format version is no positive number")
-    check_format_version(path, version.decode(errors="replace"), str(FORMAT_VERSION))
+    if version not in (b"%d" % number for number in range(1, max_version)):
+        check_format_version(path, version.decode(), str(max_version))
     payload = body[:-DIGEST_BYTES]
     if hash_bytes("file", payload) != body[-DIGEST_BYTES:]:
         raise ConfigurationError(f"{path} is damaged: its checksum does not match")

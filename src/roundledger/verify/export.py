@@ -72,8 +72,9 @@ async def export_run(
     session: Session,
     run: Run,
     root: Path | str,
-    report_progress: ProgressCallback = ignore_progress,
     round_number: int | None = None,
+    *,
+    report_progress: ProgressCallback = ignore_progress,
     ancestors: AncestorSources | None = None,
 ) -> ExportedCertificate:
     """Export up to a final round, by default the latest, and return its certificate."""
@@ -132,6 +133,7 @@ async def _update_directory(
         if held.finalization == certificate.finalization and not directory.has_pruned_rounds():
             return
         intact_round = held.finalization.round_number
+    await asyncio.to_thread(directory.write_manifest)  # An earlier release's has a lower version.
     held_link = held.finalization.as_of if held else None
     await download_ledger(session, directory, held_link, certificate.finalization.as_of)
 

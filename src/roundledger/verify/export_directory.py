@@ -36,6 +36,8 @@ from roundledger.verify.reporting import label_errors, require_regular_file
 
 MANIFEST_NAME = "manifest.bin"
 UPDATES_NAME = "updates"
+# Version 2 can hold the revised rules and the sums of a version 2 run.
+EXPORT_VERSION = 2
 # Updates are read, hashed, validated and summed in batches that stay in the cache.
 UPDATE_BATCH_BYTES = 512 * 1024
 # Each batch passes over all totals once, which dominates if those do not fit in the cache.
@@ -159,7 +161,8 @@ class ExportDirectory:
 
     def write_manifest(self) -> None:
         record = _ManifestFile(self.run.signed_manifest)
-        write_record_file(self.root / MANIFEST_NAME, "export", record)
+        version = EXPORT_VERSION if self.run.manifest.format_version > 1 else 1
+        write_record_file(self.root / MANIFEST_NAME, "export", record, version=version)
 
     def write_segment(self, first_index: int, entries: Sequence[bytes]) -> None:
         write_record_file(self.get_segment_path(first_index), "ledger", _LedgerSegment(entries))
@@ -257,6 +260,8 @@ def open_export(root: Path, owner_key: PublicKey | None) -> ExportDirectory:
     """With `owner_key` None, the manifest is verified against the key that it names itself."""
     path = root / MANIFEST_NAME
     with label_errors(path):
-        manifest = read_record_file(require_regular_file(path), "export", _ManifestFile).manifest
+        manifest = read_record_file(
+            require_regular_file(path), "export", _ManifestFile, max_version=EXPORT_VERSION
+        ).manifest
         run = verify_manifest(manifest, owner_key or manifest.body.owner_key)
     return ExportDirectory(root, run)

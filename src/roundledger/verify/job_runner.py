@@ -8,24 +8,28 @@ import os
 import socket
 import subprocess
 import sys
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
 from queue import SimpleQueue
+from threading import Lock
 from typing import Protocol, Self, TypeVar
 
 import msgspec
 import psutil
 
+from roundledger.client.hash_seeds import HASH_SEED_COUNT, HASH_SEED_VARIABLE, select_hash_seed
 from roundledger.network.runtime import SINGLE_THREAD_ENVIRONMENT, tune_garbage_collector
 from roundledger.protocol.errors import RoundledgerError, VerificationError
 from roundledger.protocol.recipe import WEIGHT_BYTES, Recipe
+from roundledger.training.registry import is_built_in
 from roundledger.verify.export_directory import open_export
 from roundledger.verify.jobs import (
     JobContext,
     ReexecutionJob,
     SignatureJob,
+    SlotJob,
     SumJob,
     UpdateDigestJob,
 )
@@ -42,7 +46,7 @@ MAX_PROCESS_COUNT = 256
 # Jobs and results carry whole stripes. A larger model's kernels are long enough for threads.
 MAX_WORKER_WEIGHTS_BYTES = 32 * 1024 * 1024
 _JOB_DECODER = msgspec.msgpack.Decoder(
-    SpanJob | SignatureJob | SumJob | UpdateDigestJob | ReexecutionJob
+    SpanJob | SignatureJob | SumJob | UpdateDigestJob | ReexecutionJob | SlotJob
 )
 
 
@@ -72,8 +76,13 @@ def choose_process_count(
 class JobRunner:
     """A context manager. Any thread may call `run_job`."""
 
-    def __init__(self, context: JobContext, process_count: int, reexecute: bool) -> None:
+    def __init__(
+        self, context: JobContext, process_count: int, reexecute: bool, hash_seed: int | None = None
+    ) -> None:
         self.context = context
+        self._hash_seed = hash_seed
+        self._seeded_runners: list[JobRunner] = []
+        self._start_lock = Lock()
         self._process_count = process_count
         self._reexecute = reexecute
         self._idle_sockets: SimpleQueue[socket.socket] = SimpleQueue()
@@ -82,14 +91,15 @@ class JobRunner:
     def __enter__(self) -> Self:
         if not self._process_count:
             return self
-        if _is_fork_safe():
+        can_fork = self._hash_seed is None
+        if can_fork and _is_fork_safe():
             self.context.load_kernels(self._reexecute)
         pairs = [socket.socketpair() for _ in range(self._process_count)]
         own_sockets, worker_sockets = zip(*pairs, strict=True)
         for item in own_sockets + worker_sockets:
             item.setblocking(True)  # The caller may have used socket.setdefaulttimeout.
         # A plug-in program may have started threads meanwhile.
-        if _is_fork_safe():
+        if can_fork and _is_fork_safe():
             start_workers = partial(_start_workers, self.context, worker_sockets)
             self._exit_stack.callback(os.waitpid, _fork_process(start_workers, own_sockets), 0)
         else:
@@ -121,14 +131,29 @@ class JobRunner:
             raise VerificationError(answer.error_message)
         return msgspec.msgpack.decode(answer.encoded_result, type=result_type)
 
+    def iterate_seeded_runners(self) -> Iterator["JobRunner"]:
+        """Yield a runner for each hash seed that volunteers run a plug-in with.
+
+        A result that depends on set order is no fake if one of them gives it.
+        """
+        if is_built_in(self.context.directory.run.manifest.recipe.program.name):
+            return
+        for index in range(HASH_SEED_COUNT):
+            with self._start_lock:
+                if index == len(self._seeded_runners):
+                    runner = JobRunner(self.context, 1, False, select_hash_seed(index))
+                    self._seeded_runners.append(self._exit_stack.enter_context(runner))
+            yield self._seeded_runners[index]
+
     def _start_interpreter(self, sockets: Sequence[socket.socket]) -> "subprocess.Popen[bytes]":
         """Start a process that imports this module and forks the workers, a second later."""
         directory, descriptors = self.context.directory, [item.fileno() for item in sockets]
         arguments = directory.root, directory.run.manifest.owner_key.hex(), int(self._reexecute)
+        seed = {HASH_SEED_VARIABLE: str(self._hash_seed)} if self._hash_seed else {}
         # -P keeps the working directory, which may be the export, off the import path.
         return subprocess.Popen(
             [sys.executable, "-P", "-m", __name__, *map(str, (*arguments, *descriptors))],
-            env=os.environ | SINGLE_THREAD_ENVIRONMENT,
+            env=os.environ | SINGLE_THREAD_ENVIRONMENT | seed,
             pass_fds=descriptors,
             process_group=0,
         )

@@ -13,7 +13,12 @@ import numpy as np
 from msgspec import Struct, field
 from msgspec.structs import replace
 
-from roundledger.protocol.audits import AuditPass, compute_knowledge_digest, get_claimed_result
+from roundledger.protocol.audits import (
+    AuditPass,
+    SlotResult,
+    compute_knowledge_digest,
+    get_claimed_result,
+)
 from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.enrollment import Enrollment, verify_enrollment
@@ -135,6 +140,23 @@ class Mismatch:
     round_number: int
     host_index: ParticipantIndex
     description: str
+
+
+class SlotJob(Struct, frozen=True, tag=True):
+    slot: Slot
+    stripe_digests: tuple[Digest, ...]
+    # The serialized base weights, or none if the program reads none.
+    stripes: tuple[memoryview, ...]
+    exclusions: tuple[Exclusion, ...]
+
+    def run(self, context: JobContext) -> SlotResult:
+        stripes = tuple(map(deserialize_weights, self.stripes)) if self.stripes else None
+        program, slot = context.program, self.slot
+        dataset = apply_exclusions(program, slot, context.dataset, self.exclusions)
+        execution = execute_contribution(
+            program, slot, Weights(self.stripe_digests, stripes), dataset
+        )
+        return execution.compute_result(context.directory.run.run_id, slot)
 
 
 class ReexecutionJob(Struct, frozen=True, tag=True):

@@ -10,6 +10,9 @@ from dataclasses import dataclass
 from itertools import chain
 from pathlib import Path
 
+from msgspec.structs import replace
+
+from roundledger.protocol.audits import SlotResult
 from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import VerificationError
@@ -21,8 +24,6 @@ from roundledger.protocol.takedowns import Exclusion
 from roundledger.storage.dataset_shards import ShardedDataset
 from roundledger.training.aggregation import StripeState, advance_stripe, serialize_weights
 from roundledger.training.codecs import create_codec
-from roundledger.training.exclusions import apply_exclusions
-from roundledger.training.execution import execute_contribution
 from roundledger.training.layout import get_update_bytes
 from roundledger.training.program import create_initial_stripe
 from roundledger.training.weights import Weights
@@ -38,6 +39,7 @@ from roundledger.verify.jobs import (
     AuditedHeader,
     Mismatch,
     ReexecutionJob,
+    SlotJob,
     SumJob,
     SumResult,
     UpdateDigestJob,
@@ -92,11 +94,10 @@ class Recomputation:
         # An exclusion changes only later rounds, so earlier tasks may see it too.
         self.exclusions: tuple[Exclusion, ...] = ()
         self._directory = directory
-        self._run_id = directory.run.run_id
         self._program = program
         self._window = window
         self._runner = runner
-        self._dataset = dataset = runner.context.dataset
+        dataset = runner.context.dataset
         if isinstance(dataset, ShardedDataset):
             for shard_index in range(dataset.layout.shard_count):
                 window.submit_task(dataset.verify_shard, shard_index)
@@ -246,16 +247,26 @@ class Recomputation:
             start,
             self.exclusions,
         )
-        self.mismatches.extend(self._runner.run_job(job, list[Mismatch]))
+        mismatches = self._runner.run_job(job, list[Mismatch])
+        for offset, item in enumerate(batch, start):
+            found = [each for each in mismatches if each.host_index == item.header.slot.host_index]
+            single_job = replace(job, items=[item], first_offset=offset)
+            runners = self._runner.iterate_seeded_runners()
+            if found and all(runner.run_job(single_job, list[Mismatch]) for runner in runners):
+                self.mismatches.extend(found)
 
     def _verify_verdict(
         self, log_index: int, verdict: Verdict, path: BasePath, checkpoint: _Checkpoint
     ) -> None:
         slot = verdict.header.body.slot
         weights = self._derive_base(path, checkpoint)
-        dataset = apply_exclusions(self._program, slot, self._dataset, self.exclusions)
-        execution = execute_contribution(self._program, slot, weights, dataset)
-        if execution.compute_result(self._run_id, slot) != verdict.reexecution:
+        stripes = weights.get_stripes() if self._program.reads_weights else ()
+        serialized = tuple(map(serialize_weights, stripes))
+        job = SlotJob(slot, weights.stripe_digests, serialized, self.exclusions)
+        runners = self._runner.iterate_seeded_runners()
+        if job.run(self._runner.context) != verdict.reexecution and all(
+            runner.run_job(job, SlotResult) != verdict.reexecution for runner in runners
+        ):
             raise VerificationError(
                 f"ledger entry {log_index}: the referee's re-execution for host {slot.host_index} "
                 f"in round {slot.round_number} is wrong"

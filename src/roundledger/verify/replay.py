@@ -13,6 +13,7 @@ from tempfile import TemporaryDirectory
 
 from roundledger.client.lineage import Lineage
 from roundledger.dispute.proofs import verify_fraud_proof
+from roundledger.ledger.audits.pardons import list_pardons
 from roundledger.ledger.certification import (
     build_final_slot,
     build_finalization,
@@ -35,6 +36,7 @@ from roundledger.protocol.history import (
     Conviction,
     FinalContribution,
     FinalRound,
+    PardonedConviction,
 )
 from roundledger.protocol.identifiers import (
     ContributionId,
@@ -89,6 +91,7 @@ class ReplayReport:
     checkpoint_round: int | None
     epoch: int
     convictions: tuple[Conviction, ...]
+    pardons: tuple[PardonedConviction, ...]
     advisories: tuple[Advisory, ...]
     withdrawals: tuple[Withdraw, ...]
     # How many of each kind of object the replay checked.
@@ -174,6 +177,7 @@ def replay_export(
         checkpoint_round=fetched.round_number if fetched else None,
         epoch=state.epoch,
         convictions=tuple(state.convictions.values()),
+        pardons=tuple(list_pardons(state)),
         advisories=tuple(dict.fromkeys(advisories)),
         withdrawals=tuple(dict.fromkeys(withdrawals)),
         checked_counts={"entries": state.log_index, **replay.counts},
