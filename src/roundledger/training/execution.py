@@ -1,5 +1,6 @@
 """Resumable execution of a whole contribution."""
 
+import re
 import sys
 from collections.abc import Callable, Generator, Iterable, Iterator
 from contextlib import contextmanager
@@ -10,7 +11,7 @@ from typing import NamedTuple, TypeVar
 from roundledger.protocol.audits import SlotResult
 from roundledger.protocol.contributions import Slot, compute_trace_commitment
 from roundledger.protocol.digests import Digest, hash_object, hash_values
-from roundledger.protocol.errors import RoundledgerError, VerificationError
+from roundledger.protocol.errors import ConfigurationError, RoundledgerError, VerificationError
 from roundledger.protocol.merkle import compute_merkle_root
 from roundledger.training.dataset import Dataset, list_chunk_indexes, verify_chunk
 from roundledger.training.graph import (
@@ -29,15 +30,20 @@ from roundledger.training.weights import Weights
 
 T = TypeVar("T")
 
-# No shortage of a resource raises these. PyTorch reports a lack of memory as a `RuntimeError`.
+# No shortage of a resource raises these.
 _DEFECT_ERRORS = (
     ArithmeticError,
     AssertionError,
+    AttributeError,
     LookupError,
+    NameError,
     TypeError,
     ValueError,
     VerificationError,
 )
+_MACHINE_ERRORS = (ConfigurationError, ImportError, MemoryError, OSError)
+# Libraries such as PyTorch have one error type for shortages and for wrong arguments.
+_SHORTAGE_PATTERN = re.compile("alloc|memory|resource|thread", re.IGNORECASE)
 
 
 class Progress(NamedTuple):
@@ -59,6 +65,12 @@ class ExecutionFailedError(RoundledgerError):
         super().__init__(message)
         # False if the machine may be the cause, as with a lack of memory.
         self.is_program_defect = is_program_defect
+
+
+def _is_program_defect(error: Exception) -> bool:
+    if isinstance(error, _DEFECT_ERRORS):
+        return True
+    return not (isinstance(error, _MACHINE_ERRORS) or _SHORTAGE_PATTERN.search(repr(error)))
 
 
 class CorruptInputError(VerificationError):
@@ -112,6 +124,7 @@ class Interpreter:
     def guard_result(self) -> Iterator[None]:
         """Rehash the inputs after the block: a result on damaged ones would convict its signer."""
         try:
+            self._program.select_data_ranges(self._slot.round_number, self._slot.host_index)
             yield
         except ProgramError:
             raise
@@ -119,7 +132,7 @@ class Interpreter:
             raise ExecutionFailedError(
                 f"program {self._program.recipe.program.name!r} raised {error!r} in round "
                 f"{self._slot.round_number} for host {self._slot.host_index}",
-                isinstance(error, _DEFECT_ERRORS),
+                _is_program_defect(error),
             ) from error
         finally:
             if not isinstance(sys.exception(), GeneratorExit):

@@ -16,7 +16,7 @@ from roundledger.protocol.encoding import encode
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.recipe import Recipe
 from roundledger.training.codecs import create_codec
-from roundledger.training.dataset import Dataset
+from roundledger.training.dataset import Dataset, list_chunk_indexes
 from roundledger.training.graph import (
     Graph,
     Operation,
@@ -160,8 +160,22 @@ class Program(ABC):
         return len(self.graph.steps[step_index].operations)
 
     def get_data_ranges(self, round_number: int, host_index: int) -> list[range]:
-        """Return the byte ranges of the dataset that a contribution reads."""
-        return self.graph.select_data(range(self.step_count), round_number, host_index)
+        """Return the byte ranges of the dataset that a contribution reads.
+
+        If the program cannot select them, it reads none, and its execution raises that error first.
+        """
+        try:
+            return self.select_data_ranges(round_number, host_index)
+        except MemoryError:
+            raise
+        except Exception:
+            return []
+
+    def select_data_ranges(self, round_number: int, host_index: int) -> list[range]:
+        """Like `get_data_ranges`, but raise if the selection fails or leaves the dataset."""
+        byte_ranges = self.graph.select_data(range(self.step_count), round_number, host_index)
+        list_chunk_indexes(self.recipe.dataset, byte_ranges)
+        return byte_ranges
 
 
 def create_initial_stripe(program: Program, stripe_index: int) -> NDArray[np.int32]:
