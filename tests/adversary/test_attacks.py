@@ -61,8 +61,9 @@ FALSE_RESULTS = Attack(
         7: build_proved_cheater(behaviors.BlendBackdoor(first_round=2)),
         8: build_proved_cheater(behaviors.GrindSample(first_round=2)),
         9: build_proved_cheater(behaviors.UseStaleWeights(), "load_weights"),
-        10: build_proved_cheater(behaviors.UseWrongShard(), "step0/tokens"),
-        11: build_proved_cheater(behaviors.FlipBit(step_index=1), "step1/tokens"),
+        # Its proof would hold training data, so the re-execution convicts.
+        10: Party((behaviors.UseWrongShard(),), offences=(Offence.FALSE_HEADER,)),
+        11: build_proved_cheater(behaviors.FlipBit(1, operation_index=1), "step1/embedding"),
         12: Party((behaviors.FalsifyCommitment(),), offences=(Offence.FALSE_HEADER,)),
         13: build_cheater(ContradictCommitment(), offences=(Offence.FALSE_HEADER,)),
         14: build_auditor(),

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from roundledger.harness.behaviors import CorruptOperation
 from roundledger.protocol import orders
 from roundledger.protocol.api import participation
 from roundledger.protocol.errors import CorruptMemoryError
@@ -10,8 +11,9 @@ from roundledger.protocol.history import Offence
 from roundledger.protocol.manifest import PolicyV2
 from roundledger.protocol.takedowns import ChunkRange
 from roundledger.training.exclusions import ChunkMap
+from roundledger.training.registry import load_program
 from tests.client.scenarios import build_decoder_recipe, create_cluster
-from tests.referee.scenarios import ManualAuditor, wait_for_offences
+from tests.referee.scenarios import ManualAuditor, record_verdicts, wait_for_offences
 
 CHALLENGER = 50
 
@@ -66,3 +68,24 @@ def test_referee_that_lost_its_only_exclusion_convicts_nobody():
     with pytest.raises(ExceptionGroup) as caught:
         challenge_without_exclusion(drop_exclusion)
     assert caught.group_contains(CorruptMemoryError, match="another source")
+
+
+@pytest.mark.parametrize(("operation_offset", "has_proof"), [(0, False), (3, False), (4, True)])
+def test_no_logged_proof_holds_the_text_or_its_tokens(operation_offset, has_proof):
+    recipe = build_decoder_recipe()
+    cluster = create_cluster(recipe=recipe, policy_type=PolicyV2, move_timeout_ms=100_000)
+    names = [operation.name for operation in load_program(recipe).graph.steps[0].operations]
+    tokens_index = names.index("step0/tokens")
+    verdicts = record_verdicts(cluster)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        cluster.nodes["referee-0"].engine.pace = lambda job: 10
+        auditor = await ManualAuditor(cluster, CHALLENGER).enroll()
+        behavior = CorruptOperation(step_index=0, operation_index=tokens_index + operation_offset)
+        cluster.start_participant(0, behaviors=[behavior])
+        auditor.start_responding(await auditor.open_challenge(1, 0))
+        return await wait_for_offences(cluster, 1)
+
+    assert list(cluster.loop.run(run_scenario())) == [0]
+    assert any(verdict.fraud_proofs for verdict in verdicts) == has_proof

@@ -109,6 +109,7 @@ class Graph:
         input_names = {name for operation in operations for name in operation.inputs}
         self.reads_weights = not input_names.isdisjoint(self.base_names)
         self._names_after, self._last_reads = self._compute_liveness()
+        self._data_names = {item.name for item in operations if item.select_data != _select_no_data}
         self._data_selectors = [
             [item.select_data for item in step.operations if item.select_data != _select_no_data]
             for step in steps
@@ -138,6 +139,10 @@ class Graph:
             names.add(operation.name)
             names.difference_update(self.get_last_reads(operation))
         return tuple(sorted(names))
+
+    def exposes_data(self, operation: Operation) -> bool:
+        """Return whether its witness holds dataset chunks, or the output of their reader."""
+        return not self._data_names.isdisjoint((operation.name, *operation.inputs))
 
     def get_last_reads(self, operation: Operation) -> tuple[str, ...]:
         """Return the inputs of `operation` that are not live after it, in any order."""

@@ -20,12 +20,14 @@ from roundledger.protocol.draws import (
     DrawAudits,
     UpdateAuditors,
 )
-from roundledger.protocol.entries import Accept, Command, RecordPasses, Tick
+from roundledger.protocol.entries import Accept, ApplyOrder, Command, RecordPasses, Tick
 from roundledger.protocol.identifiers import (
+    ContributionId,
     ParticipantIndex,
     RoundNumber,
 )
 from roundledger.protocol.manifest import MILLION
+from roundledger.protocol.orders import AmendTiming
 
 WEIGHT_PER_AUDIT = 1000
 # A key's time for one execution is the least of this many latest latencies, each an upper bound.
@@ -66,15 +68,18 @@ class AuditorTracker:
         self._overdue_rounds: dict[int, int] = {}
         self._departure_times_ms: dict[int, int] = {}
         # A heap of (time of the next check, contribution id, auditor index).
-        self._timers = sorted(
-            (item.assigned_ms + state.policy.audit_timeout_ms, contribution_id, index)
-            for contribution_id, audit in state.audits.pending.items()
-            for index, item in audit.assignments.items()
-        )
+        self._timers = self._build_timers()
         self._next_update_ms = 0
         self._weighted_round = state.last_opened_round
         self._has_progressed = True
         self._lacks_capacity = False
+
+    def _build_timers(self) -> list[tuple[int, ContributionId, ParticipantIndex]]:
+        return sorted(
+            (item.assigned_ms + self._state.policy.audit_timeout_ms, contribution_id, index)
+            for contribution_id, audit in self._state.audits.pending.items()
+            for index, item in audit.assignments.items()
+        )
 
     def observe_command(self, command: Command) -> None:
         state = self._state
@@ -96,6 +101,8 @@ class AuditorTracker:
                 self._departure_times_ms |= dict.fromkeys(offline, state.time_ms)
                 for index in online:
                     self._departure_times_ms.pop(index, None)
+            case ApplyOrder(order) if isinstance(order.body.action, AmendTiming):
+                self._timers = self._build_timers()
             case DrawAudits():
                 due_ms = state.time_ms + state.policy.audit_timeout_ms
                 for draw in command.draws:

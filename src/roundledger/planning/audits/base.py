@@ -72,6 +72,7 @@ class AuditPlanner(ABC):
 
     def observe_entry(self, outcome: Outcome) -> bool:
         """Return whether the entry makes another plan due."""
+        self._throughput.round_ms = self._state.policy.round_ms  # The owner can amend it.
         if not isinstance(outcome.command, RecordPasses):
             return False
         self._throughput.record_passes(outcome.command, self._state.time_ms)

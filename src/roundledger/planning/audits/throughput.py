@@ -16,7 +16,7 @@ class AuditThroughput:
     """An audit that waits in the queue of a slow or silent auditor delays finality."""
 
     def __init__(self, round_ms: int) -> None:
-        self._round_ms = round_ms
+        self.round_ms = round_ms
         # (ledger time, auditor index), oldest first.
         self._passes: deque[tuple[int, int]] = deque()
         self._pass_counts: Counter[int] = Counter()
@@ -37,5 +37,5 @@ class AuditThroughput:
         }
 
     def _expire_passes(self, time_ms: int) -> None:
-        while self._passes and self._passes[0][0] <= time_ms - self._round_ms:
+        while self._passes and self._passes[0][0] <= time_ms - self.round_ms:
             self._pass_counts[self._passes.popleft()[1]] -= 1

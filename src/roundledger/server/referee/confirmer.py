@@ -33,6 +33,9 @@ MIN_WORKER_TIMEOUT_MS = 600_000
 class Confirmer(Protocol):
     """Both calls raise `ExecutionFailedError` if they obtain no result."""
 
+    # The current round length, with which timeouts scale.
+    round_ms: int
+
     async def run(self) -> None: ...
 
     async def execute_slot(
@@ -55,8 +58,8 @@ class ProcessConfirmer:
         self._reuses_processes = is_built_in(run.manifest.recipe.program.name)
         self._permits = asyncio.Semaphore(settings.max_reexecutions)
         self._idle_workers: list[WorkerProcess] = []
-        round_ms = run.manifest.policy.round_ms
-        self._timeout_ms = max(MIN_WORKER_TIMEOUT_MS, WORKER_TIMEOUT_ROUNDS * round_ms)
+        self.round_ms = run.manifest.policy.round_ms
+        self._min_timeout_ms = MIN_WORKER_TIMEOUT_MS
 
     async def run(self) -> None:
         try:
@@ -96,14 +99,14 @@ class ProcessConfirmer:
                 if idle_workers
                 else await WorkerProcess.start(self._setup, worker_index)
             )
-            timeout_ms = self._timeout_ms
+            timeout_ms = max(self._min_timeout_ms, WORKER_TIMEOUT_ROUNDS * self.round_ms)
             try:
                 async with asyncio.timeout(timeout_ms / 1000):
                     digests = await worker.call(task, stripes)
                 is_reusable = self._reuses_processes
                 return digests
             except TimeoutError:
-                self._timeout_ms = max(self._timeout_ms, 2 * timeout_ms)
+                self._min_timeout_ms = max(self._min_timeout_ms, 2 * timeout_ms)
                 raise ExecutionFailedError(
                     f"a worker process did not answer within {timeout_ms // 1000} s"
                 ) from None

@@ -46,17 +46,17 @@ class ConvictionGuard:
         self._random = context.random
         self._reproduced: Reference | None = None
         self._check_lock = asyncio.Lock()
-        self._check_expiry_ms = -math.inf
+        self._checked_ms = -math.inf
         self._check_failure: str | None = None
 
-    def record_match(self, state: LedgerState, reference: Reference) -> None:
+    def record_match(self, reference: Reference) -> None:
         """Count a reproduced header or challenge as a passed check, but not for a plug-in.
 
         One challenger with this machine's wrong dependency could otherwise convict every host.
         """
         if self._is_built_in:
             self._reproduced = reference
-            self._record_check(state, None)
+            self._record_check(None)
 
     async def permit_convictions(self, state: LedgerState, new_count: int) -> None:
         """Raise `ReferenceMismatchError` while this machine is in doubt and fails the check."""
@@ -70,7 +70,7 @@ class ConvictionGuard:
             )
         if is_mass_conviction or not self._is_release_known or self._check_failure:
             async with self._check_lock:
-                if get_monotonic_ms() >= self._check_expiry_ms:
+                if get_monotonic_ms() >= self._checked_ms + state.policy.round_ms:
                     await self._check_references(state)
             if self._check_failure:
                 raise ReferenceMismatchError(self._check_failure)
@@ -91,7 +91,7 @@ class ConvictionGuard:
         except ReferenceMismatchError as error:
             failure = f"convictions wait, because {error}"
         if self._reproduced is reproduced:  # Otherwise a match has passed the check meanwhile.
-            self._record_check(state, failure)
+            self._record_check(failure)
 
     def _draw_fallbacks(self, state: LedgerState) -> list[Reference]:
         """A dispute holds finality, so no honest contribution may ever become final."""
@@ -110,9 +110,9 @@ class ConvictionGuard:
             references.insert(0, self._reproduced)
         return references
 
-    def _record_check(self, state: LedgerState, failure: str | None) -> None:
+    def _record_check(self, failure: str | None) -> None:
         self._check_failure = failure
-        self._check_expiry_ms = get_monotonic_ms() + state.policy.round_ms
+        self._checked_ms = get_monotonic_ms()
         if failure:
             self._problems.report_problem("program_mismatch", failure)
         else:

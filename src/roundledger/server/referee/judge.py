@@ -64,17 +64,16 @@ class Judge:
         self._follower = follower
         self._evaluator = evaluator
         self._confirmer = confirmer
-        default_ms = round(PROMPT_GAME_TIMEOUT_SHARE * context.run.manifest.policy.move_timeout_ms)
-        self._prompt_ms = min(default_ms, MAX_PROMPT_GAME_MS)
-        if settings.prompt_game_ms is not None:
-            self._prompt_ms = settings.prompt_game_ms
+        self._prompt_ms = settings.prompt_game_ms
         self._conviction_lock = asyncio.Lock()
         self._games: dict[Header, _GameProgress] = {}
 
     async def play_game(self, challenge: Challenge) -> None:
         """Keep the game's proofs for `settle_case` until cancelled, when the dispute has closed."""
         header, manifest = challenge.header.body, self._run.manifest
-        self._games[header] = progress = _GameProgress(get_monotonic_ms() + self._prompt_ms)
+        self._games[header] = progress = _GameProgress(
+            get_monotonic_ms() + self._compute_prompt_ms()
+        )
         try:
             try:
                 if await self._evaluator.reads_replacement(header.slot):
@@ -97,7 +96,9 @@ class Judge:
                     )
                     await self._propose_verdict(verdict)
             except RoundledgerError as error:
-                logger.warning("the re-execution decides, because a game failed: %s", error)
+                logger.warning(
+                    "the re-execution decides, because a game has no usable proof: %s", error
+                )
                 progress.end_event.set()
             await asyncio.Event().wait()
         finally:
@@ -120,12 +121,18 @@ class Judge:
             raise VerificationError("a confirmed result changed in this machine's memory")
         if correct_parties := self._list_correct_parties(header, result):
             reference = Reference(case.slot, case.stripe_weights, result)
-            self.guard.record_match(self._follower.state, reference)
+            self.guard.record_match(reference)
         # No proof exists against a party with the true result, unless the program has a defect.
         proofs = tuple(
             proof for proof in progress.fraud_proofs if proof.party_index not in correct_parties
         )
         await self._propose_verdict(Verdict(case.header, proofs, result, progress.exchange_count))
+
+    def _compute_prompt_ms(self) -> int:
+        if self._prompt_ms is not None:
+            return self._prompt_ms
+        default_ms = round(PROMPT_GAME_TIMEOUT_SHARE * self._follower.state.policy.move_timeout_ms)
+        return min(default_ms, MAX_PROMPT_GAME_MS)
 
     async def _obtain_proofs(self, challenge: Challenge) -> Game:
         run, header, program = self._run, challenge.header.body, self._evaluator.resources.program
@@ -143,6 +150,12 @@ class Judge:
                 "a game about executor %d ended: %s", header.executor_index, game.abort_reason
             )
         for proof in game.fraud_proofs:
+            operation = program.graph.get_operation(
+                proof.claim.body.step_index, proof.operation_index
+            )
+            if run.manifest.format_version > 1 and program.graph.exposes_data(operation):
+                # The owner may have to erase that data, and nothing leaves the ledger.
+                raise VerificationError(f"the proof about {operation.name!r} holds training data")
             await self._confirmer.verify_proof(program, proof, public_keys[proof.party_index])
         return game
 

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Hashable
+from contextlib import suppress
 from functools import partial
 
 from roundledger.client.compute import ComputeEngine
@@ -117,7 +118,15 @@ class Referee:
                 return
             except RoundledgerError as error:
                 self._problems.report_problem("program_mismatch", str(error))
-            await asyncio.sleep(self._run.manifest.policy.round_ms / 1000)
+            await self._wait_one_round()
+
+    async def _wait_one_round(self) -> None:
+        """Wait one round length, or until the owner amends it."""
+        round_ms = self.state.policy.round_ms
+        with suppress(TimeoutError):
+            async with asyncio.timeout(round_ms / 1000):
+                while self.state.policy.round_ms == round_ms:
+                    await self._follower.wait_for_change()
 
     async def _schedule_jobs(self, group: asyncio.TaskGroup) -> None:
         """Keep one task per job that the ledger needs. A job runs until it is cancelled here."""
@@ -126,6 +135,7 @@ class Referee:
             self._job_event.clear()
             cases = [*self._suspect_cases, *list_cases(self._follower.state)]
             self._evaluator.order_cases(cases)
+            self._confirmer.round_ms = self.state.policy.round_ms
             self._judge.guard.update_problems(self._follower.state)
             jobs = self._list_jobs(cases)
             for key in [key for key in tasks if key not in jobs]:
@@ -164,7 +174,7 @@ class Referee:
             await asyncio.sleep(self._settings.retry_interval_ms / 1000)
 
     async def _settle_case(self, case: Case) -> None:
-        round_seconds, subject = self._run.manifest.policy.round_ms / 1000, str(case.slot)
+        subject = str(case.slot)
         try:
             while True:
                 try:
@@ -175,7 +185,7 @@ class Referee:
                 except ReferenceMismatchError:
                     pass  # The guard has reported it.
                 # Each attempt occupies the device, ahead of every less urgent case.
-                await asyncio.sleep(round_seconds)
+                await self._wait_one_round()
         finally:
             self._problems.clear_problem("execution_failed", subject=subject)
             self._suspect_cases.pop(case, None)

@@ -14,7 +14,7 @@ class LedgerClock:
     """Counts monotonic time while the leader runs and has a quorum."""
 
     def __init__(self, time_ms: int, round_ms: int) -> None:
-        self._max_step_ms = max(MAX_STEP_MS, int(MAX_STEP_ROUND_FRACTION * round_ms))
+        self.round_ms = round_ms
         self.time_ms = time_ms
         # The time that was not counted, by cause.
         self.uncounted_ms: Counter[str] = Counter()
@@ -24,7 +24,8 @@ class LedgerClock:
     def advance(self, now_ms: int) -> None:
         if self._last_reading_ms is not None:
             gap_ms = now_ms - self._last_reading_ms
-            step_ms = 0 if self._stop_cause else min(gap_ms, self._max_step_ms)
+            max_step_ms = max(MAX_STEP_MS, int(MAX_STEP_ROUND_FRACTION * self.round_ms))
+            step_ms = 0 if self._stop_cause else min(gap_ms, max_step_ms)
             self.time_ms += step_ms
             if gap_ms > step_ms:
                 self.uncounted_ms[self._stop_cause or "the leader was stalled"] += gap_ms - step_ms

@@ -130,6 +130,7 @@ class Planner:
 
     def advance_clock(self, now_ms: int) -> Blocker | None:
         """Return why ledger time stands still from now on, if it does."""
+        self.clock.round_ms = self._state.policy.round_ms  # The owner can amend it.
         self.clock.advance(now_ms)
         if blocker := self._check_group_quorums(now_ms):
             # Nobody can upload, or download the weights for a challenge.
