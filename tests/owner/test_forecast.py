@@ -5,9 +5,13 @@ from msgspec.structs import asdict
 
 from roundledger.client.context import ParticipantSettings
 from roundledger.owner.forecast.audits import forecast_audits
+from roundledger.owner.forecast.disks import forecast_disks
 from roundledger.owner.forecast.fleet import Workload
 from roundledger.owner.forecast.simulation import FleetSimulation
+from roundledger.owner.settings import RoundSettings, RunSettings
 from roundledger.protocol.manifest import MILLION, AuditPolicy, Coverage, PolicyV2
+from roundledger.server.aggregator.settings import AggregatorSettings
+from roundledger.server.config import NodeSettings
 from tests.client.scenarios import create_cluster
 from tests.support.commands import run_command, run_failing, run_json
 from tests.support.observation import measure_steady_state
@@ -136,3 +140,13 @@ def test_plan_names_the_setting_that_limits_the_pace(options, setting, expected_
 @pytest.mark.parametrize("option", ["--hosts=0", "--audits-per-round=nan", "--dropout=1.0"])
 def test_plan_names_an_option_that_is_out_of_range(option):
     assert f"{option} is not in" in run_failing("plan", option)
+
+
+def test_permanent_growth_includes_the_sums_that_retention_keeps():
+    def count_round_bytes(**settings):
+        nodes = NodeSettings(aggregator=AggregatorSettings(**settings))
+        rounds = RoundSettings(round_seconds=86_400)
+        return forecast_disks(RunSettings(rounds=rounds, nodes=nodes), 600).permanent_bytes_per_day
+
+    sum_bytes = 4 * RunSettings().training.build_recipe().parameter_count
+    assert count_round_bytes(retention_rounds=2) - count_round_bytes() == 3 * sum_bytes

@@ -46,7 +46,7 @@ def start_cluster(
     from roundledger.harness.cluster import LocalCluster
 
     logging.basicConfig(format="warning: %(message)s")
-    cluster = LocalCluster(directory, ephemeral_ports=ephemeral_ports)
+    cluster = LocalCluster(directory, ephemeral_ports=ephemeral_ports, tolerates_faults=True)
 
     async def run_until_signal() -> None:
         task = asyncio.create_task(_serve_cluster(cluster, as_json))
@@ -59,13 +59,14 @@ def start_cluster(
 
 
 async def _serve_cluster(cluster: LocalCluster, as_json: bool) -> None:
-    import asyncio
-
     async with cluster:
+        problems = cluster.start_problems
+        summary = "The other nodes are ready" if problems else "All nodes are ready"
         print_report(
-            {"node_urls": cluster.node_urls, "pids": cluster.get_pids()},
+            {"node_urls": cluster.node_urls, "pids": cluster.get_pids(), "not_ready": problems},
             *(f"{name:<13} {url}" for name, url in cluster.node_urls.items()),
-            f"All nodes are ready. Logs are in {cluster.directory.logs_path}. Ctrl-C stops them.",
+            *(f"{name} is not ready: {problem}" for name, problem in problems.items()),
+            f"{summary}. Logs are in {cluster.directory.logs_path}. Ctrl-C stops them.",
             as_json=as_json,
         )
-        await asyncio.Future()
+        await cluster.supervision

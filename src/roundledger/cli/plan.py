@@ -180,8 +180,8 @@ def _describe_disks(forecast: DiskForecast) -> dict[str, str]:
         "fullest machine": f"{format_bytes(forecast.history_bound_disk_bytes)} for the history "
         "bound; less can delay rounds, and none opens below "
         f"{format_bytes(forecast.min_disk_bytes)}",
-        "never deleted": f"{format_bytes(forecast.permanent_bytes_per_day)} of deltas and weights "
-        "per day, on all aggregators",
+        "never deleted": f"{format_bytes(forecast.permanent_bytes_per_day)} per day, on all "
+        "aggregators: deltas, weights, and the sums that retention keeps",
     }
     if retained_bytes := forecast.retained_update_bytes:
         rows["with retention"] = (

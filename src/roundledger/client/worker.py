@@ -3,7 +3,9 @@
 It answers requests on its standard input until that closes. `worker_process` is the other side.
 """
 
+import ctypes
 import os
+import signal
 import sys
 from contextlib import suppress
 from typing import BinaryIO
@@ -29,6 +31,7 @@ from roundledger.training.weights import Weights
 
 # A frame is its length as a big-endian integer of this size, and then its bytes.
 LENGTH_BYTES = 8
+_PR_SET_PDEATHSIG = 1
 
 
 class Setup(Message, frozen=True):
@@ -125,6 +128,14 @@ def _serve_requests(replies: BinaryIO) -> None:
         replies.flush()
 
 
+def _exit_with_parent(parent_pid: int) -> None:
+    """A busy or hanging worker does not notice its closed input."""
+    if sys.platform == "linux":
+        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
+        if os.getppid() != parent_pid:
+            sys.exit()
+
+
 def main() -> None:
     replies = os.fdopen(os.dup(sys.stdout.fileno()), "wb", 0)
     os.dup2(sys.stderr.fileno(), sys.stdout.fileno())  # A plug-in may print.
@@ -134,4 +145,5 @@ def main() -> None:
 
 
 if __name__ == "__main__":
+    _exit_with_parent(int(sys.argv[1]))
     main()

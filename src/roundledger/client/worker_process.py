@@ -27,6 +27,7 @@ class WorkerProcess:
 
     @classmethod
     async def start(cls, setup: Setup, worker_index: int) -> Self:
+        """On Linux, the worker ends with the calling thread."""
         thread_count = "3" if os.environ.get("OMP_NUM_THREADS") == "2" else "2"
         environment = {
             **os.environ,
@@ -36,7 +37,7 @@ class WorkerProcess:
         # In its own session, it does not receive the terminal's Ctrl-C. -P ignores the directory.
         try:
             process = await asyncio.create_subprocess_exec(
-                *(sys.executable, "-P", "-m", worker.__name__),
+                *(sys.executable, "-P", "-m", worker.__name__, str(os.getpid())),
                 stdin=PIPE,
                 stdout=PIPE,
                 env=environment,

@@ -21,6 +21,7 @@ from roundledger.protocol.api.common import Empty, Read
 from roundledger.protocol.api.health import GET_READINESS
 from roundledger.protocol.api.reads import GET_STATUS, Status
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
+from roundledger.protocol.manifest import compute_majority
 from roundledger.protocol.replies import RequestError
 from roundledger.server.config import Addresses
 from roundledger.storage.disk import lock_directory
@@ -28,6 +29,8 @@ from roundledger.storage.disk import lock_directory
 NODE_MODULE = "roundledger.server.process"
 DEFAULT_TIMEOUT_SECONDS = 180.0
 RESTART_INTERVAL_SECONDS = 1.0
+# A node that exits this often while the cluster starts is no longer waited for.
+MAX_START_CRASH_COUNT = 3
 _POLL_INTERVAL_SECONDS = 0.05
 _PROBE_TIMEOUT_MS = 2000
 _LOG_TAIL_BYTES = 4000
@@ -47,9 +50,11 @@ class LocalNode:
     log_path: Path
     addresses: Addresses
     scheme: str
-    # None while the node is stopped on purpose.
+    # None while the node is stopped on purpose, or `needs_restart`.
     process: ChildProcess | None = None
     is_paused: bool = False
+    # It crashed, and no new process could be started yet.
+    needs_restart: bool = False
     # The number of times that the process exited without being told to.
     crash_count: int = 0
 
@@ -64,7 +69,9 @@ class LocalCluster:
 
     A node that crashes is restarted. With `ephemeral_ports`, create invitations after entering,
     because they hold the URLs. With `use_proxies`, all traffic passes through `links`.
-    `node_module` takes the arguments of `roundledger.server.process`.
+    `node_module` takes the arguments of `roundledger.server.process`. With
+    `tolerates_faults`, nodes that do not become ready are listed in `start_problems`, and the
+    others keep running.
     """
 
     def __init__(
@@ -74,6 +81,7 @@ class LocalCluster:
         ephemeral_ports: bool = True,
         use_proxies: bool = False,
         node_module: str = NODE_MODULE,
+        tolerates_faults: bool = False,
     ) -> None:
         if use_proxies and not ephemeral_ports:
             raise ConfigurationError("use_proxies=True needs ephemeral_ports=True")
@@ -86,6 +94,8 @@ class LocalCluster:
         # Reaches every node without a proxy, so faults on links do not affect it.
         self.transport = HttpTransport({}, self.trust)
         self.node_modules = dict.fromkeys(self.nodes, node_module)
+        self.start_problems: dict[str, str] = {}
+        self._tolerates_faults = tolerates_faults
         self._uses_ephemeral_ports = ephemeral_ports
         self._links = ClusterLinks(self.directory.logs_path / "proxy.log") if use_proxies else None
         self._exit_stack = AsyncExitStack()
@@ -107,8 +117,12 @@ class LocalCluster:
             await stack.enter_async_context(self.transport)
             stack.push_async_callback(self.stop_nodes, *self.nodes)
             self.start_nodes(*self.nodes)
-            await self.wait_until_ready()
-            stack.callback(asyncio.create_task(self._supervise_nodes()).cancel)
+            if not self._tolerates_faults:
+                await self.wait_until_ready()
+            self.supervision = asyncio.create_task(self._supervise_nodes())
+            stack.callback(self.supervision.cancel)
+            if self._tolerates_faults:
+                self.start_problems = await self._wait_for_healthy_nodes()
             self._exit_stack = stack.pop_all()
         return self
 
@@ -124,6 +138,7 @@ class LocalCluster:
                     arguments += ["--addresses", msgspec.json.encode(node.addresses).decode()]
                 module = self.node_modules[node.name]
                 node.process = start_child(module, arguments, log_path=node.log_path)
+                node.needs_restart = False
 
     def kill_nodes(self, *node_names: str) -> None:
         """Send SIGKILL to all of `node_names` at once. They stay down until `start_nodes`."""
@@ -255,7 +270,7 @@ class LocalCluster:
             if node.process:
                 processes.append(node.process)
                 node.crash_count += node.process.get_exit_status() is not None
-            node.process, node.is_paused = None, False
+            node.process, node.is_paused, node.needs_restart = None, False, False
         return processes
 
     def _set_paused(self, node_names: Sequence[str], is_paused: bool) -> None:
@@ -278,9 +293,29 @@ class LocalCluster:
         for node in self.nodes.values():
             has_exited = node.process and node.process.get_exit_status() is not None
             if has_exited or node.crash_count > crash_counts[node.name]:
-                raise ClusterError(
-                    f"{node.name} exited; {node.log_path} ends with: {node.read_last_log_line()}"
-                )
+                raise ClusterError(self._describe_crash(node))
+
+    async def _wait_for_healthy_nodes(self) -> dict[str, str]:
+        """Return why each node is not ready. Raise only if no majority of replicas can start."""
+        loop, replica_names = asyncio.get_running_loop(), self.run.manifest.list_replica_names()
+        deadline = loop.time() + DEFAULT_TIMEOUT_SECONDS
+        while True:
+            results = await asyncio.gather(*map(self._probe_readiness, self.nodes))
+            problems = {name: item for name, item in zip(self.nodes, results, strict=True) if item}
+            crashes = {
+                name: self._describe_crash(self.nodes[name])
+                for name in problems
+                if self.nodes[name].crash_count >= MAX_START_CRASH_COUNT
+            }
+            failed_names = [name for name in replica_names if name in crashes]
+            if len(replica_names) - len(failed_names) < compute_majority(len(replica_names)):
+                raise ClusterError(crashes[failed_names[0]])
+            if problems.keys() == crashes.keys() or loop.time() > deadline:
+                return problems | crashes
+            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+
+    def _describe_crash(self, node: LocalNode) -> str:
+        return f"{node.name} exited; {node.log_path} ends with: {node.read_last_log_line()}"
 
     async def _supervise_nodes(self) -> None:
         while True:
@@ -293,7 +328,13 @@ class LocalCluster:
                         exit_status,
                         node.log_path,
                     )
-                    self.restart_nodes(node.name)
+                    self.kill_nodes(node.name)
+                    node.needs_restart = True
+                if node.needs_restart:
+                    try:
+                        self.start_nodes(node.name)
+                    except OSError as error:
+                        logger.warning("cannot restart %s yet: %s", node.name, error)
 
 
 def reserve_port(stack: ExitStack | AsyncExitStack) -> int:

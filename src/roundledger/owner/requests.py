@@ -22,7 +22,8 @@ STATUS_TIMEOUT_MS = 3000
 
 
 def _create_transport(directory: RunDirectory) -> HttpTransport:
-    return HttpTransport(directory.read_urls().urls, directory.read_trust())
+    urls, run_id = directory.read_urls().urls, directory.read_run().run_id
+    return HttpTransport(urls, directory.read_trust(), run_id=run_id)
 
 
 @asynccontextmanager
@@ -67,15 +68,13 @@ async def refresh_counters(owner: Owner) -> None:
 
 async def fetch_best_status(directory: RunDirectory) -> Status:
     """Ask every replica, and return the leader's status or else the most advanced one."""
-    run = directory.read_run()
-    names = run.manifest.list_replica_names()
+    names = directory.read_run().manifest.list_replica_names()
 
     async def fetch_status(name: str) -> Status | str:
         try:
-            status = await transport.call(name, GET_STATUS, Read(), timeout_ms=STATUS_TIMEOUT_MS)
+            return await transport.call(name, GET_STATUS, Read(), timeout_ms=STATUS_TIMEOUT_MS)
         except RequestError as error:
             return str(error)
-        return status if status.run_id == run.run_id else f"{name} serves another run"
 
     async with _create_transport(directory) as transport:
         results = await asyncio.gather(*map(fetch_status, names))

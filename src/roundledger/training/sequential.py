@@ -21,7 +21,14 @@ MapFunction = Callable[[Callable[[int], Any], Iterable[int]], Iterator[Any]]
 class SequentialRun:
     """The state after `round_count` rounds of honest contributions."""
 
-    def __init__(self, recipe: Recipe, dataset: Dataset, map_function: MapFunction = map) -> None:
+    def __init__(
+        self,
+        recipe: Recipe,
+        dataset: Dataset,
+        map_function: MapFunction = map,
+        initial_states: Iterable[StripeState] | None = None,
+    ) -> None:
+        """`initial_states` replaces the program's own initial weights."""
         self.program = load_program(recipe)
         self.round_count = 0
         # The encoded delta of each stripe in the latest round.
@@ -29,8 +36,11 @@ class SequentialRun:
         self._dataset = dataset
         self._map_function = map_function
         self._set_states(
-            StripeState.from_weights(recipe, create_initial_stripe(self.program, stripe_index))
-            for stripe_index in range(recipe.stripe_count)
+            initial_states
+            or (
+                StripeState.from_weights(recipe, create_initial_stripe(self.program, stripe_index))
+                for stripe_index in range(recipe.stripe_count)
+            )
         )
 
     def execute_slot(self, host_index: int) -> Execution:

@@ -11,6 +11,7 @@ from roundledger.harness.checker.timeline import Timeline
 from roundledger.harness.checker.violations import Check, ViolationLog
 from roundledger.network.runtime import count_usable_cores
 from roundledger.protocol.contributions import Header
+from roundledger.training.aggregation import StripeState
 from roundledger.training.execution import Execution
 from roundledger.training.layout import get_update_bytes
 from roundledger.training.registry import load_program
@@ -34,7 +35,9 @@ def check_rederived_rounds(
             commits[number - 1].update(filter(None, (attempt.parent, attempt.base)))
     recipe, amendments = timeline.run.manifest.recipe, timeline.states[-1].terms.schedules
     runs: dict[RoundAttempt | None, SequentialRun] = {
-        timeline.lineage[0]: SequentialRun(recipe, export.read_dataset())
+        timeline.lineage[0]: SequentialRun(
+            recipe, export.read_dataset(), initial_states=_read_initial_states(export)
+        )
     }
     with ThreadPoolExecutor(count_usable_cores()) as pool:
         for final in finals[:last_round]:
@@ -61,6 +64,22 @@ def check_rederived_rounds(
                     message = f"round {attempt.round_number} differs from the single-process run"
                     log.add_violation(Check.CLEAN_LINEAGE, message)
                     return
+
+
+def _read_initial_states(export: ExportDirectory) -> list[StripeState] | None:
+    """Return those of a pretrained model or a parent, verified against the manifest."""
+    manifest = export.run.manifest
+    if not manifest.has_stored_weights:
+        return None
+    states = []
+    for index in range(manifest.recipe.stripe_count):
+        weights = export.read_initial_weights(index)
+        states.append(
+            StripeState.from_buffers(weights.tobytes(), export.read_initial_optimizer(index))
+            if manifest.initial_step_count
+            else StripeState.from_weights(manifest.recipe, weights)
+        )
+    return states
 
 
 def _read_updates(

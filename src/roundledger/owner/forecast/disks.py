@@ -19,7 +19,8 @@ class DiskForecast(Struct, frozen=True):
     # On the fullest machine: the least with which rounds open, and enough for the history bound.
     min_disk_bytes: int
     history_bound_disk_bytes: int
-    # On all aggregators: the deltas and stored weights, which neither archive nor retention takes.
+    # On all aggregators: the deltas and stored weights, and what retention leaves of old rounds
+    # unless an archive holds that.
     permanent_bytes_per_day: int
     # One copy of the updates that `retention_rounds` keeps, or None without that setting.
     retained_update_bytes: int | None
@@ -65,9 +66,16 @@ def forecast_disks(
 
     # Uploading a round takes up to one round length.
     unarchived_count = 1 + math.ceil(aggregator.archive_durability_ms / 1000 / rounds.round_seconds)
-    permanent_bytes = sum_by_machine(
-        lambda stripe: stripe.delta_bytes + stripe.weights_bytes / stripe.weights_interval_rounds
-    )
+
+    def count_permanent_bytes(stripe: StripeSizes) -> float:
+        byte_count = stripe.delta_bytes + stripe.weights_bytes / stripe.weights_interval_rounds
+        if aggregator.retention_rounds is None or aggregator.archive:
+            return byte_count
+        if stripe.is_sum_worth_storing(host_count):
+            return byte_count + stripe.weights_bytes
+        return byte_count + host_count * stripe.record_bytes
+
+    permanent_bytes = sum_by_machine(count_permanent_bytes)
     round_bytes = host_count * sum(stripe.payload_bytes for stripe in stripes)
     return DiskForecast(
         count_disk_bytes(0, 0),
