@@ -26,6 +26,7 @@ sides still lie at the same distance.
 
 ## What remains of K15
 
+- A fraud proof that release 0.2.0 logged can hold chunks, and is signed history. `data remove` names the entries.
 - The ledger names chunks, not documents. A document is missed if other text in each of its chunks has changed. Fingerprints of
   documents in the ledger would let anybody confirm a guess of the removed text.
 - A checkpoint says nothing of exclusions, so `init --from` needs `--parent-url`, and says what it did not check without it.

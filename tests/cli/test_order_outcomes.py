@@ -1,6 +1,7 @@
 """Orders whose requests or replies are lost, and order files that are submitted late or again."""
 
 import asyncio
+import re
 import shutil
 from contextlib import contextmanager
 from unittest.mock import patch
@@ -216,3 +217,15 @@ def test_key_rotation_names_the_secrets_that_it_keeps(tmp_path):
     create_small_run(tmp_path, replica_count=1)
     notes = run_command("amend", "keys", tmp_path, "aggregator-0", "--json").stderr
     assert all(name in notes for name in ("archive", "key_file", "server.pem"))
+
+
+def test_every_node_learns_the_new_address_of_an_added_referee(tmp_path):
+    path = create_small_run(tmp_path, replica_count=1).directory.path
+    with start_cluster(path):
+        run_json("amend", "add-referee", path)
+    for name in ("urls.toml", "nodes/referee-1/node.toml"):
+        text = (path / name).read_text()
+        (path / name).write_text(re.sub(r"(referee-1 = .*)127.0.0.1", r"\g<1>127.0.0.2", text))
+    run_json("amend", "certificate", path, "referee-1")
+    addresses = RunDirectory(path).get_node_directory("replica-0").read_config().addresses
+    assert all("127.0.0.2" in table["referee-1"] for table in (addresses.peers, addresses.urls))

@@ -11,8 +11,16 @@ from roundledger.owner import dataset_search
 from roundledger.owner.dataset_search import find_occurrences
 from roundledger.owner.excluded_data import ExcludedData
 from roundledger.owner.takedowns import TakedownPlanner
+from roundledger.protocol.contributions import Slot
 from roundledger.protocol.errors import ConfigurationError
-from roundledger.protocol.takedowns import ChunkRange, RemovedChunks, list_range_indexes
+from roundledger.protocol.history import Conviction, Offence
+from roundledger.protocol.orders import RemoveData
+from roundledger.protocol.takedowns import (
+    ChunkRange,
+    RemovedChunks,
+    RoundReaders,
+    list_range_indexes,
+)
 from roundledger.training.dataset import WholeDataset, hash_chunk
 from tests.support.commands import create_small_run
 
@@ -68,3 +76,17 @@ def test_erased_chunks_are_recognized_in_another_dataset(has_digests, index):
         excluded.check_dataset(WholeDataset(b"new" * index + TEXT + b"new"))
     offset = 4096 * (index + 1)
     excluded.check_dataset(WholeDataset(TEXT[: offset - 50] + TEXT[offset + 50 :]))
+
+
+def test_removal_names_the_verdicts_that_can_hold_the_text(tmp_path):
+    def convict(log_index, round_number, offence=Offence.FALSE_OPERATION):
+        return Conviction(0, log_index, offence, Slot(round_number, bytes(32), 0), None)
+
+    convictions = [convict(10, 1), convict(11, 2), convict(12, 1, Offence.EQUIVOCATION)]
+    incidents = Mock(
+        convictions=convictions, pardons=[Mock(conviction=convict(5, 1))], advisories=[]
+    )
+    planner = TakedownPlanner(create_small_run(tmp_path).directory, Mock())
+    planner._reader = Mock(fetch_incidents=AsyncMock(return_value=incidents))
+    removal = RemoveData(RemovedChunks(), (RoundReaders(1, (0,)),))
+    assert asyncio.run(planner.list_proof_indexes(removal)) == [5, 10]

@@ -41,3 +41,20 @@ def test_optional_setting_at_its_default_is_no_edit(tmp_path, monkeypatch):
     path.write_text(path.read_text().replace("extra = 3", "extra = 4"))
     with pytest.raises(ConfigurationError, match="gives extra the value 4"):
         check_fixed_settings(path, read_settings(path, RunSettings))
+
+
+@pytest.mark.parametrize(
+    "edit",
+    [
+        {"seed": 1},
+        {"error_feedback": True},
+        {"rate_shift": 3},
+        {"norm_cap": 9},
+        {"weight_decay": 0},
+    ],
+)
+def test_edit_of_a_training_setting_is_refused(tmp_path, edit):
+    settings = RunSettings(training=TrainingSettings(program="synthetic"))
+    path = create_run(tmp_path, settings, text=TEST_TEXT).directory.run_file_path
+    with pytest.raises(ConfigurationError, match=f"gives {min(edit)} the value"):
+        check_fixed_settings(path, replace(settings, training=replace(settings.training, **edit)))

@@ -160,8 +160,12 @@ def reissue_certificate(
 ) -> None:
     """Certify a node for its new host name in urls.toml."""
     from roundledger.owner.credentials import reissue_server_identity
+    from roundledger.owner.referees import share_referee_addresses
     from roundledger.owner.signing import Owner
 
-    reissue_server_identity(Owner(directory), node)
+    owner = Owner(directory)
+    reissue_server_identity(owner, node)
     message = f"Copy nodes/{node}/keys/server.pem to its server, and restart {node}."
+    if share_referee_addresses(owner.directory, node):
+        message = f"Every node.toml now names {node}. {_COPY_STEP}, and restart one by one."
     print_report({"node": node}, message, as_json=as_json)

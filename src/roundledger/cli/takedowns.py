@@ -94,6 +94,11 @@ def remove_data(
     """Make the aggregators erase all excluded data. This cannot be undone."""
     action = _query_planner(directory, lambda planner: planner.build_removal())
     count = sum(len(item.host_indexes) for item in action.readers)
+    if indexes := _query_planner(directory, lambda planner: planner.list_proof_indexes(action)):
+        print_notes(
+            f"Not erased: the ledger entries {', '.join(map(str, indexes))} judge contributions "
+            "that read the data. If release 0.2.0 logged one, its fraud proof can hold the text."
+        )
     confirm_action(f"Erase data that re-executing {count} contributions needs", is_confirmed)
     issue_order(directory, action, output, as_json)
 

@@ -9,7 +9,7 @@ from roundledger.owner.directory import RunDirectory
 from roundledger.owner.placement import plan_placement
 from roundledger.owner.settings import RunSettings
 from roundledger.protocol.errors import ConfigurationError
-from roundledger.protocol.manifest import Manifest
+from roundledger.protocol.manifest import MILLION, Manifest
 from roundledger.protocol.orders import AmendTiming
 from roundledger.server.config import MANIFEST_FILE
 from roundledger.training.registry import find_program_class
@@ -20,7 +20,7 @@ _AMENDABLE_FIELDS = ("audit", *AmendTiming.__struct_fields__)
 def _iterate_fixed_values(
     settings: RunSettings, manifest: Manifest
 ) -> Iterator[tuple[str, object, object]]:
-    """Yield the name, the file's value and the signed value of what a forecast depends on."""
+    """Yield the name, the file's value and the signed value of each fixed setting."""
     training, recipe, policy = settings.training, manifest.recipe, settings.build_policy()
     amendable = _AMENDABLE_FIELDS if manifest.format_version > 1 else ("audit",)
     for name, value in asdict(manifest.policy).items():
@@ -30,6 +30,18 @@ def _iterate_fixed_values(
         yield "program", training.program, recipe.program.name
     if settings.model is None or training.stripe_count > 1:
         yield "stripe_count", training.stripe_count, recipe.stripe_count
+    yield "seed", training.seed, recipe.seed
+    yield "error_feedback", training.error_feedback, recipe.optimizer.error_feedback
+    if training.rate_shift is not None:
+        yield "rate_shift", training.rate_shift, recipe.optimizer.rate_shift
+    if training.norm_cap is not None:
+        yield "norm_cap", training.norm_cap, recipe.norm_cap
+    if manifest.format_version > 1:
+        yield (
+            "weight_decay",
+            round(training.weight_decay * MILLION) / MILLION,
+            recipe.weight_decay_ppm / MILLION,
+        )
     known = find_program_class(recipe.program.name).SETTINGS
     omitted = {name: item.default for name, item in known.items() if item.is_optional}
     for name, value in training.program_settings.items():

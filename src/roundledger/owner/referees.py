@@ -133,3 +133,22 @@ def record_membership(directory: RunDirectory, actions: Iterable[Action]) -> Non
     cluster = read_settings(directory.urls_path, ClusterUrls)
     if (urls := _apply_membership(cluster.urls, actions)) != cluster.urls:
         replace(cluster, urls=urls).write(directory.urls_path)
+
+
+def share_referee_addresses(directory: RunDirectory, node_name: str) -> bool:
+    """Copy an added referee's addresses into each node.toml without them. Return whether any was.
+
+    Such a node takes them from the order, which keeps the referee's first machine.
+    """
+    own_path = directory.get_node_directory(node_name).path / "node.toml"
+    if not NodeRole.REFEREE.select_names([node_name]) or not own_path.exists():
+        return False
+    peer_address = read_settings(own_path, NodeConfig).addresses.peers[node_name]
+    url = read_settings(directory.urls_path, ClusterUrls).urls[node_name]
+    configs = [
+        item for item in _read_node_configs(directory) if node_name not in item.addresses.peers
+    ]
+    for config in configs:
+        config.addresses.peers[node_name], config.addresses.urls[node_name] = peer_address, url
+        directory.get_node_directory(config.node_name).write_config(config)
+    return bool(configs)

@@ -138,7 +138,8 @@ class TrainingSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # Default: 32 for balanced and sampled updates, otherwise the program's.
     norm_cap: Positive | None = None
     # The outer optimizer's learning rate is 2 ** -rate_shift.
-    # Default: 7, or 5 for the decoder with top_k deltas and no error_feedback.
+    # Default: 7, or 5 for the decoder with top_k deltas and no error_feedback, or 9 for a
+    # pretrained [model].
     rate_shift: Unsigned | None = None
     # Carry what the delta codec drops into the next delta, for 2 more bytes per parameter.
     # With top_k deltas, the decoder trains better without it, at a higher rate.

@@ -11,6 +11,7 @@ from roundledger.owner.directory import RunDirectory
 from roundledger.owner.orders import fetch_orders
 from roundledger.protocol.api.stripes import GET_UPDATES, UpdatesRead
 from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.history import Offence
 from roundledger.protocol.identifiers import RoundNumber
 from roundledger.protocol.orders import ExcludeData, HandOver, RemoveData
 from roundledger.protocol.recipe import Recipe
@@ -141,6 +142,16 @@ class TakedownPlanner:
         digests |= {index: hash_chunk(dataset.get_chunk(index).data) for index in new_indexes}
         chunks = RemovedChunks(ranges, tuple(digests[index] for index in sorted(digests)))
         return RemoveData(chunks, tuple(readers))
+
+    async def list_proof_indexes(self, removal: RemoveData) -> list[int]:
+        """Return the log indexes of the verdicts whose fraud proofs can hold removed data."""
+        incidents = await self._reader.fetch_incidents()
+        convictions = (*incidents.convictions, *(item.conviction for item in incidents.pardons))
+        proved = [item for item in convictions if item.offence is Offence.FALSE_OPERATION]
+        # A key's later fakes convict nobody, but their verdicts can have a proof too.
+        verdicts = [(item.log_index, item.slot) for item in proved]
+        verdicts += [(item.log_index, item.slot) for item in incidents.advisories]
+        return sorted({index for index, slot in verdicts if removal.includes_slot(slot)})
 
     async def _require_stored_updates(self, round_number: RoundNumber) -> None:
         commit = (await self._reader.fetch_round(round_number)).summary.commit
