@@ -35,6 +35,7 @@ def test_requests_repeated_at_every_replica_are_logged_once():
     async def run_scenario():
         header = cluster.build_header(0)
         await cluster.commit_round()
+        await wait_until(lambda: cluster.state.rounds[1].audits.is_sample_drawn)
         commands = cluster.record_commands()
         enrollment = participation.EnrollRequest(cluster.keyed_run.build_enrollment(9))
         for endpoint, request in 2 * (

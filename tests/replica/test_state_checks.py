@@ -39,7 +39,7 @@ def encode_snapshot(snapshot, **changes):
 @simulate()
 async def test_silent_peers_confirm_nothing_and_those_of_another_release_abstain(cluster):
     async def answer_check(request):
-        if is_silent:
+        if is_silent and cluster.state.final_round:  # A reveal needs a confirmation too.
             raise UnavailableError("no digest")
         return build_check(request.log_index)
 

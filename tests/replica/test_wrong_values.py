@@ -14,7 +14,6 @@ from roundledger.protocol.errors import CorruptMemoryError, VerificationError
 from roundledger.protocol.evidence import EquivocationProof
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.replica import peer_api
-from roundledger.server.replica.leader.driver import MAX_UNCHECKED_REVEALS
 from roundledger.server.replica.leader.entry_checks import EntryChecker
 from roundledger.server.replica.leader.pending_headers import PendingHeaders
 from roundledger.server.replica.leader.planner import Planner
@@ -270,7 +269,7 @@ async def test_leader_with_a_wrong_state_does_not_use_up_the_beacon(cluster):
     await cluster.upload_headers([cluster.build_header(index) for index in range(2)])
     await wait_until(lambda: cluster.exit_errors)
     reveal_count = sum(isinstance(item, entries.RevealBeacon) for item in commands)
-    assert list(cluster.exit_errors) == [name] and reveal_count == MAX_UNCHECKED_REVEALS
+    assert list(cluster.exit_errors) == [name] and reveal_count == 0
 
 
 def test_wrong_bound_of_the_online_participants_is_not_decoded():

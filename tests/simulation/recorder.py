@@ -2,21 +2,20 @@
 
 import math
 from contextlib import contextmanager
-from itertools import filterfalse
 from types import SimpleNamespace
 from unittest.mock import patch
 
 from msgspec.structs import replace
 
 from roundledger.harness.behaviors.base import FakeCreated
+from roundledger.harness.checker import violations
 from roundledger.harness.checker.history_check import check_ledger_and_calls
-from roundledger.harness.checker.violations import ViolationLog
+from roundledger.harness.checker.uploads import UploadChecker
 from roundledger.harness.decisions import derive_decisions
 from roundledger.harness.loadtest import recording
 from roundledger.harness.loadtest.history import FaultRecord, ParticipantTruth, Summary
 from roundledger.harness.loadtest.scenario import FaultKind
 from roundledger.protocol.api.participation import Duties
-from roundledger.protocol.api.stripes import UPLOAD_STRIPE
 from roundledger.server.replica.leader.clock import MAX_STEP_MS
 from tests.simulation.checkers import ViolationError
 
@@ -42,7 +41,7 @@ class ReferenceClock:
 def check_recorded_calls(simulation):
     """Record the run that the block executes, then raise the history's first violation."""
     calls, create_unrecorded_transport = [], simulation.network.create_transport
-    # By client name and round number: the lowest log index at which the faulty node assigned it.
+    # By executor index and round number: the lowest log index at which the faulty node assigned it.
     unreliable_assignments = {}
 
     def append_call(call):
@@ -50,7 +49,10 @@ def check_recorded_calls(simulation):
         is_unreliable = call.node_name == simulation.monitor.faulty_name
         reply = call.decode_reply() if is_unreliable else None
         if isinstance(reply, Duties) and reply.assignment:
-            key = call.client_name, reply.assignment.round_number
+            key = (
+                simulation.participant_indexes.get(call.client_name),
+                reply.assignment.round_number,
+            )
             unreliable_assignments.setdefault(key, reply.position.log_index)
         # The history checker expects every update to be kept.
         is_deleted = call.error and simulation.monitor.retention.may_lack_object(
@@ -58,15 +60,16 @@ def check_recorded_calls(simulation):
         )
         calls.append(replace(call, reply=None, error=None) if is_unreliable or is_deleted else call)
 
-    def follows_wrong_assignment(call):
+    def check_honest_request(checker, upload, check=UploadChecker.check_honest_request):
         """A host cannot know that only the faulty node has opened the round."""
-        if not unreliable_assignments or call.endpoint_name != UPLOAD_STRIPE.name:
-            return False
-        upload = call.decode_request()
-        round_number, log_index = upload.header.body.slot.round_number, upload.min_log_index
-        assigned_index = unreliable_assignments.get((call.client_name, round_number), math.inf)
-        is_open = simulation.monitor.timeline.find_attempt(round_number, log_index)
-        return assigned_index <= log_index and not is_open
+        try:
+            check(checker, upload)
+        except violations.ViolationError as error:
+            header = upload.header.body
+            key = header.executor_index, header.slot.round_number
+            is_assigned = unreliable_assignments.get(key, math.inf) <= upload.min_log_index
+            if error.check is not violations.Check.MIN_LOG_INDEX or not is_assigned:
+                raise
 
     call_log = SimpleNamespace(append_call=append_call)
 
@@ -80,14 +83,15 @@ def check_recorded_calls(simulation):
     simulation.network.create_transport = create_transport
     with patch.object(recording, "time", ReferenceClock(simulation)):
         yield
-    log = ViolationLog()
-    check_ledger_and_calls(
-        _build_summary(simulation),
-        derive_decisions(simulation.run, simulation.monitor.log),
-        list(filterfalse(follows_wrong_assignment, calls)).copy,
-        simulation.replica_settings.report_timeout_ms,
-        log,
-    )
+    log = violations.ViolationLog()
+    with patch.object(UploadChecker, "check_honest_request", check_honest_request):
+        check_ledger_and_calls(
+            _build_summary(simulation),
+            derive_decisions(simulation.run, simulation.monitor.log),
+            calls.copy,
+            simulation.replica_settings.report_timeout_ms,
+            log,
+        )
     if log.violations:
         raise ViolationError(log.violations[0].check, log.violations[0].message)
 

@@ -39,6 +39,15 @@ def _format_names(replica_indexes: list[int]) -> str:
     return ", ".join(map(NodeRole.REPLICA.format_name, replica_indexes))
 
 
+def explain_commit_delay(replicas: tuple[ReplicaHealth, ...], commit_index: int) -> str:
+    names = ", ".join(
+        f"{NodeRole.REPLICA.format_name(index)} ({health.state})"
+        for index, health in enumerate(replicas)
+        if (health.durable_index or 0) <= commit_index
+    )
+    return f"entry {commit_index + 1} is not on the disks of a quorum; waiting for {names}"
+
+
 def explain_conflict(replica_indexes: list[int]) -> str:
     return (
         f"the log of {_format_names(replica_indexes)} has another history than this replica's, so "

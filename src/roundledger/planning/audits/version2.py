@@ -23,6 +23,7 @@ from roundledger.planning.audits.base import (
 )
 from roundledger.planning.audits.idle_work import IdleWork
 from roundledger.planning.audits.targets import REFEREE_AUDIT_CAPACITY, iterate_coverage_targets
+from roundledger.protocol.api.reads import Blocker
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.draws import Draw, DrawAudits, DrawKind, RepeatDraw, Selection
@@ -32,6 +33,16 @@ from roundledger.protocol.identifiers import (
 )
 
 _Selected = tuple[Contribution, AuditReason]
+
+
+def _is_reveal_blocker(blocker: Blocker | None) -> bool:
+    return blocker is not None and blocker.code == "reveal"
+
+
+def needs_beacon(state: LedgerState, time_ms: int) -> bool:
+    """Return whether only its secret keeps the oldest round from becoming final."""
+    oldest = state.oldest_round
+    return oldest is not None and _is_reveal_blocker(find_finality_blocker(state, oldest, time_ms))
 
 
 class AcceptanceDrawPlanner(AuditPlanner):
@@ -70,7 +81,7 @@ class AcceptanceDrawPlanner(AuditPlanner):
         if update := self._tracker.plan_update(time_ms, is_reconnecting):
             yield update
         blocker = find_finality_blocker(state, oldest, time_ms) if oldest else None
-        if blocker and blocker.code == "reveal":
+        if _is_reveal_blocker(blocker):
             yield RevealBeacon(self._get_beacon_value(state.audits.beacon_position + 1))
         elif blocker and blocker.code == "audits" and pool.ready and is_pool_depleted(pool):
             self.blocker = describe_depleted_pool(len(pool.ready), pool.fleet_size)

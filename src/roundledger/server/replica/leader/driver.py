@@ -15,7 +15,7 @@ from roundledger.ledger.audits.draw_check import DrawChecker
 from roundledger.ledger.state import RejectedCommandError
 from roundledger.ledger.transition import Outcome
 from roundledger.protocol.api import nodes
-from roundledger.protocol.api.reads import NodeHealth
+from roundledger.protocol.api.reads import Blocker, NodeHealth
 from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.checksums import verify_checksum
 from roundledger.protocol.encoding import encode
@@ -23,9 +23,7 @@ from roundledger.protocol.entries import (
     ApplyOrder,
     Command,
     Entry,
-    Finalize,
     OpenDispute,
-    RevealBeacon,
     Seal,
 )
 from roundledger.protocol.errors import VerificationError
@@ -34,6 +32,7 @@ from roundledger.server.replica.cluster import BRIEF_WAIT_MS, Cluster
 from roundledger.server.replica.leader.clock import CLOCK_INTERVAL_MS
 from roundledger.server.replica.leader.entry_checks import EntryChecker, SignatureCache
 from roundledger.server.replica.leader.planner import LIVENESS_TIMEOUT_MS, Planner
+from roundledger.server.replica.leader.reveal_gate import RevealGate
 from roundledger.server.replica.leader.revisions import request_revision
 from roundledger.server.replica.peer_api import PEER_TIMEOUT_MS, LeaderView, LivenessReport
 from roundledger.server.replica.presence import PresenceCollector
@@ -44,9 +43,8 @@ from roundledger.server.replica.state.state_checks import StateChecker
 
 # From this size on, the followers serve the polls and passes of all participants.
 MIN_SHEDDING_HOST_COUNT = 1_000
-# A wrong state can ask for reveals without end, and the ledger applies each one for good. After
-# this many without a seal or finalization, the leader first compares its state with the others'.
-MAX_UNCHECKED_REVEALS = 3
+# While a plan has not committed for this long, nobody can challenge either.
+MAX_COMMIT_DELAY_MS = 1_000
 
 logger = logging.getLogger(__name__)
 
@@ -72,7 +70,6 @@ class Leader:
         self._log = cluster.log
         self._applier = applier
         self._checker = checker
-        self._unchecked_reveal_count = 0
         self._settings = settings
         self._beacons = beacons
         self.failed_check_count = 0
@@ -90,6 +87,7 @@ class Leader:
         self._order_lock = asyncio.Lock()
         self._presences = PresenceCollector()
         self._has_input = asyncio.Event()
+        self._reveals = RevealGate(self._log, applier.state, checker, beacons, self._has_input.set)
         applier.entry_listeners.append(self._observe_entry)
 
     async def run(self) -> None:
@@ -97,6 +95,7 @@ class Leader:
             tasks.create_task(
                 request_revision(self._cluster, self._applier, self._checker, self.propose)
             )
+            tasks.create_task(self._reveals.run())
             await self._lead_terms()
 
     async def _lead_terms(self) -> None:
@@ -239,12 +238,10 @@ class Leader:
         return self._log.propose(payloads, planner.leadership_id)
 
     async def _run_plan(self, planner: Planner) -> None:
-        if self._unchecked_reveal_count >= MAX_UNCHECKED_REVEALS:
-            await self._request_state_check(planner)
-            return
         self._has_input.clear()
         now_ms = get_monotonic_ms()
-        if commands := planner.plan_commands(now_ms):
+        planned = planner.plan_commands(now_ms)
+        if commands := self._reveals.filter_commands(planned, planner.clock.time_ms):
             try:
                 await self._commit_plan(planner, commands)
             except VerificationError:
@@ -256,18 +253,9 @@ class Leader:
         await self._has_input.wait()
         timer.cancel()
 
-    async def _request_state_check(self, planner: Planner) -> None:
-        """The checker stops this replica if its state differs."""
-        checker, self._unchecked_reveal_count = self._checker, 0
-        with suppress(UnavailableError):
-            log_index = self._log.propose([b""], planner.leadership_id)
-            await checker.changes.wait_until(
-                lambda: checker.confirmed_index >= log_index, PEER_TIMEOUT_MS
-            )
-
     async def _commit_plan(self, planner: Planner, commands: Sequence[Command]) -> None:
         """Return once `commands` are applied or the term has ended. The planner repeats none."""
-        state, last_index = self._applier.state, None
+        state, last_index, start_ms = self._applier.state, None, get_monotonic_ms()
         while self._log.term == planner.leadership_id and self._log.is_leader:
             if last_index is None:
                 with suppress(UnavailableError):  # Too many entries await the disk.
@@ -277,10 +265,13 @@ class Leader:
             with suppress(TimeoutError):
                 async with asyncio.timeout(CLOCK_INTERVAL_MS / 1000):
                     await self._applier.changes.wait_for_change()
-            if self._log.is_available():
+            if not self._log.is_available():
+                planner.record_outage()
+            elif get_monotonic_ms() - start_ms < MAX_COMMIT_DELAY_MS:
                 planner.advance_clock(get_monotonic_ms())
             else:
                 planner.record_outage()
+                planner.round_blocker = Blocker("quorum", self._log.describe_commit_delay())
 
     def _observe_entry(self, outcome: Outcome) -> None:
         # After the term has ended, the entry at a proposal's index may be another leader's.
@@ -292,10 +283,6 @@ class Leader:
             for cause, duration_ms in self._planner.clock.uncounted_ms.items():
                 logger.info("ledger time stood still for %d ms while %s", duration_ms, cause)
             self._planner.clock.uncounted_ms.clear()
-        if isinstance(outcome.command, RevealBeacon):
-            self._unchecked_reveal_count += 1
-        elif isinstance(outcome.command, Seal | Finalize):
-            self._unchecked_reveal_count = 0
         self._has_input.set()
         state = self._applier.state
         if proposal := self._proposals_by_index.pop(state.log_index, None):

@@ -25,6 +25,7 @@ from roundledger.consensus.messages import (
 from roundledger.consensus.settings import LogSettings
 from roundledger.consensus.status import (
     LogStatus,
+    explain_commit_delay,
     explain_conflict,
     explain_lost_logs,
     explain_stall,
@@ -129,6 +130,9 @@ class ReplicatedLog:
     def describe_conflict(self) -> str | None:
         indexes = self._core.list_conflicting_indexes(get_monotonic_ms())
         return explain_conflict(indexes) if indexes else None
+
+    def describe_commit_delay(self) -> str:
+        return explain_commit_delay(self._core.get_health(get_monotonic_ms()), self.commit_index)
 
     def describe_lost_logs(self) -> str | None:
         """Return the cause if replicas without their logs keep a leader from being elected."""
