@@ -101,6 +101,8 @@ class BrowsingService:
                 position, len(current), slots, summary.reexecuted_count, struck
             )
         final_round = await self._load_final_round(number)
+        await self._applier.prepare_read(request)
+        position = state.position
         final, struck = final_round.contributions, final_round.struck[page]
         slots = tuple(_summarize_final_slot(state, number, item) for item in final[page])
         verified_count = sum(is_still_verified(state, number, item) for item in final)
@@ -109,24 +111,30 @@ class BrowsingService:
     async def list_host_slots(self, request: browsing.HostSlotsRead) -> browsing.HostSlotsReply:
         index = request.participant_index
         await self._activity.scan_history(index)
-        await self._applier.prepare_read(request)
-        state, position = self._state, self._state.position
-        slots, audits = self._list_non_final_work(index)
-        numbers = [item.round_number for item in slots] + [item.round_number for item in audits]
-        active_round = max(numbers, default=self._activity.get_latest_round(index))
-        last_round = state.last_opened_round
-        last_round = RoundNumber(min(last_round, request.last_round or last_round))
-        if request.skips_idle_rounds and active_round:
-            last_round = RoundNumber(min(last_round, active_round))
-        page = range(max(1, last_round + 1 - browsing.HOST_PAGE_ROUNDS), last_round + 1)
-        for number in reversed(range(page.start, min(last_round, state.final_round) + 1)):
-            contributions = (await self._load_final_round(number)).contributions
+        state, final_rounds = self._state, dict[int, FinalRound]()
+        while True:  # The state may change during a load.
+            await self._applier.prepare_read(request)
+            slots, audits = self._list_non_final_work(index)
+            numbers = [item.round_number for item in slots] + [item.round_number for item in audits]
+            active_round = max(numbers, default=self._activity.get_latest_round(index))
+            last_round = state.last_opened_round
+            last_round = RoundNumber(min(last_round, request.last_round or last_round))
+            if request.skips_idle_rounds and active_round:
+                last_round = RoundNumber(min(last_round, active_round))
+            page = range(max(1, last_round + 1 - browsing.HOST_PAGE_ROUNDS), last_round + 1)
+            final_numbers = range(page.start, min(last_round, state.final_round) + 1)[::-1]
+            if not (missing_numbers := [n for n in final_numbers if n not in final_rounds]):
+                break
+            for number in missing_numbers:
+                final_rounds[number] = await self._load_final_round(number)
+        for number in final_numbers:
+            contributions = final_rounds[number].contributions
             if (offset := find_host_offset(contributions, index)) is not None:
                 slots.insert(0, _summarize_final_slot(state, number, contributions[offset]))
             if passed_count := sum(index in item.auditor_indexes for item in contributions):
                 audits.insert(0, browsing.AuditCounts(RoundNumber(number), passed_count, 0))
         return browsing.HostSlotsReply(
-            position,
+            state.position,
             page.start,
             last_round,
             tuple(item for item in slots if item.round_number in page),

@@ -125,6 +125,8 @@ class CertificateService:
         return ConvictionReply(position, notice)
 
     async def get_credit(self, request: reads.ParticipantRead) -> CreditReply:
+        if request.participant_index not in self._state.participants:
+            await self._applier.synchronize()
         await self._applier.prepare_read(request)
         position, index = self._state.position, request.participant_index
         notice = await self._cosigner.collect_signatures(

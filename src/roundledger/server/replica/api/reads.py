@@ -1,20 +1,22 @@
 """Reads of rounds, participants and incidents.
 
-A handler takes what it needs from the state before its first await after `prepare_read`. What it
-loads afterwards is final, so each reply describes one state.
+A handler first loads the final rounds that it needs. It then builds its reply without an await
+after `prepare_read`, so each reply describes one state.
 """
 
 from bisect import bisect_right
+from collections.abc import Sequence
 
 from msgspec.structs import replace
 
 from roundledger.ledger.audits.pardons import list_pardons
 from roundledger.ledger.audits.standing import is_still_verified, is_verified
 from roundledger.ledger.bases import find_abandoned_base, list_retained_commits
-from roundledger.ledger.certification import list_withdrawals
+from roundledger.ledger.certification import list_voided_contributions, list_withdrawals
 from roundledger.ledger.state import Round
 from roundledger.protocol.api import reads
 from roundledger.protocol.api.common import Empty, Read
+from roundledger.protocol.history import FinalContribution
 from roundledger.protocol.identifiers import (
     RoundNumber,
 )
@@ -62,36 +64,51 @@ class ReadService:
         return reads.RunReply(self._state.position, context.run.signed_manifest, context.node_urls)
 
     async def list_rounds(self, request: reads.RoundsRead) -> reads.RoundsReply:
-        await self._applier.prepare_read(request)
-        state, position = self._state, self._state.position
+        state, voided_passes = self._state, self._voided_passes
         max_count = max(1, MAX_LISTED_RESULTS // state.manifest.recipe.stripe_count)
-        numbers = range(request.first_round, state.last_opened_round + 1, request.stride)
-        numbers = numbers[: min(request.max_count, max_count)]
-        final_count = bisect_right(numbers, state.final_round)
+        stored: list[reads.RoundSummary] = []
+        contributions: dict[RoundNumber, Sequence[FinalContribution]] = {}
+        while True:
+            await self._applier.prepare_read(request)
+            numbers = range(request.first_round, state.last_opened_round + 1, request.stride)
+            numbers = numbers[: min(request.max_count, max_count)]
+            final_count = bisect_right(numbers, state.final_round)
+            if len(stored) < final_count:
+                stored += await self._load_final_summaries(numbers[len(stored) : final_count])
+            elif not voided_passes.is_current() and len(contributions) < final_count:
+                # Hosts list rounds after a conviction, so this does not wait for the scan.
+                for summary in stored[len(contributions) :]:
+                    details = await self._history.load_details(summary.round_number)
+                    contributions[summary.round_number] = details.final_round.contributions
+            else:
+                break
+        final = [
+            self._update_summary(item, contributions.get(item.round_number)) for item in stored
+        ]
         non_final = [
             self._summarize_round(state.rounds[RoundNumber(n)]) for n in numbers[final_count:]
         ]
-        final = await self._get_final_summaries(numbers[:final_count]) if final_count else []
-        return reads.RoundsReply(position, (*final, *non_final))
+        return reads.RoundsReply(state.position, (*final, *non_final))
 
     async def get_round(self, request: reads.RoundRead) -> reads.RoundReply:
         await self._applier.prepare_read(request)
-        state, position, number = self._state, self._state.position, request.round_number
+        state, number = self._state, request.round_number
         if number > state.last_opened_round:
             raise NotFoundError(f"round {number} has not opened")
         if number > state.final_round:
             round_ = state.rounds[number]
             return self._applier.memoize(("round", number), lambda: self._describe_round(round_))
-        (summary,) = await self._get_final_summaries(range(number, number + 1))
+        (summary,) = await self._load_final_summaries(range(number, number + 1))
         loaded = await self._final_rounds.get_round(number)
+        await self._applier.prepare_read(request)
         final_round = loaded.final_round
         contributions = final_round.contributions
         reexecuted_hosts = tuple(
             item.host_index for item in contributions if is_still_verified(state, number, item)
         )
         return reads.RoundReply(
-            position,
-            summary,
+            state.position,
+            self._update_summary(summary, contributions),
             loaded.headers,
             reexecuted_hosts,
             final_round.base_commit,
@@ -100,6 +117,8 @@ class ReadService:
         )
 
     async def get_participant(self, request: reads.ParticipantRead) -> reads.ParticipantReply:
+        if request.participant_index not in self._state.participants:
+            await self._applier.synchronize()
         await self._applier.prepare_read(request)
         return summarize_participant(self._state, request.participant_index)
 
@@ -117,23 +136,23 @@ class ReadService:
             pardons=tuple(list_pardons(state)),
         )
 
-    async def _get_final_summaries(self, numbers: range) -> list[reads.RoundSummary]:
-        summaries = await self._final_summaries.get_value(
+    async def _load_final_summaries(self, numbers: range) -> list[reads.RoundSummary]:
+        return await self._final_summaries.get_value(
             numbers, lambda: self._history.load_summaries(numbers)
         )
-        summaries = list(map(self._subtract_voided_passes, summaries))
-        losses = self._state.late_losses
-        return [
-            replace(summary, loss_micronats=losses[number])
-            if losses.get(number, NON_FINITE_MICRONATS) < NON_FINITE_MICRONATS
-            else summary
-            for number, summary in zip(numbers, summaries, strict=True)
-        ]
 
-    def _subtract_voided_passes(self, summary: reads.RoundSummary) -> reads.RoundSummary:
-        """Hosts list rounds after a conviction, so unlike a certificate, this waits for no scan."""
-        if voided := self._voided_passes.list_contributions(summary.round_number):
-            return replace(summary, reexecuted_count=summary.reexecuted_count - len(voided))
+    def _update_summary(
+        self, summary: reads.RoundSummary, contributions: Sequence[FinalContribution] | None
+    ) -> reads.RoundSummary:
+        """Add what followed its finality. Without `contributions`, the scan must be current."""
+        state, number = self._state, summary.round_number
+        if contributions is None:
+            contributions = self._voided_passes.list_contributions(number)
+        if voided := list_voided_contributions(state, number, contributions):
+            summary = replace(summary, reexecuted_count=summary.reexecuted_count - len(voided))
+        loss_micronats = state.late_losses.get(number, NON_FINITE_MICRONATS)
+        if loss_micronats < NON_FINITE_MICRONATS:
+            summary = replace(summary, loss_micronats=loss_micronats)
         return summary
 
     def _summarize_round(self, round_: Round) -> reads.RoundSummary:

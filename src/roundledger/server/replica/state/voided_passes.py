@@ -30,7 +30,7 @@ class VoidedPasses:
 
     async def run(self) -> NoReturn:
         while True:
-            await self._applier.changes.wait_until(lambda: not self._is_current(), None)
+            await self._applier.changes.wait_until(lambda: not self.is_current(), None)
             causes = self._list_causes()
             self._candidates = {
                 number: voided
@@ -46,7 +46,7 @@ class VoidedPasses:
 
     async def wait_until_current(self) -> None:
         """After this returns, the other methods are exact until the caller's next await."""
-        if not await self._scans.wait_until(self._is_current, PEER_TIMEOUT_MS // 2):
+        if not await self._scans.wait_until(self.is_current, PEER_TIMEOUT_MS // 2):
             raise UnavailableError("the final rounds are being recounted after a conviction")
 
     def list_contributions(self, round_number: RoundNumber) -> list[FinalContribution]:
@@ -59,7 +59,7 @@ class VoidedPasses:
             lambda: {number: self.list_contributions(number) for number in self._candidates},
         )
 
-    def _is_current(self) -> bool:
+    def is_current(self) -> bool:
         return self._scanned_causes == self._list_causes()
 
     def _list_causes(self) -> tuple[int, ...]:
