@@ -20,7 +20,8 @@ UNVERIFIED_ROUND = 2
 async def check_retention(cluster, pruned_rounds):
     await cluster.wait_until_ready()
     await cluster.wait_for_history()
-    await asyncio.sleep(4)
+    # The archive's blocks go only after their sum has proved durable there too.
+    await asyncio.sleep(10 if cluster.archive else 4)
     for index in cluster.indexes:
         for number, (summary, *_) in cluster.replica.round_replies.items():
             await cluster.check_objects(index, summary.commit)

@@ -36,7 +36,8 @@ class SimulatedArchive:
         if not (data := self.objects.get(key)):
             return None
         summary = ObjectSummary(self._digests[key], len(data), data[-TAIL_BYTES:])
-        return ObjectInfo(summary, str(self._sync_times[key]))
+        time_ms = 1000 * int(self._loop.get_true_time())
+        return ObjectInfo(summary, str(self._sync_times[key]), time_ms)
 
     async def delete_object(self, key):
         await self._wait_for_reply()

@@ -46,6 +46,15 @@ class IndexRequest(Message, frozen=True):
     round_number: PositiveRoundField
 
 
+class FinalStateRequest(Message, frozen=True):
+    stripe_index: Unsigned
+    min_round: PositiveRoundField
+
+
+class FinalStateReply(Message, frozen=True):
+    round_number: PositiveRoundField
+
+
 class ForwardedHeaders(Message, frozen=True):
     headers: tuple[SignedHeader, ...]
 
@@ -75,6 +84,12 @@ FETCH_OBJECT = Endpoint(
 )
 FETCH_INDEX = Endpoint(
     "fetch_index", IndexRequest, FinalIndex, "Where a member keeps the updates of a final round."
+)
+PIN_FINAL_STATE = Endpoint(
+    "pin_final_state",
+    FinalStateRequest,
+    FinalStateReply,
+    "Load the latest stored state of a final round, so that `fetch_object` serves it.",
 )
 FORWARD_HEADERS = Endpoint(
     "witness_headers",

@@ -17,9 +17,11 @@ from roundledger.server.aggregator.ingest.uploads import UploadHandler
 from roundledger.server.aggregator.ledger_view import LedgerView
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.peers import PeerGroup
+from roundledger.server.aggregator.repair.abandoned_commits import AbandonedCommitRepairer
 from roundledger.server.aggregator.repair.archive_scrubber import ArchiveScrubber
 from roundledger.server.aggregator.repair.archiver import Archiver
 from roundledger.server.aggregator.repair.final_rounds import HistoryKeeper
+from roundledger.server.aggregator.repair.final_state import FinalStateRepairer
 from roundledger.server.aggregator.repair.ledger_guard import LedgerGuard
 from roundledger.server.aggregator.repair.lost_rounds import LostRoundRepairer
 from roundledger.server.aggregator.repair.open_rounds import OpenRoundRepairer
@@ -99,6 +101,7 @@ class GroupMember:
         self._keeper = HistoryKeeper(store, peers, pacer, guard, deriver.get_derived_round)
         self._restorer = UpdateRestorer(context, store, peers)
         self._repairer = OpenRoundRepairer(store, peers, pacer, deriver, self._restorer)
+        self._final_state = FinalStateRepairer(store, states, deriver, transfer, pacer)
 
         self._weights = weights = WeightsBuilder(
             store, states, self._weights_store, deriver, shared.rebuild_permits
@@ -106,7 +109,7 @@ class GroupMember:
         self.downloads = DownloadHandler(
             store, peers, pacer, deriver, weights, shared.read_permits, shared.delta_permits
         )
-        self.group = GroupHandler(store, weights)
+        self.group = GroupHandler(store, states, weights)
 
     async def recover(self) -> None:
         """Index the disk. Raise `LedgerContradictionError` if it belongs to another history."""
@@ -132,13 +135,17 @@ class GroupMember:
             self._repairer.reconcile,
             self._keeper.reconcile,
             lost_rounds.reconcile,
+            AbandonedCommitRepairer(store, self.peers, self.deriver, self._restorer).reconcile,
+            self._final_state.reconcile,
         ]
         if retention_rounds := self.stripe.settings.retention_rounds:
-            reconcilers.append(Pruner(store, states, retention_rounds).reconcile)
+            reconcilers.append(Pruner(store, self.peers, retention_rounds).reconcile)
         async with asyncio.TaskGroup() as tasks:
             if archive := store.archive:
                 pacer = self._shared.pacer
-                archiver = Archiver(store, archive, states, self.peers, pacer, self.guard)
+                archiver = Archiver(
+                    store, archive, states, self.peers, pacer, self.guard, context.problems
+                )
                 tasks.create_task(archiver.run())
                 tasks.create_task(ArchiveScrubber(store, archive, context.random).run())
             tasks.create_task(store.rounds.run())
@@ -158,6 +165,30 @@ class GroupMember:
         """The slowest member of a healthy group is often one round behind."""
         return self.deriver.get_derived_round() >= max(0, self.store.ledger.state.head_round - 1)
 
+    def count_incomplete_rounds(self) -> int:
+        """Return 0 only if this disk alone holds every round, and can replay any rollback.
+
+        Neither readiness nor a report may depend on it: one object that every member has lost
+        would then stop the run.
+        """
+        store, state = self.store, self.store.ledger.state
+        unlisted_count = max(0, state.final_round - self._keeper.listed_round)
+        numbers = store.incomplete_rounds | store.rounds_with_lost_parts
+        numbers.update(
+            (
+                number
+                for number in store.rounds.list_rounds()
+                if number <= self._keeper.listed_round
+            ),
+            (
+                number
+                for number, item in state.rounds.items()
+                if not self._repairer.is_complete(item)
+            ),
+        )
+        has_states = self.is_ready() and self._final_state.can_roll_back()
+        return max(len(numbers) + unlisted_count, int(not has_states))
+
     def build_report(self, durable_headers: tuple[SignedHeader, ...]) -> StripeReport:
         if self.guard.is_contradicted:
             return StripeReport(self.stripe.index, (), (), ())
@@ -173,7 +204,8 @@ class GroupMember:
         return {
             "pending_updates": len(self.pending.updates),
             "relay_queue_updates": self.replicator.relay.count_queued(),
-            "incomplete_final_rounds": len(self.store.incomplete_rounds),
+            "incomplete_final_rounds": self.count_incomplete_rounds(),
+            "irreproducible_objects": len(self.store.irreproducible_digests),
             "unarchived_final_rounds": len(self.store.unarchived_rounds),
             "damaged_files_total": self.store.damage_count,
             "wrong_values_total": self.store.wrong_value_count,

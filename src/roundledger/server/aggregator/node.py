@@ -129,6 +129,11 @@ class Aggregator:
         )
         for member in self.members.values():
             totals.update(member.collect_metrics())
+        if not (self._is_started and self.ledger.is_current):
+            # A node that does not know the ledger's rounds cannot say that it has them.
+            totals["incomplete_final_rounds"] = max(1, totals["incomplete_final_rounds"])
+        if not self._is_started:
+            del totals["unarchived_final_rounds"], totals["disk_free_bytes"]
         if archive := self._shared.archive:
             totals.update({f"archive_{name}_total": n for name, n in archive.counters.items()})
         return {f"roundledger_aggregator_{name}": value for name, value in totals.items()}
@@ -161,11 +166,13 @@ class Aggregator:
             stripes.GET_STRUCK_UPDATE,
             lambda r: member(r.stripe_index).downloads.get_struck_update(r),
         )
+        bind(stripes.GET_SUM, lambda r: member(r.stripe_index).downloads.get_sum(r))
         bind(stripes.GET_DATASET_CHUNK, self._dataset.get_chunk)
         bind(endpoints.RELAY_UPDATES, lambda r: member(r.stripe_index).replicator.handle_relay(r))
         bind(endpoints.FETCH_UPDATES, lambda r: member(r.stripe_index).group.get_updates(r))
         bind(endpoints.FETCH_OBJECT, lambda r: member(r.stripe_index).group.get_object(r))
         bind(endpoints.FETCH_INDEX, lambda r: member(r.stripe_index).group.get_index(r))
+        bind(endpoints.PIN_FINAL_STATE, lambda r: member(r.stripe_index).group.pin_final_state(r))
         bind(endpoints.FORWARD_HEADERS, self._shared.detector.handle_forwarded)
         bind(endpoints.GET_STATISTICS, self._get_statistics)
 

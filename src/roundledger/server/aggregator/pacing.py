@@ -30,14 +30,17 @@ class BulkPacer:
             for stripe in stripes
             if manifest.recipe.parameter_count > MAX_ATTACHED_PARAMETER_COUNT
         )
-        max_fraction = MAX_DELAY_ROUND_FRACTION if self._served_bytes_per_host else 0
-        self.max_delay_ms = int(max_fraction * manifest.policy.round_ms)
         self._transfer_count = self._urgent_count = 0
         self._urgent_end_ms = -math.inf
         # More optimizer steps at once would starve the event loop, and each allocates a state.
         self.derivation_permits = asyncio.Semaphore(max(1, core_count - 1))
         self._step_lock = asyncio.Lock()
         self._changes = ChangeNotifier()
+
+    @property
+    def max_delay_ms(self) -> int:
+        max_fraction = MAX_DELAY_ROUND_FRACTION if self._served_bytes_per_host else 0
+        return int(max_fraction * self._ledger.state.policy.round_ms)
 
     def estimate_distribution_ms(self) -> float:
         """Return for how much longer hosts wait for the latest delta."""

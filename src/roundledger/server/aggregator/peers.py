@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from typing import TypeVar
 
-from roundledger.protocol.api.stripes import ObjectRead
+from roundledger.protocol.api.stripes import ByteRange, ObjectRead
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest, hash_object
 from roundledger.protocol.identifiers import (
@@ -113,6 +113,19 @@ class PeerGroup:
         )
 
     async def download_object(self, round_number: int, digest: Digest, name: str) -> bytes:
+        data = await self.download_ranges(FETCH_OBJECT, round_number, digest, name)
+        if await asyncio.to_thread(hash_object, data) != digest:
+            raise UnavailableError(f"the bytes received do not match digest={digest.hex()}")
+        return data
+
+    async def download_ranges(
+        self,
+        endpoint: Endpoint[ObjectRead, ByteRange],
+        round_number: int,
+        digest: Digest,
+        name: str,
+    ) -> bytes:
+        """Return unverified bytes."""
         parts: list[memoryview] = []
         offset, total_bytes, failure_count = 0, 1, 0
         while offset < total_bytes:
@@ -124,7 +137,7 @@ class PeerGroup:
                 max_bytes=MAX_TRANSFER_BYTES,
             )
             try:
-                reply = await self.call(name, FETCH_OBJECT, request)
+                reply = await self.call(name, endpoint, request)
             except UnavailableError:
                 failure_count += 1
                 if not parts or failure_count > MAX_RANGE_RETRIES:
@@ -132,7 +145,4 @@ class PeerGroup:
                 continue
             parts.append(reply.data)
             offset, total_bytes = offset + MAX_TRANSFER_BYTES, reply.total_bytes
-        data = await asyncio.to_thread(b"".join, parts)
-        if await asyncio.to_thread(hash_object, data) != digest:
-            raise UnavailableError(f"the bytes received do not match digest={digest.hex()}")
-        return data
+        return await asyncio.to_thread(b"".join, parts)

@@ -12,6 +12,7 @@ from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.manifest import Manifest
 from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.server.aggregator.sizes import StripeSizes
+from roundledger.training.aggregation import StripeSum
 
 ItemT = TypeVar("ItemT")
 
@@ -70,6 +71,13 @@ class Stripe(StripeSizes):
         batches = self.split_batches(range(commit.update_count))
         size = self.payload_bytes
         return [(batch[0] * size, (batch[-1] + 1) * size) for batch in batches]
+
+    def add_unverified_payloads(self, stripe_sum: StripeSum, data: Buffer) -> None:
+        """Add concatenated payloads, or raise `VerificationError`. A sum ignores wrong padding."""
+        payloads = split_buffer(data, self.payload_bytes)
+        for payload in payloads:
+            self.update_codec.validate(payload, self.parameter_count, self.recipe.norm_cap)
+        stripe_sum.add_payloads(payloads)
 
     def extract_commit(self, commit: CommittedRound | None) -> StripeCommit:
         """Return this stripe's part of `commit`. None stands for the initial checkpoint."""

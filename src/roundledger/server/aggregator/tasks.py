@@ -74,7 +74,8 @@ class RetrySchedule(Generic[ItemT]):
     ) -> None:
         """Attempt the due items, the latest failures last. Raise while any item has failed."""
         ordered = sorted(items, key=self.get_attempt_ms)
-        self.failures = {item: self.failures[item] for item in ordered if item in self.failures}
+        for item in self.failures.keys() - ordered:
+            del self.failures[item]
         for item in filter(self.is_due, ordered):
             try:
                 await attempt(item)

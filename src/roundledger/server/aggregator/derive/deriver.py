@@ -118,14 +118,36 @@ class Deriver:
 
     async def rederive_delta(self, round_number: int) -> None:
         """Recompute and store the delta of a committed round, when no member has it."""
-        held = await self._states.load_nearest(round_number - 1)
-        for number in range(held.round_number + 1, round_number + 1):
-            commit = await self._store.load_commit(number)
-            held = await self._advance(held, commit.seal_index, await self._sums.load_sum(commit))
-            if held.commit != commit:
-                await self._discard_inputs(held.commit, commit)
-                raise VerificationError(f"round {number} differs from its commit")
-        await self._store_delta(held.commit)
+        held = await self.rebuild_state(round_number - 1)
+        await self._store_delta((await self.rederive_round(held)).commit)
+
+    async def rebuild_state(self, round_number: int) -> HeldState:
+        """Return the state of a committed round of the lineage, however old it is."""
+        held = await self._states.load_nearest(round_number)
+        while held.round_number < round_number:
+            held = await self.rederive_round(held)
+        return held
+
+    async def rederive_round(self, parent: HeldState) -> HeldState:
+        """Return the verified state of the committed round after `parent`."""
+        commit = await self._store.load_commit(parent.round_number + 1)
+        held = await self._advance(parent, commit.seal_index, await self._sums.load_sum(commit))
+        if self._ledger.is_abandoned(commit) or self._ledger.is_abandoned(parent.commit):
+            raise UnavailableError(f"round {commit.round_number} was abandoned meanwhile")
+        if held.commit != commit:
+            await self._discard_inputs(held.commit, commit)
+            raise VerificationError(f"round {commit.round_number} differs from its commit")
+        return held
+
+    async def derive_abandoned(
+        self, parent: HeldState, commit: StripeCommit, stripe_sum: StripeSum
+    ) -> HeldState:
+        """Store the delta of an abandoned commit, and return its verified state."""
+        held = await self._advance(parent, commit.seal_index, stripe_sum)
+        if held.commit != commit:
+            raise VerificationError(f"seal_index={commit.seal_index} differs from its commit")
+        await self._store_delta(commit)
+        return held
 
     async def _confirm_results(self) -> None:
         """Make each candidate that the ledger has committed the newest state."""

@@ -1,6 +1,5 @@
 """Obtains a round's sum from the cheapest source: memory, a stored sum, or the updates."""
 
-import asyncio
 from collections import Counter
 
 from roundledger.ledger.state import Round
@@ -69,10 +68,9 @@ class RoundSums:
             ) and store.holds_updates(round_):
                 digests = await store.list_update_digests(commit)
                 return await self._create_running_sum(round_, stored).correct(digests)
-        stripe_sum = await asyncio.to_thread(StripeSum, store.stripe.recipe, store.stripe.index)
-        async for _, payloads in store.iterate_payloads(commit):
-            await asyncio.to_thread(stripe_sum.add_payloads, payloads)
-        return stripe_sum
+        if index := await store.find_sum_index(commit):
+            return await store.read_sum(index)
+        return await store.compute_sum(commit)
 
     async def reconcile_files(self) -> None:
         """Keep a sum for each round after the snapshot from which a rollback would replay."""

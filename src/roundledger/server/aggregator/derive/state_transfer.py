@@ -7,13 +7,14 @@ from roundledger.protocol.api.stripes import ObjectRead
 from roundledger.protocol.identifiers import (
     RoundNumber,
 )
-from roundledger.protocol.replies import RequestError
-from roundledger.server.aggregator.endpoints import FETCH_OBJECT
+from roundledger.protocol.replies import NotFoundError, RequestError, UnavailableError
+from roundledger.server.aggregator.endpoints import FETCH_OBJECT, PIN_FINAL_STATE, FinalStateRequest
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.store.final_index import LOCAL_LOCATIONS
 from roundledger.server.aggregator.store.states import HeldState, StateStore
 from roundledger.server.aggregator.store.stripe_store import StripeStore
+from roundledger.server.aggregator.stripe import StripeCommit
 from roundledger.training.aggregation import StripeState
 
 # Each missing round costs several round trips, however small it is.
@@ -22,6 +23,8 @@ MAX_MISSING_ROUNDS = 64
 MIN_STALL_TIMEOUT_MS = 2_000
 # The sealed rounds may need this member for their majority, so its wait for them is bounded.
 MAX_COMMIT_WAIT_ROUND_FRACTION = 1 / 4
+# A low estimate of how fast a member reads and verifies a snapshot.
+LOADED_BYTES_PER_MS = 20_000
 
 
 class StateTransfer:
@@ -101,9 +104,7 @@ class StateTransfer:
             )
             await peers.call(name, FETCH_OBJECT, probe)
             with self._pacer.prioritize_state_transfer():
-                weights = await peers.download_object(number, result.weights, name)
-                optimizer = await peers.download_object(number, result.optimizer, name)
-            return await asyncio.to_thread(StripeState.from_buffers, weights, optimizer)
+                return await self._download_state(name, commit)
 
         try:
             state = await peers.try_members(peers.rotate_peers(store.stripe.index), download_state)
@@ -115,6 +116,32 @@ class StateTransfer:
         self._is_replaying_run = False
         store.record_gap(number)
         return HeldState(commit, state)
+
+    async def copy_final_state(self, min_round: int) -> HeldState:
+        """Raise `NotFoundError` if every peer's state of a final round precedes `min_round`."""
+        store, peers = self._store, self._peers
+        request = FinalStateRequest(store.stripe.index, RoundNumber(min_round))
+        work_ms = store.stripe.state_bytes // LOADED_BYTES_PER_MS
+
+        async def copy_state(name: str) -> HeldState:
+            number = (
+                await peers.call(name, PIN_FINAL_STATE, request, work_ms=work_ms)
+            ).round_number
+            if number > store.ledger.state.final_round:
+                raise UnavailableError(f"round {number} is not final here yet")
+            commit = await store.load_commit(number)
+            try:
+                return HeldState(commit, await self._download_state(name, commit))
+            except NotFoundError as error:  # Other copies have displaced the pinned state.
+                raise UnavailableError(str(error)) from error
+
+        return await peers.try_members(peers.rotate_peers(store.stripe.index + 1), copy_state)
+
+    async def _download_state(self, name: str, commit: StripeCommit) -> StripeState:
+        number, result = commit.round_number, commit.result
+        weights = await self._peers.download_object(number, result.weights, name)
+        optimizer = await self._peers.download_object(number, result.optimizer, name)
+        return await asyncio.to_thread(StripeState.from_buffers, weights, optimizer)
 
     async def _estimate_missing_bytes(self, round_number: int) -> int:
         store, state = self._store, self._store.ledger.state

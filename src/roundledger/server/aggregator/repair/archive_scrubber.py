@@ -6,6 +6,7 @@ from random import Random
 from typing import NoReturn
 
 from roundledger.protocol.digests import Digest
+from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.repair.scrubber import iterate_complete_rounds
 from roundledger.server.aggregator.store.archive import summarize_object
 from roundledger.server.aggregator.store.archived_rounds import (
@@ -14,7 +15,7 @@ from roundledger.server.aggregator.store.archived_rounds import (
     build_result_objects,
     format_block_name,
 )
-from roundledger.server.aggregator.store.final_index import LOCAL_LOCATIONS
+from roundledger.server.aggregator.store.final_index import LOCAL_LOCATIONS, FinalIndex
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS
 from roundledger.storage.disk import DamagedRecordError
@@ -42,31 +43,40 @@ class ArchiveScrubber:
         index = await store.history.read_index(number)
         if index.location in LOCAL_LOCATIONS:
             return
-        total_bytes = index.commit.update_count * store.stripe.payload_bytes
+        total_bytes = index.count_content_bytes(store.stripe.payload_bytes)
         for block_index, digest in enumerate(index.block_digests):
             byte_count = min(ARCHIVE_BLOCK_BYTES, total_bytes - block_index * ARCHIVE_BLOCK_BYTES)
-            if not await self._is_intact(
-                number, format_block_name(block_index), digest, byte_count
-            ):
+            name = format_block_name(index.location, block_index)
+            if await self._is_lost(index, name, digest, byte_count):
                 store.record_damage(number)
                 return
         result = await store.history.read_result(number)
         for name, data in build_result_objects(index, result).items():
             digest = (await summarize_object(data)).digest
-            if not await self._is_intact(number, name, digest, len(data)):
+            if await self._is_lost(index, name, digest, len(data)):
                 store.unarchived_rounds.add(number)
                 store.changes.notify()
 
-    async def _is_intact(self, number: int, name: str, digest: Digest, byte_count: int) -> bool:
-        stripe, key = self._store.stripe, self._archive.format_key(number, name)
+    async def _is_lost(self, index: FinalIndex, name: str, digest: Digest, byte_count: int) -> bool:
+        """An object that fails without being lost does not keep the others from being checked."""
+        try:
+            await self._verify_object(index, name, digest, byte_count)
+        except DamagedRecordError:
+            # This member's own pruner or repair may have replaced the object meanwhile.
+            return index == await self._store.history.read_index(index.commit.round_number)
+        except UnavailableError:
+            return False
+        return False
+
+    async def _verify_object(
+        self, index: FinalIndex, name: str, digest: Digest, byte_count: int
+    ) -> None:
+        stripe, key = self._store.stripe, self._archive.format_key(index.commit.round_number, name)
         await asyncio.sleep(
             stripe.held_stripe_count / stripe.settings.archive_scrub_requests_per_second
         )
         if self._random.randrange(byte_count) >= MEAN_DOWNLOAD_BYTES:
             info = await self._archive.client.inspect_object(key)
             if info and info.summary[:2] in ((digest, byte_count), (b"", byte_count)):
-                return True
-        with suppress(DamagedRecordError):
-            await self._archive.read_verified(key, digest, byte_count)
-            return True
-        return False
+                return
+        await self._archive.read_verified(index, name, digest, byte_count)

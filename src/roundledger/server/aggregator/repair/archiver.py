@@ -1,4 +1,4 @@
-"""Moves the updates of final rounds to the archive, with a copy of their result files.
+"""Moves the updates or sums of final rounds to the archive, with a copy of their result files.
 
 One member, chosen by round number, uploads; the others do so only if an object stays missing or
 wrong. Every member compares each object's digest with that of its own copy. It deletes that copy
@@ -14,49 +14,65 @@ from dataclasses import dataclass, field
 
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.peers import PeerGroup
+from roundledger.server.aggregator.repair.content_checks import (
+    has_committed_sum,
+    verify_local_content,
+)
 from roundledger.server.aggregator.repair.ledger_guard import LedgerGuard
 from roundledger.server.aggregator.store.archive import ObjectInfo, ObjectSummary, summarize_object
 from roundledger.server.aggregator.store.archived_rounds import (
     ARCHIVE_BLOCK_BYTES,
+    INDEX_OBJECT_NAME,
     ArchivedRounds,
     build_result_objects,
     format_block_name,
     format_delta_name,
     format_struck_name,
 )
-from roundledger.server.aggregator.store.final_index import LOCAL_LOCATIONS, FinalIndex, Location
+from roundledger.server.aggregator.store.final_index import (
+    LOCAL_LOCATIONS,
+    SUM_LOCATIONS,
+    FinalIndex,
+    Location,
+)
+from roundledger.server.aggregator.store.records import Extent
 from roundledger.server.aggregator.store.states import StateStore
 from roundledger.server.aggregator.store.stripe_store import StripeStore
-from roundledger.training.aggregation import StripeSum
+from roundledger.server.aggregator.tasks import RetrySchedule
+from roundledger.server.problems import ProblemRegistry
 
 # A member waits this long, times its rank, without progress before it uploads a round itself.
 TAKEOVER_DELAY_MS = 15_000
 POLL_INTERVAL_MS = 1_000
-# A longer gap between two polls is a clock step, or a pause that the archive may have shared.
-MAX_COUNTED_GAP_MS = 3 * POLL_INTERVAL_MS // 2
+# The wait for durability counts sleeps of this length. A clock step of any size, or a pause that
+# the archive may have shared, falsifies only one of them.
+TICK_MS = 100
+# Covers some such steps, and the resolution of the store's own clock, which must agree.
+DURABILITY_MARGIN_MS = 1_500
+STORE_CLOCK_RESOLUTION_MS = 1_000
 # After an outage, a member polls for this many of the rounds that others have yet to upload.
 MAX_AWAITED_ROUNDS = 32
 
 
 @dataclass
 class _RoundCopy:
+    # The local index that is being copied.
+    index: FinalIndex
     progress_ms: int
     is_owner_checked: bool = False
-    # By key: the objects that matched this disk's bytes.
+    # The archive's index, if it had one of the same content when this copy began.
+    earlier_index: FinalIndex | None = None
+    is_verified: bool = False
+    # By key: the objects that matched this disk's bytes, until they have proved durable.
     objects: dict[str, ObjectInfo] = field(default_factory=dict)
     block_digests: list[Digest] = field(default_factory=list)
     has_uploaded: bool = False
-    is_complete: bool = False
-    # For how long this process has run since the copy was complete.
+    # None until the copy is complete.
+    archived_index: FinalIndex | None = None
+    # For how long this process has run since then.
     age_ms: int = 0
-
-    def advance_age(self, now_ms: int) -> None:
-        gap_ms, self.progress_ms = now_ms - self.progress_ms, now_ms
-        if gap_ms <= MAX_COUNTED_GAP_MS:
-            self.age_ms += gap_ms
 
 
 class Archiver:
@@ -68,6 +84,7 @@ class Archiver:
         peers: PeerGroup,
         pacer: BulkPacer,
         guard: LedgerGuard,
+        problems: ProblemRegistry,
     ) -> None:
         self._store = store
         self._archive = archive
@@ -75,15 +92,22 @@ class Archiver:
         self._peers = peers
         self._pacer = pacer
         self._guard = guard
+        self._problems = problems
         # By round number.
         self._copies: dict[int, _RoundCopy] = {}
         # The round number and digest of each non-final delta or struck update that was copied.
         self._early_copies: set[tuple[int, Digest]] = set()
+        settings = store.stripe.settings
+        self._early_retries: RetrySchedule[tuple[int, Digest]] = RetrySchedule(settings)
+        self._upload_retries: RetrySchedule[int] = RetrySchedule(settings)
+        self._comparison_retries: RetrySchedule[int] = RetrySchedule(settings)
+        self._release_retries: RetrySchedule[int] = RetrySchedule(settings)
 
     async def run(self) -> None:
         """Separate loops keep an upload to a slow store from delaying comparisons or deletions."""
         changes, retry_ms = self._store.changes, self._store.stripe.settings.retry_interval_ms
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(changes.run_reconciler(self._age_copies, retry_ms))
             tasks.create_task(changes.run_reconciler(self._copy_open_rounds, retry_ms))
             tasks.create_task(
                 changes.run_reconciler(self._upload_rounds, retry_ms, POLL_INTERVAL_MS)
@@ -104,110 +128,181 @@ class Archiver:
             for item in round_.struck.values()
         ]
         self._early_copies.intersection_update(deltas + struck)
-        for number, digest in deltas + struck:
-            if (number, digest) in self._early_copies or not store.rounds.holds(number, digest):
-                continue
+
+        async def copy_part(part: tuple[int, Digest]) -> None:
+            number, digest = part
             await self._pacer.wait_for_distribution()
-            if (number, digest) in deltas:
-                name, data = (
-                    format_delta_name(digest),
-                    bytes(await store.read_delta(number, digest)),
-                )
+            if part in deltas:
+                name, data = format_delta_name(digest), bytes(await store.read_delta(*part))
             else:
-                name, data = format_struck_name(digest), await store.read_struck(number, digest)
+                name, data = format_struck_name(digest), await store.read_struck(*part)
             key = self._archive.format_key(number, name)
-            summary, info = (
-                await summarize_object(data),
-                await self._archive.client.inspect_object(key),
-            )
+            summary = await summarize_object(data)
+            info = await self._archive.client.inspect_object(key)
             if info is None or info.summary != summary:
                 await self._upload_object(key, data, summary)
-            self._early_copies.add((number, digest))
+            self._early_copies.add(part)
+
+        held = (part for part in deltas + struck if store.rounds.holds(*part))
+        parts = [part for part in held if part not in self._early_copies]
+        await self._early_retries.attempt_all(parts, copy_part)
 
     def _list_due_rounds(self) -> list[int]:
         return sorted(self._store.unarchived_rounds - self._store.incomplete_rounds)
 
     async def _upload_rounds(self) -> None:
-        for number in self._list_due_rounds():
-            if self._peers.get_rank(number) == 0:
-                await self._extend_copy(number)
+        numbers = [number for number in self._list_due_rounds() if not self._peers.get_rank(number)]
+        await self._upload_retries.attempt_all(numbers, self._extend_copy)
 
     async def _compare_rounds(self) -> None:
         awaited_count = 0
-        for number in self._list_due_rounds():
-            if self._peers.get_rank(number) and awaited_count < MAX_AWAITED_ROUNDS:
+
+        async def compare_round(number: int) -> None:
+            nonlocal awaited_count
+            if awaited_count < MAX_AWAITED_ROUNDS:
                 awaited_count += not await self._extend_copy(number)
+
+        numbers = filter(self._peers.get_rank, self._list_due_rounds())
+        await self._comparison_retries.attempt_all(numbers, compare_round)
 
     async def _extend_copy(self, number: int) -> bool:
         """Return whether the archive has the whole round."""
-        store = self._store
-        copy = self._copies.setdefault(number, _RoundCopy(get_monotonic_ms()))
-        if not (copy.is_complete or number in store.incomplete_rounds):
+        store, copy = self._store, self._copies.get(number)
+        if not ((copy and copy.archived_index) or number in store.incomplete_rounds):
             async with store.history.lock_round(number):
                 if number in store.unarchived_rounds:
-                    await self._copy_round(await store.history.read_index(number), copy)
-        return copy.is_complete
+                    index = await store.history.read_index(number)
+                    if copy is None or copy.index != index:
+                        copy = _RoundCopy(index, get_monotonic_ms())
+                    self._copies[number] = copy
+                    await self._copy_round(copy)
+        return bool(copy and copy.archived_index)
+
+    async def _age_copies(self) -> None:
+        while copies := [copy for copy in self._copies.values() if copy.archived_index]:
+            await asyncio.sleep(TICK_MS / 1000)
+            for copy in copies:
+                copy.age_ms += TICK_MS
 
     async def _release_rounds(self) -> None:
-        store = self._store
         for number in self._copies.keys() - self._list_due_rounds():
             del self._copies[number]
-        copies = sorted(item for item in self._copies.items() if item[1].is_complete)
-        for _, copy in copies:
-            copy.advance_age(get_monotonic_ms())
-        durability_ms = store.stripe.settings.archive_durability_ms
-        # The margin covers one clock step that is too short to be detected.
-        min_age_ms = durability_ms + MAX_COUNTED_GAP_MS if durability_ms else 0
-        for number, copy in copies:
-            if copy.age_ms >= min_age_ms and not self._states.needs_updates(number):
-                if await self._has_kept_objects(copy):
-                    async with store.history.lock_round(number):
-                        await self._delete_local_copy(number, tuple(copy.block_digests))
-                del self._copies[number]
+        durability_ms = self._store.stripe.settings.archive_durability_ms
+        min_age_ms = durability_ms + DURABILITY_MARGIN_MS if durability_ms else 0
+        aged_copies = {
+            number: copy
+            for number, copy in self._copies.items()
+            if copy.archived_index and copy.age_ms >= min_age_ms
+            if not self._states.needs_updates(number)
+        }
+        await self._release_retries.attempt_all(
+            sorted(aged_copies), lambda number: self._release_round(aged_copies[number])
+        )
 
-    async def _copy_round(self, index: FinalIndex, copy: _RoundCopy) -> None:
+    async def _release_round(self, copy: _RoundCopy) -> None:
+        """Delete the local copy if the archive has kept every object, or else compare it again."""
+        number = copy.index.commit.round_number
+        durability_ms = self._store.stripe.settings.archive_durability_ms
+        for key, info in list(copy.objects.items()):
+            current = await self._archive.client.inspect_object(key)
+            if current is None and not await self._archive.find_pruned_index(copy.index):
+                self._archive.client.record_loss(key, is_damaged=False)
+            if current is None or (current.summary, current.version) != (
+                info.summary,
+                info.version,
+            ):
+                break
+            if durability_ms and current.time_ms is not None and info.time_ms is not None:
+                if current.time_ms < info.time_ms:  # The store's clock was set back.
+                    break
+                if current.time_ms - info.time_ms < durability_ms + STORE_CLOCK_RESOLUTION_MS:
+                    return
+            del copy.objects[key]
+        else:
+            async with self._store.history.lock_round(number):
+                await self._delete_local_copy(copy)
+        self._copies.pop(number, None)
+
+    async def _copy_round(self, copy: _RoundCopy) -> None:
         """Extend `copy` until it is complete, or an object awaits another member's upload."""
-        store, archive, number = self._store, self._archive, index.commit.round_number
+        store, archive, index = self._store, self._archive, copy.index
+        number, is_sum = index.commit.round_number, index.location in SUM_LOCATIONS
         if not copy.is_owner_checked:
             if archived := await archive.find_index(number):
                 self._guard.require_agreement(archived.commit, index.commit, "the archive")
+                if archived.location is Location.ARCHIVED and not is_sum:
+                    copy.earlier_index = archived
             copy.is_owner_checked = True
-        is_verified = index.location not in LOCAL_LOCATIONS
-
-        async def copy_object(name: str, data: bytes) -> ObjectInfo | None:
-            nonlocal is_verified
-            stalled_ms = get_monotonic_ms() - copy.progress_ms
-            may_upload = stalled_ms >= self._peers.get_rank(number) * TAKEOVER_DELAY_MS
-            may_upload |= copy.has_uploaded
-            key = archive.format_key(number, name)
-            summary, info = await summarize_object(data), await archive.client.inspect_object(key)
-            if info is None or info.summary != summary:
-                if not may_upload:
-                    return None
-                if info and not is_verified:
-                    # The others may have deleted their copies, so this one must be proved right.
-                    await self._verify_local_copy(index)
-                    is_verified = True
-                info, copy.has_uploaded = await self._upload_object(key, data, summary), True
-            copy.objects[key], copy.progress_ms = info, get_monotonic_ms()
-            return info
-
         archived_index = index
         if index.location in LOCAL_LOCATIONS:
             for block_index in range(len(copy.block_digests), archive.count_blocks(index)):
                 await self._pacer.wait_for_distribution()
                 start = block_index * ARCHIVE_BLOCK_BYTES
-                block = await store.history.read_updates(index, start, start + ARCHIVE_BLOCK_BYTES)
-                if not (info := await copy_object(format_block_name(block_index), block)):
+                block = await store.history.read_content(index, start, start + ARCHIVE_BLOCK_BYTES)
+                name = format_block_name(index.location, block_index)
+                if not (info := await self._copy_object(copy, name, block)):
                     return
                 copy.block_digests.append(info.summary.digest)
-            digests = tuple(copy.block_digests)
-            archived_index = FinalIndex(index.commit, Location.ARCHIVED, block_digests=digests)
+            archived_index = self._build_archived_index(index, tuple(copy.block_digests))
         result = await store.history.read_result(number)
         for name, data in build_result_objects(archived_index, result).items():
-            if not await copy_object(name, data):
+            if not await self._copy_object(copy, name, data):
                 return
-        copy.is_complete = True
+        copy.archived_index = archived_index
+        store.changes.notify()
+
+    def _build_archived_index(self, index: FinalIndex, digests: tuple[Digest, ...]) -> FinalIndex:
+        if index.location is not Location.SUM:
+            return FinalIndex(index.commit, Location.ARCHIVED, block_digests=digests)
+        extent = Extent(0, index.count_content_bytes(self._store.stripe.payload_bytes))
+        return FinalIndex(index.commit, Location.ARCHIVED_SUM, (extent,), digests)
+
+    async def _copy_object(self, copy: _RoundCopy, name: str, data: bytes) -> ObjectInfo | None:
+        """Return None if the object is not, or not yet, this member's to upload."""
+        archive, number = self._archive, copy.index.commit.round_number
+        key, summary = archive.format_key(number, name), await summarize_object(data)
+        if (info := copy.objects.get(key)) and info.summary == summary:
+            return info
+        stalled_ms = get_monotonic_ms() - copy.progress_ms
+        info = await archive.client.inspect_object(key)
+        if info is None or info.summary != summary:
+            if (
+                not copy.has_uploaded
+                and stalled_ms < self._peers.get_rank(number) * TAKEOVER_DELAY_MS
+            ):
+                return None
+            if not await self._may_upload(copy, name, info):
+                # The local copy stays. Repair, the pruner or a restart makes the round due again.
+                self._store.unarchived_rounds.discard(number)
+                return None
+            info, copy.has_uploaded = await self._upload_object(key, data, summary), True
+        copy.objects[key], copy.progress_ms = info, get_monotonic_ms()
+        return info
+
+    async def _may_upload(self, copy: _RoundCopy, name: str, replaced: ObjectInfo | None) -> bool:
+        store, index, earlier = self._store, copy.index, copy.earlier_index
+        is_check_due = name == INDEX_OBJECT_NAME or not copy.has_uploaded
+        if is_check_due and await self._archive.find_pruned_index(index):
+            return False
+        if replaced is None or index.location not in LOCAL_LOCATIONS:
+            return True
+        if not copy.is_verified:
+            # The others may have deleted their copies, so this one must be proved right.
+            await verify_local_content(store, index)
+            copy.is_verified = True
+        # An upload segment was checked against the signed headers, but a compacted file cannot be.
+        is_contested = earlier and replaced.summary.digest in earlier.block_digests
+        if earlier and is_contested and index.location is Location.COMPACTED:
+            if await has_committed_sum(store, self._archive, earlier):
+                self._problems.report_problem(
+                    "archive_conflict",
+                    f"this disk and the archive hold different updates of round "
+                    f"{index.commit.round_number} with the same sum, so both copies are kept",
+                    subject=store.stripe.directory,
+                )
+                return False
+            copy.earlier_index = None
+        return True
 
     async def _upload_object(self, key: str, data: bytes, summary: ObjectSummary) -> ObjectInfo:
         client = self._archive.client
@@ -216,30 +311,14 @@ class Archiver:
             raise client.reject_write(key)
         return info
 
-    async def _verify_local_copy(self, index: FinalIndex) -> None:
-        store, commit = self._store, index.commit
-        stripe_sum = StripeSum(store.stripe.recipe, store.stripe.index)
-        async for _, payloads in store.iterate_payloads(commit):
-            await asyncio.to_thread(stripe_sum.add_payloads, payloads)
-        if await asyncio.to_thread(stripe_sum.compute_digest) != commit.result.aggregate:
-            store.record_damage(commit.round_number)
-            raise UnavailableError(f"this copy of round {commit.round_number} differs from its sum")
-
-    async def _has_kept_objects(self, copy: _RoundCopy) -> bool:
-        for key, info in copy.objects.items():
-            if (current := await self._archive.client.inspect_object(key)) != info:
-                if current is None:
-                    self._archive.client.record_loss(key, is_damaged=False)
-                return False
-        return True
-
-    async def _delete_local_copy(self, round_number: int, digests: tuple[Digest, ...]) -> None:
-        history = self._store.history
-        index = await history.read_index(round_number)
-        if index.location in LOCAL_LOCATIONS:
-            if len(digests) != self._archive.count_blocks(index):
-                return  # Repair has brought the updates back since the comparison.
-            index = FinalIndex(index.commit, Location.ARCHIVED, block_digests=digests)
-            await history.write_result(index, await history.read_result(round_number))
-        await history.delete_other_copies(index)
-        self._store.unarchived_rounds.discard(round_number)
+    async def _delete_local_copy(self, copy: _RoundCopy) -> None:
+        history, number = self._store.history, copy.index.commit.round_number
+        index = await history.read_index(number)
+        if index != copy.index or copy.archived_index is None:
+            return  # Repair or the pruner has replaced the content since the comparison.
+        if index.location is Location.SUM:
+            await self._archive.delete_updates(index.commit)
+        if index != copy.archived_index:
+            await history.write_result(copy.archived_index, await history.read_result(number))
+        await history.delete_other_copies(copy.archived_index)
+        self._store.unarchived_rounds.discard(number)

@@ -1,21 +1,24 @@
 """Writes a final round's accepted payloads to one file, from whichever copies have them."""
 
 import asyncio
+from collections.abc import Sequence
 from contextlib import suppress
+from itertools import groupby
 
 from roundledger.protocol.api.stripes import GET_UPDATES, UpdatesRead
-from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.identifiers import (
     RoundNumber,
 )
 from roundledger.protocol.replies import NotFoundError, RequestError, UnavailableError
 from roundledger.server.aggregator.peers import PeerGroup
+from roundledger.server.aggregator.store.archived_rounds import ARCHIVE_BLOCK_BYTES
+from roundledger.server.aggregator.store.final_index import PRUNED_LOCATIONS, FinalIndex, Location
 from roundledger.server.aggregator.store.records import Extent
 from roundledger.server.aggregator.store.space import SpaceUse
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.stripe import StripeCommit, split_buffer
-from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS
+from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS, BackoffError
 from roundledger.storage.disk import StorageError
 from roundledger.storage.framing import compute_checksum
 from roundledger.storage.segment import SegmentFile
@@ -65,6 +68,8 @@ class _Compaction:
         self._commit = commit
         self._attempt_index = attempt_index
         self._sum = StripeSum(store.stripe.recipe, store.stripe.index)
+        # An outage of the archive does not mean that updates are lost.
+        self._outage: UnavailableError | None = None
 
     async def write_file(self, name: str) -> tuple[Extent, ...]:
         disk, stripe = self._store.disk, self._store.stripe
@@ -72,50 +77,101 @@ class _Compaction:
         lost_indexes: list[int] = []
         await asyncio.to_thread(disk.delete_file, name)
         with await asyncio.to_thread(SegmentFile, disk, name, create=True) as segment:
-            for start, stop in stripe.list_batch_ranges(self._commit):
-                if (data := await self._obtain_updates(start, stop)) is None:
-                    size = stripe.payload_bytes
-                    lost_indexes += range(start // size, stop // size)
-                elif not lost_indexes:
-                    extents += await asyncio.to_thread(self._append_batch, segment, data)
+            for indexes in stripe.split_batches(range(self._commit.update_count)):
+                payloads = await self._obtain_payloads(indexes)
+                lost_indexes += [index for index in indexes if index not in payloads]
+                if not lost_indexes:
+                    ordered = [payloads[index] for index in indexes]
+                    extents += await asyncio.to_thread(self._append_batch, segment, ordered)
             if lost_indexes:
-                raise LostUpdatesError(lost_indexes)
+                raise self._outage or LostUpdatesError(lost_indexes)
             await asyncio.to_thread(segment.sync)
         if await asyncio.to_thread(self._sum.compute_digest) != self._commit.result.aggregate:
             raise VerificationError(f"the sum of {name} differs from the commit")
         return tuple(extents)
 
-    def _append_batch(self, segment: SegmentFile, data: Buffer) -> list[Extent]:
+    def _append_batch(self, segment: SegmentFile, payloads: list[memoryview]) -> list[Extent]:
         """The checksums precede the sum, for the reason given in `store.verified`."""
-        stripe, records = self._store.stripe, split_buffer(data, COMPACTED_RECORD_BYTES)
+        data = b"".join(payloads)
+        records = split_buffer(data, COMPACTED_RECORD_BYTES)
         checksums = [compute_checksum([record]) for record in records]
-        payloads = split_buffer(data, stripe.payload_bytes)
-        for payload in payloads:  # The sum ignores wrong padding.
-            stripe.update_codec.validate(payload, stripe.parameter_count, stripe.recipe.norm_cap)
-        self._sum.add_payloads(payloads)
+        self._store.stripe.add_unverified_payloads(self._sum, data)
         return list(map(Extent, segment.append(records, checksums), map(len, records)))
 
-    async def _obtain_updates(self, start: int, stop: int) -> Buffer | None:
-        """Return None if the updates seem lost. An outage of the archive does not mean that."""
-        peers, commit, outage = self._peers, self._commit, None
+    async def _obtain_payloads(self, indexes: Sequence[int]) -> dict[int, memoryview]:
+        """Combine the sources per update, because a lost one must not take its neighbours along."""
+        payloads: dict[int, memoryview] = {}
+        outage = None
         if self._attempt_index == 0:
             try:
-                with suppress(StorageError, NotFoundError):
-                    return await self._store.read_updates(commit, start, stop)
+                await self._read_own_payloads(indexes, payloads)
             except UnavailableError as error:
-                outage = str(error)
+                outage = error
+        for is_held, group in groupby(indexes, set(payloads).__contains__):
+            if not is_held:
+                payloads |= await self._fetch_payloads(list(group))
+        if outage and len(payloads) < len(indexes):
+            if isinstance(outage, BackoffError):
+                raise outage
+            self._outage = outage
+        return payloads
+
+    async def _read_own_payloads(
+        self, indexes: Sequence[int], payloads: dict[int, memoryview]
+    ) -> None:
+        """Add to `payloads` those that this disk or the archive has."""
+        store, commit, number = self._store, self._commit, self._commit.round_number
+        if number in store.rounds.list_rounds():
+            digests = await store.list_update_digests(commit, slice(indexes[0], indexes[-1] + 1))
+            # The first read finds the damaged records, which then stop counting as held.
+            for _ in range(2):
+                rows = zip(indexes, digests, strict=True)
+                held = {index: key for index, key in rows if store.rounds.holds(number, key)}
+                with suppress(StorageError):
+                    stored = await store.rounds.read(number, list(held.values()))
+                    payloads.update(zip(held, stored, strict=True))
+                    break
+        index = await store.history.find_index(number)
+        if index and index.commit == commit and index.location not in PRUNED_LOCATIONS:
+            for is_held, group in groupby(indexes, set(payloads).__contains__):
+                if not is_held:
+                    await self._read_history(index, list(group), payloads)
+
+    async def _read_history(
+        self, index: FinalIndex, indexes: list[int], payloads: dict[int, memoryview]
+    ) -> None:
+        """Read consecutive updates, or else those of them that are intact."""
+        size = self._store.stripe.payload_bytes
+        start, stop = indexes[0] * size, (indexes[-1] + 1) * size
+        with suppress(StorageError, NotFoundError):
+            data = await self._store.history.read_updates(index, start, stop)
+            payloads.update(zip(indexes, split_buffer(data, size), strict=False))
+            return
+
+        def locate_blocks(update_index: int) -> tuple[int, int]:
+            offsets = update_index * size, (update_index + 1) * size - 1
+            return offsets[0] // ARCHIVE_BLOCK_BYTES, offsets[1] // ARCHIVE_BLOCK_BYTES
+
+        if index.location is Location.ARCHIVED:
+            parts = [list(group) for _, group in groupby(indexes, locate_blocks)]
+        else:
+            parts = [[update_index] for update_index in indexes]
+        for part in parts if len(parts) > 1 else ():
+            await self._read_history(index, part, payloads)
+
+    async def _fetch_payloads(self, indexes: list[int]) -> dict[int, memoryview]:
+        """Return consecutive updates from the first peer that has them all, or none."""
+        peers, commit, size = self._peers, self._commit, self._store.stripe.payload_bytes
         request = UpdatesRead(
             self._store.stripe.index,
             RoundNumber(commit.round_number),
             commit.result.aggregate,
             commit.seal_index,
-            offset=start,
-            max_bytes=stop - start,
+            offset=indexes[0] * size,
+            max_bytes=len(indexes) * size,
         )
         names = peers.rotate_peers(commit.round_number + self._attempt_index)
         with suppress(RequestError):
             reply = await peers.try_members(names, lambda n: peers.call(n, GET_UPDATES, request))
-            return reply.data
-        if outage:
-            raise UnavailableError(outage)
-        return None
+            return dict(zip(indexes, split_buffer(reply.data, size), strict=False))
+        return {}

@@ -9,9 +9,8 @@ import asyncio
 from collections.abc import Callable
 from contextlib import suppress
 from heapq import nsmallest
-from typing import NamedTuple
 
-from roundledger.concurrency import get_monotonic_ms, run_concurrently
+from roundledger.concurrency import run_concurrently
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.identifiers import (
     RoundNumber,
@@ -20,30 +19,29 @@ from roundledger.protocol.replies import RequestError, UnavailableError
 from roundledger.server.aggregator.endpoints import FETCH_INDEX, IndexRequest
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.peers import PeerGroup
-from roundledger.server.aggregator.repair.compaction import write_compacted
+from roundledger.server.aggregator.repair.compaction import LostUpdatesError, write_compacted
 from roundledger.server.aggregator.repair.ledger_guard import LedgerGuard
+from roundledger.server.aggregator.repair.pruned_sums import find_sum, write_sum
 from roundledger.server.aggregator.repair.results import collect_result
-from roundledger.server.aggregator.store.final_index import LOCAL_LOCATIONS, FinalIndex, Location
+from roundledger.server.aggregator.store.final_index import (
+    ARCHIVED_LOCATIONS,
+    LOCAL_LOCATIONS,
+    PRUNED_LOCATIONS,
+    FinalIndex,
+    Location,
+)
 from roundledger.server.aggregator.store.history_store import RESULT_SUFFIX, ROUNDS_PER_DIRECTORY
 from roundledger.server.aggregator.store.records import Extent
 from roundledger.server.aggregator.store.space import SpaceUse
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.stripe import StripeCommit
-from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS
+from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS, RetrySchedule
 from roundledger.storage.disk import MissingFileError
 
 # A round's segment is rewritten when it exceeds its accepted payloads by more than this.
 MAX_OVERHEAD_PERCENT = 10
 # Copying a small round is a chain of round trips and syncs, which these rounds overlap.
 MAX_CONCURRENT_ROUNDS = 8
-# A failing round is attempted again after up to this many retry intervals.
-MAX_RETRY_INTERVALS = 16
-
-
-class RoundFailure(NamedTuple):
-    error: Exception
-    attempt_count: int
-    retry_ms: int
 
 
 class HistoryKeeper:
@@ -66,9 +64,12 @@ class HistoryKeeper:
         ]
         self._batch_size = 1
         # Every later final round has yet to be added to `incomplete_rounds`.
-        self._listed_round = 0
+        self.listed_round = 0
+        self._retries: RetrySchedule[int] = RetrySchedule(store.stripe.settings)
         # By round number.
-        self.failures: dict[int, RoundFailure] = {}
+        self.failures = self._retries.failures
+        # Rounds that last failed before this member had derived them.
+        self._underived_rounds: set[int] = set()
 
     async def recover(self) -> None:
         store, history = self._store, self._store.history
@@ -86,7 +87,7 @@ class HistoryKeeper:
                 store.incomplete_rounds.add(number)
             elif is_local and store.archive:
                 store.unarchived_rounds.add(number)
-        self._listed_round = final_round
+        self.listed_round = final_round
 
     async def reconcile(self) -> None:
         while batch := self._select_batch():
@@ -105,39 +106,44 @@ class HistoryKeeper:
             )
 
     def _select_batch(self) -> list[int]:
-        """Return the rounds that a replay needs next, or else the newest."""
+        """Prefer the rounds that a replay needs, then the newest, then the oldest failures."""
         store, final_round = self._store, self._store.ledger.require_final_round()
         store.incomplete_rounds.update(
-            range(self._listed_round + 1, final_round + 1),
+            range(self.listed_round + 1, final_round + 1),
             (number for number in store.rounds.list_rounds() if number <= final_round),
         )
-        self._listed_round = final_round
-        now_ms, derived_round = get_monotonic_ms(), self._get_derived_round()
-        delayed = {number for number, item in self.failures.items() if item.retry_ms > now_ms}
-        return nsmallest(
-            self._batch_size,
-            store.incomplete_rounds - delayed,
-            key=lambda number: (number <= derived_round, abs(number - derived_round)),
-        )
+        self.listed_round = final_round
+        derived_round = self._get_derived_round()
+
+        def rank_round(number: int) -> tuple[int, int, bool, int]:
+            is_derived = number <= derived_round
+            is_urgent = number == derived_round + 1 or (
+                is_derived and number in self._underived_rounds
+            )
+            attempt_ms = 0 if is_urgent else self._retries.get_attempt_ms(number)
+            return not is_urgent, attempt_ms, is_derived, abs(number - derived_round)
+
+        due_rounds = filter(self._retries.is_due, store.incomplete_rounds)
+        return nsmallest(self._batch_size, due_rounds, key=rank_round)
 
     async def _try_round(self, round_number: int, temporary_name: str) -> None:
-        store = self._store
+        store, is_derived = self._store, round_number <= self._get_derived_round()
+        self._underived_rounds.discard(round_number)
         try:
             async with store.history.lock_round(round_number):
                 await self._complete_round(round_number, temporary_name)
         except RECOVERABLE_ERRORS as error:
             store.ledger.forget_round(round_number)
-            previous = self.failures.get(round_number)
-            count = previous.attempt_count + 1 if previous else 1
-            delay_ms = min(count, MAX_RETRY_INTERVALS) * store.stripe.settings.retry_interval_ms
-            # The traceback would keep a sum and a batch of payloads in memory.
-            error.__context__ = error.__cause__ = None
-            self.failures[round_number] = RoundFailure(
-                error.with_traceback(None), count, get_monotonic_ms() + delay_ms
-            )
+            # Such a round only awaits the return of an old disk.
+            is_irreparable = round_number in store.irreparable_rounds
+            min_delay_ms = store.stripe.settings.scrub_interval_ms if is_irreparable else 0
+            self._retries.record_failure(round_number, error, min_delay_ms)
+            if not is_derived:
+                self._underived_rounds.add(round_number)
         else:
             self.failures.pop(round_number, None)
             store.incomplete_rounds.discard(round_number)
+            store.irreparable_rounds.discard(round_number)
         store.changes.notify()
 
     async def _complete_round(self, round_number: int, temporary_name: str) -> None:
@@ -154,13 +160,10 @@ class HistoryKeeper:
                 round_number, history.format_name(round_number, index.location), dict(reusable)
             )
         else:
-            extents: tuple[Extent, ...] = ()
-            if (remote_index := await self._find_remote_index(commit, stored)) is None:
-                extents = await write_compacted(store, self._peers, commit, temporary_name)
-                name = history.format_name(round_number, Location.COMPACTED)
-                # Every compacted file of a round has the same layout, so an old index stays valid.
-                await asyncio.to_thread(store.disk.rename_file, temporary_name, name)
-            index = remote_index or FinalIndex(commit, Location.COMPACTED, extents)
+            known = [stored] if stored else await self._fetch_peer_indexes(commit)
+            index = await self._find_remote_index(
+                commit, stored, known
+            ) or await self._copy_content(commit, known, temporary_name)
             await history.write_result(index, result)
             await store.rounds.retire(round_number)
         await history.delete_other_copies(index)
@@ -185,33 +188,54 @@ class HistoryKeeper:
                 return list(zip(digests, extents, strict=True))
         return []
 
+    async def _copy_content(
+        self, commit: StripeCommit, known: list[FinalIndex], temporary_name: str
+    ) -> FinalIndex:
+        """Store the round's updates, or else the sum that has replaced them elsewhere."""
+        store, peers = self._store, self._peers
+        is_pruned = bool(known) and all(index.location in PRUNED_LOCATIONS for index in known)
+        if is_pruned and (stripe_sum := await find_sum(store, peers, commit)):
+            return await write_sum(store, commit, stripe_sum)
+        try:
+            extents = await write_compacted(store, peers, commit, temporary_name)
+        except LostUpdatesError:
+            if not is_pruned and (stripe_sum := await find_sum(store, peers, commit)):
+                return await write_sum(store, commit, stripe_sum)
+            raise
+        name = store.history.format_name(commit.round_number, Location.COMPACTED)
+        # Every compacted file of a round has the same layout, so an old index stays valid.
+        await asyncio.to_thread(store.disk.rename_file, temporary_name, name)
+        return FinalIndex(commit, Location.COMPACTED, extents)
+
     async def _find_remote_index(
-        self, commit: StripeCommit, stored: FinalIndex | None
+        self, commit: StripeCommit, stored: FinalIndex | None, known: list[FinalIndex]
     ) -> FinalIndex | None:
-        """Return the index of a round whose updates this disk need not hold.
+        """Return the index of a round whose content this disk need not hold.
 
         Otherwise a replacement machine would download the whole archive, only to delete it.
         """
         store, peers, number = self._store, self._peers, commit.round_number
-        indexes = [stored] if stored else await self._fetch_peer_indexes(commit)
-        locations = {index.location for index in indexes}
-        if stored and store.archive and locations == {Location.ARCHIVED}:
-            # Another member may have pruned the blocks that this one misses.
-            locations = {(await store.archive.find_index(number) or stored).location}
+        locations = {index.location for index in known}
+        # Another member may have pruned the blocks that this one misses.
+        if store.archive and stored and stored.location is Location.ARCHIVED:
+            pruned = await store.archive.find_pruned_index(stored)
+            if pruned and pruned.location is Location.ARCHIVED_SUM and pruned.commit == commit:
+                return pruned
+            locations = {(pruned or stored).location}
         if locations == {Location.PRUNED}:
-            is_certain = stored or len(indexes) == len(peers.peer_names)
+            is_certain = stored or len(known) == len(peers.peer_names)
             is_unneeded = number != store.awaited_round
             may_prune = is_unneeded and (is_certain or store.stripe.settings.retention_rounds)
             return FinalIndex(commit, Location.PRUNED) if may_prune else None
         if stored or not store.archive:
             return None
-        archived = [index for index in indexes if index.location is Location.ARCHIVED]
+        archived = [index for index in known if index.location in ARCHIVED_LOCATIONS]
         # One member's word is not enough for the digests of the blocks.
         if len(archived) > 1 and archived[0] == archived[1]:
             return archived[0]
-        if archived or not (indexes or await self._has_local_updates(number)):
+        if archived or not (known or await self._has_local_updates(number)):
             index = await store.archive.find_index(number)
-            if index and index.commit == commit and index.location is Location.ARCHIVED:
+            if index and index.commit == commit and index.location in ARCHIVED_LOCATIONS:
                 return index
         return None
 

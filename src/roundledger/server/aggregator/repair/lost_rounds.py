@@ -5,9 +5,9 @@ from roundledger.server.aggregator.derive.deriver import Deriver
 from roundledger.server.aggregator.repair.compaction import LostUpdatesError
 from roundledger.server.aggregator.repair.final_rounds import HistoryKeeper
 from roundledger.server.aggregator.repair.updates import UpdateRestorer
-from roundledger.server.aggregator.store.final_index import Location
+from roundledger.server.aggregator.store.final_index import ARCHIVED_LOCATIONS
 from roundledger.server.aggregator.store.stripe_store import StripeStore
-from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS
+from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS, ItemFailure
 from roundledger.server.problems import ProblemRegistry
 
 # Fewer failures to copy a round are normal while a member restarts.
@@ -30,24 +30,35 @@ class LostRoundRepairer:
         self._deriver = deriver
         self._restorer = restorer
         self._problems = problems
+        # By round number: the keeper's failure at which only fakes were missing, and the message.
+        self._lost_fakes: dict[int, tuple[ItemFailure, str]] = {}
 
     async def reconcile(self) -> None:
         next_round, errors = self._deriver.get_derived_round() + 1, {}
         failures = sorted(self._keeper.failures.items())
+        for number in self._lost_fakes.keys() - self._keeper.failures.keys():
+            del self._lost_fakes[number]
         for number, failure in failures:
+            if number in self._lost_fakes and self._lost_fakes[number][0] is failure:
+                continue
             # A re-execution needs the weights of the round before.
             is_due = failure.attempt_count >= MIN_ATTEMPT_COUNT and number < next_round
             try:
                 if is_due or number == next_round:
-                    await self._recompute_round(number, failure.error)
+                    await self._recompute_round(number, failure)
             except RECOVERABLE_ERRORS as error:
                 errors[number] = str(error)
         subject = self._store.stripe.directory
-        if lasting := [item for item in failures if item[1].attempt_count >= MIN_ATTEMPT_COUNT]:
+        messages = errors | {number: item[1] for number, item in self._lost_fakes.items()}
+        if lasting := [
+            (number, failure)
+            for number, failure in failures
+            if failure.attempt_count >= MIN_ATTEMPT_COUNT or number in self._lost_fakes
+        ]:
             number, failure = lasting[0]
             message = (
                 f"{len(lasting)} final rounds of {subject} await repair, such as round {number}: "
-                f"{errors.get(number, failure.error)}"
+                f"{messages.get(number, failure.error)}"
             )
             self._problems.report_problem("final_round_incomplete", message, subject=subject)
         else:
@@ -55,8 +66,8 @@ class LostRoundRepairer:
         if errors:
             raise UnavailableError(f"round {min(errors)}: {errors[min(errors)]}")
 
-    async def _recompute_round(self, number: int, error: Exception) -> None:
-        store = self._store
+    async def _recompute_round(self, number: int, failure: ItemFailure) -> None:
+        store, error = self._store, failure.error
         if number not in self._keeper.failures:
             return
         content = await store.ledger.fetch_round(number)
@@ -74,11 +85,25 @@ class LostRoundRepairer:
             number
         ):
             return
-        missing = await self._restorer.copy_batch(number, headers)
-        if missing and number in self._keeper.failures:
+        fake_slots = self._restorer.list_final_fakes()
+        lacking = [
+            item for item in headers if not store.rounds.holds(number, item.body.update_digest)
+        ]
+        reproducible = [item for item in lacking if item.body.slot not in fake_slots]
+        missing = await self._restorer.copy_batch(number, reproducible or lacking)
+        if not (missing and number in self._keeper.failures):
+            return
+        if reproducible:
             stripe_weights = await store.ledger.fetch_base_weights(content)
             await self._restorer.reexecute_share(missing, stripe_weights)
+            return
+        store.irreparable_rounds.add(number)
+        message = (
+            f"the final update of host_index={missing[0].body.slot.host_index} is false, so no "
+            "re-execution reproduces it; restore a copy of a member's disk"
+        )
+        self._lost_fakes[number] = failure, message
 
     async def _is_archived(self, round_number: int) -> bool:
         index = self._store.archive and await self._store.archive.find_index(round_number)
-        return bool(index and index.location is Location.ARCHIVED)
+        return bool(index and index.location in ARCHIVED_LOCATIONS)

@@ -36,8 +36,6 @@ class OpenRoundRepairer:
         self._pacer = pacer
         self._deriver = deriver
         self._restorer = restorer
-        # False struck updates that a majority of the group lacks. Nothing can reproduce them.
-        self._lost_digests: set[Digest] = set()
 
     def holds_round(self, round_: Round) -> bool:
         """Return whether this disk has everything that a committed round needs to become final."""
@@ -47,6 +45,20 @@ class OpenRoundRepairer:
             and store.rounds.holds(commit.round_number, commit.results[store.stripe.index].delta)
             and store.holds_updates(round_)
             and not self._list_missing_struck(round_)
+        )
+
+    def is_complete(self, round_: Round) -> bool:
+        """Return whether this disk has all that the ledger names of a round, and keeps it."""
+        store, number = self._store, round_.round_number
+        commits = filter(None, (round_.commit, *store.ledger.list_abandoned_commits(number)))
+        digests = {commit.results[store.stripe.index].delta for commit in commits}
+        digests -= store.irreproducible_digests
+        if round_.phase is not Phase.ABANDONED and not store.holds_updates(round_):
+            digests.update(item.header.update_digest for item in round_.contributions.values())
+        return (
+            all(store.rounds.holds(number, digest) for digest in digests)
+            and not self._list_missing_struck(round_)
+            and number not in store.rounds.suspect_rounds
         )
 
     async def reconcile(self) -> None:
@@ -66,13 +78,14 @@ class OpenRoundRepairer:
                 and self._restorer.fetched_count - fetched_count >= store.stripe.batch_count
             ):
                 break  # The rounds that the next result needs have the link to themselves.
-            try:
-                if round_.round_number not in growing_rounds:
-                    await self._repair_updates(round_, log_index)
-                await self._repair_deltas(round_, log_index)
-                await self._repair_struck(round_)
-            except RECOVERABLE_ERRORS as error:
-                failures.append(f"round {round_.round_number}: {error}")
+            repairs = [self._repair_deltas, self._repair_abandoned_deltas, self._repair_struck]
+            if round_.round_number not in growing_rounds:
+                repairs.insert(0, self._repair_updates)
+            for repair in repairs:
+                try:
+                    await repair(round_, log_index)
+                except RECOVERABLE_ERRORS as error:
+                    failures.append(f"round {round_.round_number}: {error}")
         if failures:
             raise UnavailableError(f"stripe {store.stripe.index} is incomplete in {failures[0]}")
 
@@ -106,11 +119,11 @@ class OpenRoundRepairer:
         return [
             (item.signed_header, item.finding)
             for item in round_.struck.values()
-            if item.header.update_digest not in self._lost_digests
+            if item.header.update_digest not in self._store.irreproducible_digests
             and not self._store.rounds.holds(round_.round_number, item.header.update_digest)
         ]
 
-    async def _repair_struck(self, round_: Round) -> None:
+    async def _repair_struck(self, round_: Round, _log_index: int) -> None:
         store = self._store
         for header, finding in self._list_missing_struck(round_):
             with suppress(RequestError):
@@ -122,7 +135,7 @@ class OpenRoundRepairer:
             if finding is Finding.CORRECT:
                 await self._reexecute_updates([header])
             else:
-                self._lost_digests.add(header.body.update_digest)
+                store.irreproducible_digests.add(header.body.update_digest)
                 store.changes.notify()
 
     async def _repair_deltas(self, round_: Round, log_index: int) -> None:
@@ -134,9 +147,14 @@ class OpenRoundRepairer:
                 if self._deriver.get_derived_round() < number:
                     raise
                 await self._deriver.rederive_delta(number)
+
+    async def _repair_abandoned_deltas(self, round_: Round, _log_index: int) -> None:
+        stripe_index, number = self._store.stripe.index, round_.round_number
         for abandoned in self._store.ledger.list_abandoned_commits(number):
-            with suppress(NotFoundError):
+            try:
                 await self._copy_delta(number, abandoned.results[stripe_index].delta)
+            except NotFoundError:
+                self._store.record_lost_part(number, abandoned.results[stripe_index].delta)
 
     async def _copy_delta(self, number: int, digest: Digest) -> None:
         store = self._store

@@ -1,44 +1,58 @@
-"""Deletes the updates of old, fully re-executed rounds, if `retention_rounds` is set."""
+"""Replaces the updates of old, fully re-executed rounds by their sum, if `retention_rounds` is set.
+
+A colluding auditor can pass a fake, which no re-execution reproduces. The sum still reproduces the
+round's checkpoint. See journal/pruned-round-sums.md.
+"""
 
 from bisect import bisect_left
 
 from roundledger.ledger.takedowns import awaits_removal
 from roundledger.protocol.api.reads import GET_CERTIFICATE, CertificateRead
-from roundledger.server.aggregator.store.archived_rounds import (
-    INDEX_OBJECT_NAME,
-    encode_index_object,
-    format_block_name,
-)
-from roundledger.server.aggregator.store.final_index import FinalIndex, Location
-from roundledger.server.aggregator.store.states import StateStore
+from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.replies import NotFoundError
+from roundledger.server.aggregator.peers import PeerGroup
+from roundledger.server.aggregator.repair.pruned_sums import find_sum, write_sum
+from roundledger.server.aggregator.store.final_index import PRUNED_LOCATIONS, FinalIndex, Location
 from roundledger.server.aggregator.store.stripe_store import StripeStore
+from roundledger.server.aggregator.stripe import StripeCommit
+from roundledger.server.aggregator.tasks import RetrySchedule
 
 
 class Pruner:
-    def __init__(self, store: StripeStore, states: StateStore, retention_rounds: int) -> None:
+    def __init__(self, store: StripeStore, peers: PeerGroup, retention_rounds: int) -> None:
         self._store = store
-        self._states = states
+        self._peers = peers
         self._retention_rounds = retention_rounds
         self._listed_round = 0
         self._candidates: set[int] = set()
+        self._retries: RetrySchedule[int] = RetrySchedule(store.stripe.settings)
 
     async def reconcile(self) -> None:
-        """Examine each round once per process, when it is complete and old enough."""
+        """Examine each round once per process and repair, when it is complete and old enough."""
         store = self._store
-        last_round = min(
-            store.ledger.state.final_round - self._retention_rounds,
-            self._states.get_final_snapshot_round(),
+        last_round = store.ledger.require_final_round() - self._retention_rounds
+        self._candidates.update(
+            range(self._listed_round + 1, last_round + 1),
+            (number for number in store.incomplete_rounds if number <= last_round),
         )
-        self._candidates.update(range(self._listed_round + 1, last_round + 1))
         self._listed_round = max(self._listed_round, last_round)
-        for number in sorted(self._candidates):
-            if number not in store.incomplete_rounds and not self._is_held(number):
-                async with store.history.lock_round(number):
-                    await self._prune_round(await store.history.read_index(number))
-                self._candidates.remove(number)
+        complete_rounds = sorted(self._candidates - store.incomplete_rounds)
+        await self._retries.attempt_all(complete_rounds, self._examine_round)
+
+    async def _examine_round(self, number: int) -> None:
+        store, history = self._store, self._store.history
+        if number in store.incomplete_rounds or self._is_held(number):
+            return
+        async with history.lock_round(number):
+            index = await history.read_index(number)
+            if index.location in PRUNED_LOCATIONS:
+                await history.delete_other_copies(index)
+            elif await self._may_prune(index.commit) and not await self._prune_round(index):
+                return
+        self._candidates.remove(number)
 
     def _is_held(self, round_number: int) -> bool:
-        """Replay recomputes pruned updates, which it cannot do for a fake or without their data."""
+        """Re-execution reproduces neither a fake nor an update whose data is removed."""
         state = self._store.ledger.state
         slots = [advisory.slot for advisory in state.advisories]
         slots += [dispute.header.slot for dispute in state.disputes]
@@ -49,22 +63,44 @@ class Pruner:
         is_reader = index < len(readers) and readers[index].round_number == round_number
         return is_reader or awaits_removal(state, round_number)
 
-    async def _prune_round(self, index: FinalIndex) -> None:
-        store, number = self._store, index.commit.round_number
-        pruned = FinalIndex(index.commit, Location.PRUNED)
-        if index != pruned:
-            # Unlike a summary, a certificate never counts a pass that a conviction has voided.
-            request = CertificateRead(number, min_log_index=store.ledger.state.log_index)
-            certificate = (await store.ledger.call_replica(GET_CERTIFICATE, request)).certificate
-            is_verified = certificate.finalization.reexecuted_count == index.commit.update_count
-            if not is_verified or self._is_held(number):
-                return
-            if archive := store.archive:
-                # A member that then misses a block learns from this index that it was not lost.
-                index_key = archive.format_key(number, INDEX_OBJECT_NAME)
-                await archive.client.write_object(index_key, encode_index_object(pruned))
-                for name in map(format_block_name, range(archive.count_blocks(index))):
-                    await archive.client.delete_object(archive.format_key(number, name))
-            await store.history.write_result(pruned, await store.history.read_result(number))
-        store.unarchived_rounds.discard(number)
-        await store.history.delete_other_copies(pruned)
+    async def _may_prune(self, commit: StripeCommit) -> bool:
+        store, ledger, number = self._store, self._store.ledger, commit.round_number
+        # Replay derives an abandoned commit from single updates of the final one.
+        has_abandoned_commit = bool(ledger.list_abandoned_commits(number))
+        if has_abandoned_commit or not store.stripe.is_sum_worth_storing(commit.update_count):
+            return False
+        # Unlike a summary, a certificate never counts a pass that a conviction has voided.
+        request = CertificateRead(number, min_log_index=ledger.state.log_index)
+        certificate = (await ledger.call_replica(GET_CERTIFICATE, request)).certificate
+        return certificate.finalization.reexecuted_count == commit.update_count
+
+    async def _prune_round(self, index: FinalIndex) -> bool:
+        """Return False if the round is held now. The archiver deletes the archive's blocks."""
+        store, history, number = self._store, self._store.history, index.commit.round_number
+        result = await history.read_result(number)
+        summed = await self._store_sum(index)
+        # `data remove` asks for the updates after its exclusion is logged. Either it finds them
+        # withheld, or this barrier finds the exclusion.
+        store.pruning_round = number
+        try:
+            await store.ledger.synchronize()
+            if is_pruned := not self._is_held(number):
+                await history.write_result(summed, result)
+        finally:
+            store.pruning_round = 0
+        if is_pruned and store.archive:
+            store.unarchived_rounds.add(number)
+        await history.delete_other_copies(summed if is_pruned else index)
+        store.changes.notify()
+        return is_pruned
+
+    async def _store_sum(self, index: FinalIndex) -> FinalIndex:
+        store, commit = self._store, index.commit
+        is_archived = index.location is Location.ARCHIVED
+        stripe_sum = await find_sum(store, self._peers, commit) if is_archived else None
+        try:
+            return await write_sum(store, commit, stripe_sum or await store.compute_sum(commit))
+        except (NotFoundError, VerificationError):
+            # The updates are wrong, or another member has replaced them in the archive.
+            store.record_damage(commit.round_number)
+            raise

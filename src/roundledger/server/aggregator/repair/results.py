@@ -1,6 +1,5 @@
 """Obtains the deltas and struck updates that stay with a round for good."""
 
-import logging
 from contextlib import suppress
 
 from roundledger.protocol.contributions import SignedHeader
@@ -14,8 +13,6 @@ from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.store.verified import verify_record
 from roundledger.server.aggregator.stripe import StripeCommit
 from roundledger.storage.disk import StorageError
-
-logger = logging.getLogger(__name__)
 
 
 async def collect_result(store: StripeStore, peers: PeerGroup, commit: StripeCommit) -> RoundResult:
@@ -38,12 +35,12 @@ async def collect_result(store: StripeStore, peers: PeerGroup, commit: StripeCom
         try:
             result.deltas[digest] = await obtain_delta(digest)
         except NotFoundError:
-            logger.error("no member has the abandoned delta %s", digest.hex())
+            store.record_lost_part(number, digest)
     for header in await store.ledger.fetch_struck_headers(number):
         try:
             result.struck[header.body.update_digest] = (await obtain_struck(header)).join_record()
         except NotFoundError:
-            logger.error("no member has the struck update %s", header.body.update_digest.hex())
+            store.record_lost_part(number, header.body.update_digest)
     return result
 
 

@@ -68,8 +68,7 @@ class Scrubber:
             await asyncio.sleep(self._stripe.settings.scrub_interval_ms / 1000)
             for round_number in self._store.rounds.list_rounds():
                 await self._scrub_open_round(round_number)
-            with suppress(*RECOVERABLE_ERRORS):
-                await self._scrub_snapshots()
+            await self._scrub_snapshots()
             for round_number in iterate_complete_rounds(self._store, self._random):
                 with suppress(*RECOVERABLE_ERRORS):
                     await self._scrub_final_round(round_number)
@@ -97,12 +96,14 @@ class Scrubber:
 
     async def _scrub_snapshots(self) -> None:
         for key in self._states.list_snapshots():
-            async with self._pacer.schedule_bulk_step():
-                await self._states.load_snapshot(key)
+            with suppress(*RECOVERABLE_ERRORS):
+                async with self._pacer.schedule_bulk_step():
+                    await self._states.load_snapshot(key)
             await self._wait_for_rate_limit(self._stripe.state_bytes)
         for round_number in list(self._states.sums.seal_indexes):
-            async with self._pacer.schedule_bulk_step():
-                await self._states.sums.load_sum(round_number, checks_digest=True)
+            with suppress(*RECOVERABLE_ERRORS):
+                async with self._pacer.schedule_bulk_step():
+                    await self._states.sums.load_sum(round_number, checks_digest=True)
             await self._wait_for_rate_limit(self._stripe.weights_bytes)
 
     async def _scrub_final_round(self, round_number: int) -> None:
@@ -116,13 +117,15 @@ class Scrubber:
             await self._wait_for_rate_limit(self._stripe.weights_bytes)
         # The comparison with the ledger finds a count that was wrong when it was stored.
         is_plausible = self._store.has_plausible_count(index.commit)
-        for start, stop in self._stripe.list_batch_ranges(index.commit) if is_plausible else ():
-            # The round may have been archived during a wait.
+        total_bytes = index.count_content_bytes(self._stripe.payload_bytes) if is_plausible else 0
+        batch_bytes = self._stripe.batch_count * self._stripe.payload_bytes
+        for start in range(0, total_bytes, batch_bytes):
+            # The round may have been archived or pruned during a wait.
             index = await history.read_index(round_number)
             if index.location not in LOCAL_LOCATIONS:
                 break
-            await history.read_updates(index, start, stop)
-            await self._wait_for_rate_limit(stop - start)
+            await history.read_content(index, start, start + batch_bytes)
+            await self._wait_for_rate_limit(min(batch_bytes, total_bytes - start))
         await self._compare_with_ledger(round_number, index.commit, held_digests)
 
     async def _compare_with_ledger(

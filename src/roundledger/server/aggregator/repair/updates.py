@@ -7,7 +7,7 @@ from itertools import islice
 
 from roundledger.concurrency import run_concurrently
 from roundledger.protocol.api.nodes import REEXECUTE_STRIPE, ReexecuteReply, ReexecuteRequest
-from roundledger.protocol.contributions import SignedHeader
+from roundledger.protocol.contributions import SignedHeader, Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.replies import InvalidRequestError, RequestError, UnavailableError
 from roundledger.protocol.rpc import NodeRole
@@ -26,8 +26,8 @@ class UpdateRestorer:
         self._store = store
         self._peers = peers
         self._node_urls = context.node_urls
-        # No rollback removes it, and each further attempt would log another verdict.
-        self._final_fake: SignedHeader | None = None
+        # No rollback removes these, and each further attempt would log another verdict.
+        self._final_fakes: set[Slot] = set()
         self.fetched_count = self.reexecuted_count = 0
 
     async def copy_batch(
@@ -61,12 +61,6 @@ class UpdateRestorer:
         self, headers: Sequence[SignedHeader], stripe_weights: tuple[Digest, ...]
     ) -> None:
         """Store the updates of some `headers`: this member's own share, or else another's."""
-        if self._final_fake and self._final_fake in headers:
-            host_index = self._final_fake.body.slot.host_index
-            raise UnavailableError(
-                f"the final update of host_index={host_index} is false, so no re-execution "
-                "reproduces it; restore a copy of a member's disk"
-            )
         ranks = [self._peers.get_rank(header.body.slot.host_index) for header in headers]
         own_rank = min(ranks)
         share = [header for header, rank in zip(headers, ranks, strict=True) if rank == own_rank]
@@ -77,6 +71,9 @@ class UpdateRestorer:
                 await self._reexecute_update(header, stripe_weights)
 
         await run_concurrently(reexecute_remaining() for _ in range(MAX_CONCURRENT_REEXECUTIONS))
+
+    def list_final_fakes(self) -> set[Slot]:
+        return self._final_fakes | {item.slot for item in self._store.ledger.state.advisories}
 
     def _is_final(self, round_number: int) -> bool:
         return round_number <= self._store.ledger.state.final_round
@@ -97,7 +94,7 @@ class UpdateRestorer:
                 return await self._peers.call(name, REEXECUTE_STRIPE, request, work_ms=work_ms)
             except InvalidRequestError:
                 if self._is_final(header.body.slot.round_number):
-                    self._final_fake = header
+                    self._final_fakes.add(header.body.slot)
                 raise
 
         reply = await self._peers.try_members(

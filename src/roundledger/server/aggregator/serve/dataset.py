@@ -68,7 +68,7 @@ class DatasetService:
                 problems.clear_problem("dataset_not_erased")
             except RoundledgerError as error:
                 problems.report_problem("dataset_not_erased", str(error))
-                await asyncio.sleep(self._context.run.manifest.policy.round_ms / 1000)
+                await asyncio.sleep(self._ledger.state.policy.round_ms / 1000)
 
     def _verify_removal(self) -> RemovedChunks:
         """A wrong value in this node's memory must not destroy other chunks."""

@@ -9,7 +9,7 @@ from roundledger.protocol.api.stripes import ByteRange, ObjectRead, RangeRead, U
 from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Buffer
-from roundledger.protocol.replies import NotFoundError, RequestError
+from roundledger.protocol.replies import NotFoundError, RequestError, UnavailableError
 from roundledger.server.aggregator.derive.deriver import Deriver
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.peers import PeerGroup
@@ -77,6 +77,8 @@ class DownloadHandler:
         )
         if store.ledger.is_abandoned(commit):
             raise NotFoundError(f"that commit of round {request.round_number} was abandoned")
+        if commit.round_number == store.pruning_round:
+            raise UnavailableError(f"round {commit.round_number} is about to be pruned")
         total_bytes = commit.update_count * store.stripe.payload_bytes
         start, stop = resolve_range(request, total_bytes)
         async with self._update_permits:
@@ -85,6 +87,18 @@ class DownloadHandler:
         return ByteRange(
             memoryview(data), total_bytes, is_final and not store.ledger.is_abandoned(commit)
         )
+
+    async def get_sum(self, request: ObjectRead) -> ByteRange:
+        store, number = self._store, request.round_number
+        commit = await self._resolve_commit(request, lambda result: result.aggregate)
+        if (index := await store.find_sum_index(commit)) is None:
+            if number in store.incomplete_rounds:
+                raise UnavailableError(f"round {number} awaits repair")
+            raise NotFoundError(f"no sum has replaced the updates of round {number}")
+        total_bytes = index.count_content_bytes(store.stripe.payload_bytes)
+        async with self._update_permits:
+            data = await store.history.read_content(index, *resolve_range(request, total_bytes))
+        return ByteRange(memoryview(data), total_bytes)
 
     async def get_struck_update(self, request: ObjectRead) -> ByteRange:
         store, number, digest = self._store, request.round_number, request.digest

@@ -5,12 +5,20 @@ from contextlib import suppress
 
 from roundledger.protocol.api.stripes import ByteRange, ObjectRead
 from roundledger.protocol.digests import Digest
+from roundledger.protocol.identifiers import RoundNumber
 from roundledger.protocol.replies import NotFoundError
-from roundledger.server.aggregator.endpoints import FetchReply, FetchRequest, IndexRequest
+from roundledger.server.aggregator.endpoints import (
+    FetchReply,
+    FetchRequest,
+    FinalStateReply,
+    FinalStateRequest,
+    IndexRequest,
+)
 from roundledger.server.aggregator.serve.downloads import select_range
 from roundledger.server.aggregator.serve.weights import WeightsBuilder
 from roundledger.server.aggregator.store.final_index import FinalIndex
 from roundledger.server.aggregator.store.records import Label, parse_record
+from roundledger.server.aggregator.store.states import StateStore
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.storage.disk import DamagedRecordError
 from roundledger.training.aggregation import StripeState
@@ -21,7 +29,8 @@ MAX_PINNED_STATES = 2
 
 
 class GroupHandler:
-    def __init__(self, store: StripeStore, weights: WeightsBuilder) -> None:
+    def __init__(self, store: StripeStore, states: StateStore, weights: WeightsBuilder) -> None:
+        self._states = states
         self._store = store
         self._weights = weights
         self._pins: dict[StripeState, asyncio.TimerHandle] = {}
@@ -62,6 +71,18 @@ class GroupHandler:
         if index := await self._store.history.find_index(request.round_number):
             return index
         raise NotFoundError(f"round {request.round_number} has no result file")
+
+    async def pin_final_state(self, request: FinalStateRequest) -> FinalStateReply:
+        states, final_round = self._states, self._store.ledger.state.final_round
+        numbers = [held.round_number for held in states.list_cached()]
+        numbers.append(states.get_final_snapshot_round())
+        if any(request.min_round <= number <= final_round for number in numbers):
+            held = await states.load_nearest(final_round)
+            if held.round_number >= request.min_round:
+                self._unpin_state(held.state)
+                self._pin_state(held.state)
+                return FinalStateReply(RoundNumber(held.round_number))
+        raise NotFoundError(f"no state of a final round from {request.min_round} on is stored")
 
     def _pin_state(self, state: StripeState) -> None:
         if len(self._pins) == MAX_PINNED_STATES:

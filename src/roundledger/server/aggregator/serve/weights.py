@@ -19,6 +19,7 @@ from roundledger.server.aggregator.store.states import HeldState, StateStore
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.store.weights_store import RoundWeights, WeightsStore
 from roundledger.server.aggregator.stripe import StripeCommit
+from roundledger.server.aggregator.tasks import RetrySchedule
 from roundledger.server.caching import SingleFlight
 from roundledger.training.aggregation import hash_weights
 from roundledger.training.codecs.base import Int32Array
@@ -75,6 +76,7 @@ class WeightsBuilder:
         self._history_rebuilds: SingleFlight[Digest, Int32Array] = SingleFlight(
             MAX_QUEUED_HISTORY_REBUILDS
         )
+        self._file_retries: RetrySchedule[int] = RetrySchedule(store.stripe.settings)
         self.applied_delta_count = 0
 
     def list_states(self) -> list[HeldState]:
@@ -100,15 +102,21 @@ class WeightsBuilder:
         store, stored = self._store, self._weights.stored_rounds
         interval = store.stripe.weights_interval_rounds
         due_rounds = range(interval, store.ledger.require_final_round() + 1, interval)
-        if (
-            len(stored) < len(due_rounds)
-            and not store.incomplete_rounds
-            and store.space.has_room(store.stripe.weights_bytes, SpaceUse.OPTIONAL)
+        if len(stored) < len(due_rounds):
+            numbers = sorted(set(due_rounds) - stored, reverse=True)
+            await self._file_retries.attempt_all(numbers, self._store_weights)
+
+    async def _store_weights(self, round_number: int) -> None:
+        store, interval = self._store, self._store.stripe.weights_interval_rounds
+        # The walk from the next stored weights needs these rounds' deltas.
+        nearby_rounds = range(round_number - interval + 1, round_number + interval + 1)
+        if store.incomplete_rounds.isdisjoint(nearby_rounds) and store.space.has_room(
+            store.stripe.weights_bytes, SpaceUse.OPTIONAL
         ):
-            commit = await store.load_commit(max(set(due_rounds) - stored))
+            commit = await store.load_commit(round_number)
             async with self._permits.history, self._permits.limit_duty_cycle():
                 values = await self._rebuild_weights(commit)
-            await self._weights.write_file(commit.round_number, values)
+            await self._weights.write_file(round_number, values)
 
     def _is_needed_for_audits(self, commit: StripeCommit) -> bool:
         """Return whether `commit` may be the base of a non-final or a disputed contribution."""

@@ -1,14 +1,18 @@
 """The object store that final rounds can move to, and one process's use of it."""
 
+import asyncio
 from collections import Counter
-from collections.abc import Iterator
-from contextlib import contextmanager
-from typing import NamedTuple, Protocol
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import NamedTuple, Protocol, TypeVar
 
 from roundledger.concurrency import compute_by_size, get_monotonic_ms
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.replies import UnavailableError
+from roundledger.server.aggregator.tasks import BackoffError
 from roundledger.server.node import NodeContext
+
+ValueT = TypeVar("ValueT")
 
 TAIL_BYTES = 64
 MIN_BACKOFF_MS = 200
@@ -17,6 +21,10 @@ MAX_BACKOFF_MS = 10_000
 REPORTED_FAILURE_COUNT = 3
 # A store that hangs would otherwise stay unreported for that many timeouts.
 REPORTED_FAILURE_DURATION_MS = 10_000
+# After this many consecutive failures, requests fail at once instead of awaiting the backoff.
+OUTAGE_FAILURE_COUNT = 5
+# An object that stays unreadable for this long, while the store serves another, is lost.
+LOSS_TIMEOUT_MS = 20_000
 COUNTER_NAMES = ("requests", "failures", "read_bytes", "written_bytes", "lost_objects")
 _READ, _WRITE, _DELETE = "read", "write", "deletion"
 
@@ -33,6 +41,12 @@ class ObjectInfo(NamedTuple):
     summary: ObjectSummary
     # Changes when the object is written again.
     version: str
+    # The store's own clock at its reply, if it tells that.
+    time_ms: int | None = None
+
+
+class ThrottledError(UnavailableError):
+    """The store limits the rate of requests, which says nothing about the object."""
 
 
 async def summarize_object(data: bytes) -> ObjectSummary:
@@ -57,7 +71,7 @@ class Archive(Protocol):
 
 
 class ArchiveClient:
-    """An `Archive` that backs off from a failing store, and reports and counts what happens."""
+    """An `Archive` that retries, backs off, and tells a lost object from an outage."""
 
     def __init__(self, context: NodeContext, archive: Archive) -> None:
         self._context = context
@@ -65,8 +79,12 @@ class ArchiveClient:
         # Both by kind of request, because a full or read-only store still answers reads.
         self._failure_counts: Counter[str] = Counter()
         self._retry_ms: Counter[str] = Counter()
-        # Objects whose content was wrong, which their metadata does not show.
+        # Objects whose content was wrong or unreadable, which their metadata does not show.
         self._damaged_keys: set[str] = set()
+        # By key: when a download first failed although the store worked.
+        self._unreadable_since_ms: dict[str, int] = {}
+        self._probe_key = f"{context.run.run_id.hex()}/probe-{context.node_index}"
+        self._probe_lock = asyncio.Lock()
         self.counters = Counter(dict.fromkeys(COUNTER_NAMES, 0))
 
     def record_loss(self, key: str, *, is_damaged: bool) -> None:
@@ -77,46 +95,116 @@ class ArchiveClient:
     def reject_write(self, key: str) -> UnavailableError:
         """Count an acknowledged write that the store does not show as a failure."""
         error = UnavailableError(f"archive object {key} differs from what was just written")
-        self._failure_counts[_WRITE] = REPORTED_FAILURE_COUNT
+        self._failure_counts[_WRITE] = OUTAGE_FAILURE_COUNT
         self._start_backoff(_WRITE, error)
         return error
 
     async def read_object(self, key: str, max_bytes: int) -> bytes | None:
-        with self._track_request(_READ):
-            data = await self._archive.read_object(key, max_bytes)
+        """Also return None for an object that the store persistently cannot return."""
+        since_ms = self._unreadable_since_ms.get(key)
+        try:
+            data = await self._send_request(
+                _READ, lambda: self._archive.read_object(key, max_bytes), since_ms is not None
+            )
+        except (BackoffError, ThrottledError):
+            raise
+        except UnavailableError:
+            if not await self._confirm_loss(key):
+                raise
+            return None
+        self._unreadable_since_ms.pop(key, None)
         self.counters["read_bytes"] += len(data or b"")
         return data
 
     async def inspect_object(self, key: str) -> ObjectInfo | None:
+        """Also return None for an object that is unreadable now, while the store works.
+
+        A caller then uploads its own copy or downloads the object, which are harmless mistakes.
+        """
         if key in self._damaged_keys:
             return None
-        with self._track_request(_READ):
-            return await self._archive.inspect_object(key)
+        try:
+            return await self._send_request(_READ, lambda: self._archive.inspect_object(key))
+        except (BackoffError, ThrottledError):
+            raise
+        except UnavailableError:
+            if not await self._probe_store():
+                raise
+            return None
 
     async def write_object(self, key: str, data: bytes) -> None:
-        with self._track_request(_WRITE):
-            await self._archive.write_object(key, data)
+        await self._send_request(_WRITE, lambda: self._archive.write_object(key, data))
         self.counters["written_bytes"] += len(data)
         self._damaged_keys.discard(key)
+        self._unreadable_since_ms.pop(key, None)
 
     async def delete_object(self, key: str) -> None:
-        with self._track_request(_DELETE):
-            await self._archive.delete_object(key)
+        await self._send_request(_DELETE, lambda: self._archive.delete_object(key))
 
-    @contextmanager
-    def _track_request(self, kind: str) -> Iterator[None]:
-        if (delay_ms := self._retry_ms[kind] - get_monotonic_ms()) > 0:
-            raise UnavailableError("the archive has failed lately", retry_after_ms=delay_ms)
-        self.counters["requests"] += 1
-        failure_count, start_ms = self._failure_counts[kind], get_monotonic_ms()
-        try:
-            yield
-        except UnavailableError as error:
-            self.counters["failures"] += 1
-            if failure_count == self._failure_counts[kind]:  # Concurrent failures count once.
-                self._start_backoff(kind, error, get_monotonic_ms() - start_ms)
-            raise
-        self._failure_counts[kind] = 0
+    async def _confirm_loss(self, key: str) -> bool:
+        """Return whether an object whose download has just failed counts as lost."""
+        since_ms = self._unreadable_since_ms.get(key)
+        if since_ms is not None and get_monotonic_ms() - since_ms < LOSS_TIMEOUT_MS:
+            return False
+        if since_ms is not None and key in self._damaged_keys:
+            return True
+        if not await self._probe_store():
+            self._unreadable_since_ms.pop(key, None)
+            return False
+        if since_ms is None:
+            self._unreadable_since_ms[key] = get_monotonic_ms()
+            return False
+        self._damaged_keys.add(key)
+        return True
+
+    async def _probe_store(self) -> bool:
+        """Return whether the store serves data. Its metadata can outlive its data servers."""
+        key, data = self._probe_key, self._context.random.randbytes(TAIL_BYTES)
+        async with self._probe_lock:
+            with suppress(UnavailableError):
+                self.counters["requests"] += 3
+                await self._archive.write_object(key, data)
+                is_served = await self._archive.read_object(key, len(data)) == data
+                await self._archive.delete_object(key)
+                if is_served:
+                    self._record_success(_READ)
+                return is_served
+        return False
+
+    async def _send_request(
+        self, kind: str, send: Callable[[], Awaitable[ValueT]], expects_failure: bool = False
+    ) -> ValueT:
+        """Retry here, so that a sequence of requests outlasts throttling and single errors."""
+        attempt_count = 0
+        while True:
+            await self._wait_for_backoff(kind)
+            attempt_count += 1
+            self.counters["requests"] += 1
+            failure_count, start_ms = self._failure_counts[kind], get_monotonic_ms()
+            try:
+                value = await send()
+            except UnavailableError as error:
+                self.counters["failures"] += 1
+                if expects_failure:
+                    raise
+                if failure_count == self._failure_counts[kind]:  # Concurrent failures count once.
+                    self._start_backoff(kind, error, get_monotonic_ms() - start_ms)
+                if max(attempt_count, self._failure_counts[kind]) >= OUTAGE_FAILURE_COUNT:
+                    raise
+            else:
+                self._record_success(kind)
+                return value
+
+    async def _wait_for_backoff(self, kind: str) -> None:
+        while (delay_ms := self._retry_ms[kind] - get_monotonic_ms()) > 0:
+            if self._failure_counts[kind] >= OUTAGE_FAILURE_COUNT:
+                raise BackoffError("the archive has failed lately", retry_after_ms=delay_ms)
+            await asyncio.sleep(delay_ms / 1000)
+        if self._failure_counts[kind]:  # The other waiting requests learn from this one.
+            self._retry_ms[kind] = get_monotonic_ms() + MIN_BACKOFF_MS
+
+    def _record_success(self, kind: str) -> None:
+        self._failure_counts[kind] = self._retry_ms[kind] = 0
         self._context.problems.clear_problem("archive_unavailable", subject=kind)
 
     def _start_backoff(self, kind: str, error: UnavailableError, duration_ms: int = 0) -> None:
@@ -124,10 +212,9 @@ class ArchiveClient:
         jitter_ms = self._context.random.randrange(backoff_ms // 2)
         self._retry_ms[kind] = get_monotonic_ms() + backoff_ms - jitter_ms
         self._failure_counts[kind] += 1
-        if (
-            self._failure_counts[kind] >= REPORTED_FAILURE_COUNT
-            or duration_ms >= REPORTED_FAILURE_DURATION_MS
-        ):
+        if duration_ms >= REPORTED_FAILURE_DURATION_MS:
+            self._failure_counts[kind] = max(self._failure_counts[kind], OUTAGE_FAILURE_COUNT)
+        if self._failure_counts[kind] >= REPORTED_FAILURE_COUNT:
             self._context.problems.report_problem(
                 "archive_unavailable", f"each {kind} is retried, because {error}", subject=kind
             )

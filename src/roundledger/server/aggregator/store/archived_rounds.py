@@ -7,11 +7,18 @@ from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import DIGEST_BYTES, Digest, hash_object
 from roundledger.protocol.encoding import MEBIBYTE, decode, encode
 from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.replies import NotFoundError
 from roundledger.server.aggregator.store.archive import ArchiveClient
-from roundledger.server.aggregator.store.final_index import FinalIndex, RoundResult
+from roundledger.server.aggregator.store.final_index import (
+    PRUNED_LOCATIONS,
+    SUM_LOCATIONS,
+    FinalIndex,
+    Location,
+    RoundResult,
+)
 from roundledger.server.aggregator.store.records import StoredObject
 from roundledger.server.aggregator.store.verified import matches_digest, verify_record
-from roundledger.server.aggregator.stripe import Stripe
+from roundledger.server.aggregator.stripe import Stripe, StripeCommit
 from roundledger.server.caching import LruCache, SingleFlight
 from roundledger.storage.disk import DamagedRecordError
 
@@ -22,8 +29,8 @@ INDEX_OBJECT_NAME = "index"
 MAX_CACHED_BLOCK_COUNT = 2
 
 
-def format_block_name(block_index: int) -> str:
-    return f"{block_index:06}"
+def format_block_name(location: Location, block_index: int) -> str:
+    return f"{'sum-' if location in SUM_LOCATIONS else ''}{block_index:06}"
 
 
 def format_delta_name(digest: Digest) -> str:
@@ -48,6 +55,13 @@ def build_result_objects(index: FinalIndex, result: RoundResult) -> dict[str, by
     }
 
 
+def build_pruned_error(round_number: int) -> NotFoundError:
+    return NotFoundError(
+        f"the updates of round {round_number} were deleted after retention_rounds; "
+        "re-execution reproduces them"
+    )
+
+
 class ArchivedRounds:
     def __init__(self, client: ArchiveClient, run_id: Digest, stripe: Stripe) -> None:
         self.client = client
@@ -60,7 +74,7 @@ class ArchivedRounds:
         return f"{self._prefix}/{round_number:010}/{object_name}"
 
     def count_blocks(self, index: FinalIndex) -> int:
-        return -(-index.commit.update_count * self._stripe.payload_bytes // ARCHIVE_BLOCK_BYTES)
+        return -(-index.count_content_bytes(self._stripe.payload_bytes) // ARCHIVE_BLOCK_BYTES)
 
     def clear_cache(self) -> None:
         self._blocks = LruCache(MAX_CACHED_BLOCK_COUNT)
@@ -72,6 +86,19 @@ class ArchivedRounds:
         if hash_object(data[DIGEST_BYTES:]) != data[:DIGEST_BYTES]:
             return None
         return decode(data[DIGEST_BYTES:], FinalIndex)
+
+    async def find_pruned_index(self, index: FinalIndex) -> FinalIndex | None:
+        """Return the archive's index if another member has pruned the updates of `index`."""
+        if index.location in PRUNED_LOCATIONS:
+            return None
+        archived = await self.find_index(index.commit.round_number)
+        is_pruned = archived and archived.location in PRUNED_LOCATIONS
+        return archived if archived and is_pruned and archived.commit == index.commit else None
+
+    async def delete_updates(self, commit: StripeCommit) -> None:
+        for block_index in range(self.count_blocks(FinalIndex(commit, Location.ARCHIVED))):
+            name = format_block_name(Location.ARCHIVED, block_index)
+            await self.client.delete_object(self.format_key(commit.round_number, name))
 
     async def find_delta(self, round_number: int, digest: Digest) -> bytes | None:
         key = self.format_key(round_number, format_delta_name(digest))
@@ -86,22 +113,27 @@ class ArchivedRounds:
                 return await verify_record(self._stripe, header, record)
         return None
 
-    async def read_updates(self, index: FinalIndex, start: int, stop: int) -> bytes:
+    async def read_content(self, index: FinalIndex, start: int, stop: int) -> bytes:
         parts = []
         for block_index in range(start // ARCHIVE_BLOCK_BYTES, -(-stop // ARCHIVE_BLOCK_BYTES)):
-            key = self.format_key(index.commit.round_number, format_block_name(block_index))
+            name = format_block_name(index.location, block_index)
             digest = index.block_digests[block_index]
             block = self._blocks.get(digest) or await self._block_reads.compute(
-                digest, partial(self.read_verified, key, digest, ARCHIVE_BLOCK_BYTES)
+                digest, partial(self.read_verified, index, name, digest, ARCHIVE_BLOCK_BYTES)
             )
             self._blocks.put(digest, block)
             position = block_index * ARCHIVE_BLOCK_BYTES
             parts.append(block[max(0, start - position) : stop - position])
         return b"".join(parts)
 
-    async def read_verified(self, key: str, digest: Digest, max_bytes: int) -> bytes:
+    async def read_verified(
+        self, index: FinalIndex, name: str, digest: Digest, max_bytes: int
+    ) -> bytes:
+        key = self.format_key(index.commit.round_number, name)
         data = await self.client.read_object(key, max_bytes)
         if data is None or not await matches_digest(data, digest):
+            if await self.find_pruned_index(index):
+                raise build_pruned_error(index.commit.round_number)
             self.client.record_loss(key, is_damaged=data is not None)
             raise DamagedRecordError(f"archive object {key} is missing or damaged")
         return data

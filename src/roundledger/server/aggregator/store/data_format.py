@@ -13,16 +13,16 @@ FORMAT_FILE_NAME = "format"
 
 class _Format(Record, frozen=True):
     # The version of every file in an aggregator's directory. docs/storage.md describes them.
-    format_version: Literal[2]
+    format_version: Literal[3]
 
 
 def check_format(disk: Disk) -> None:
     """Label the directory, or raise `FormatVersionError` if a later release wrote it.
 
-    Every file of version 1 is valid in version 2, so the migration changes only the label.
+    Every file of an earlier version is valid, so the migration changes only the label.
     """
     with suppress(DamagedRecordError):
-        if (label := read_snapshot(disk, FORMAT_FILE_NAME)) != encode([1]):
+        if (label := read_snapshot(disk, FORMAT_FILE_NAME)) not in (encode([1]), encode([2])):
             check_encoded_version("the data directory", label, _Format)
             return
-    write_snapshot(disk, FORMAT_FILE_NAME, encode(_Format(2)))
+    write_snapshot(disk, FORMAT_FILE_NAME, encode(_Format(3)))

@@ -5,19 +5,20 @@ updates are in the location that the index names. None of this is held in memory
 """
 
 import asyncio
+import re
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from pathlib import PurePosixPath
 from weakref import WeakValueDictionary
 
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Record, encode
-from roundledger.protocol.replies import NotFoundError, UnavailableError
-from roundledger.server.aggregator.store.archived_rounds import ArchivedRounds
+from roundledger.protocol.replies import UnavailableError
+from roundledger.server.aggregator.store.archived_rounds import ArchivedRounds, build_pruned_error
 from roundledger.server.aggregator.store.final_index import (
+    ARCHIVED_LOCATIONS,
     LOCAL_LOCATIONS,
+    PRUNED_LOCATIONS,
     FinalIndex,
-    Location,
     RoundResult,
 )
 from roundledger.server.aggregator.store.records import decode_stored, parse_record, read_records
@@ -29,6 +30,7 @@ from roundledger.storage.snapshot import replace_segment
 
 ROUNDS_PER_DIRECTORY = 1000  # Part of the stored format.
 RESULT_SUFFIX = "result"
+_RESULT_NAME = re.compile(rf".*/([0-9]{{10}})\.{RESULT_SUFFIX}")
 
 
 class _Deltas(Record, frozen=True):
@@ -101,26 +103,27 @@ class HistoryStore:
         while await self.list_names(number + ROUNDS_PER_DIRECTORY):
             number += ROUNDS_PER_DIRECTORY
         for candidate in range(number, -1, -ROUNDS_PER_DIRECTORY):
-            paths = map(PurePosixPath, await self.list_names(candidate))
-            if stems := [path.stem for path in paths if path.suffix == f".{RESULT_SUFFIX}"]:
-                return int(max(stems))
+            matches = map(_RESULT_NAME.fullmatch, await self.list_names(candidate))
+            if numbers := [int(match[1]) for match in matches if match]:
+                return max(numbers)
         return 0
 
     async def read_updates(self, index: FinalIndex, start: int, stop: int) -> bytes:
         """Return the verified bytes `start` to `stop` of a round's concatenated payloads."""
+        if index.location in PRUNED_LOCATIONS:
+            raise build_pruned_error(index.commit.round_number)
+        return await self.read_content(index, start, stop)
+
+    async def read_content(self, index: FinalIndex, start: int, stop: int) -> bytes:
+        """Like `read_updates`, but read the sum if that has replaced them."""
         round_number = index.commit.round_number
-        if index.location is Location.PRUNED:
-            raise NotFoundError(
-                f"the updates of round {round_number} were deleted after retention_rounds; "
-                "re-execution reproduces them"
-            )
         with self._report_damage(round_number):
-            if index.location is Location.ARCHIVED:
+            if index.location in ARCHIVED_LOCATIONS:
                 if self._archive is None:
                     raise UnavailableError(
                         f"round {round_number} is archived, but this node has no archive settings"
                     )
-                return await self._archive.read_updates(index, start, stop)
+                return await self._archive.read_content(index, start, stop)
             return await asyncio.to_thread(self._read_local_updates, index, start, stop)
 
     async def write_result(self, index: FinalIndex, result: RoundResult) -> None:

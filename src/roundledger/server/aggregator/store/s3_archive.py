@@ -2,15 +2,19 @@
 
 import asyncio
 import hashlib
+import os
 from base64 import b64encode
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from email.utils import parsedate_to_datetime
+from http import HTTPStatus
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
 from urllib.parse import urlsplit
 
 import boto3
+import botocore.session
 from botocore.config import Config
 from botocore.exceptions import ClientError
 
@@ -19,7 +23,12 @@ from roundledger.protocol.digests import hash_object
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.settings import ArchiveSettings
-from roundledger.server.aggregator.store.archive import TAIL_BYTES, ObjectInfo, ObjectSummary
+from roundledger.server.aggregator.store.archive import (
+    TAIL_BYTES,
+    ObjectInfo,
+    ObjectSummary,
+    ThrottledError,
+)
 from roundledger.storage.local_files import read_file
 
 if TYPE_CHECKING:
@@ -30,6 +39,19 @@ ResultT = TypeVar("ResultT")
 MAX_CONCURRENT_REQUESTS = 4
 MAX_SECRET_KEY_BYTES = 4096
 DIGEST_METADATA_KEY = "digest"
+# Replaces the sources of botocore's profile and configuration files, which are the user's own.
+_SESSION_VARIABLES = {
+    "profile": (None, None, None, None),
+    "config_file": (None, None, os.devnull, None),
+    "credentials_file": (None, None, os.devnull, None),
+}
+
+
+def _is_throttled(error: Exception) -> bool:
+    return isinstance(error, ClientError) and (
+        error.response["Error"].get("Code") == "SlowDown"
+        or error.response["ResponseMetadata"]["HTTPStatusCode"] == HTTPStatus.TOO_MANY_REQUESTS
+    )
 
 
 class S3Archive:
@@ -52,7 +74,8 @@ class S3Archive:
         # A slow archive must not occupy the threads that the open round needs.
         self._threads = ThreadPoolExecutor(MAX_CONCURRENT_REQUESTS)
         # With explicit credentials, region and defaults mode, boto3 queries no metadata service.
-        self._client: S3Client = boto3.Session().client(
+        session = boto3.Session(botocore_session=botocore.session.Session(_SESSION_VARIABLES))
+        self._client: S3Client = session.client(
             "s3",
             endpoint_url=settings.endpoint_url,
             region_name=settings.region,
@@ -64,6 +87,10 @@ class S3Archive:
                 read_timeout=settings.timeout_ms / 1000,
                 retries={"total_max_attempts": 1},
                 s3={"addressing_style": "path"},
+                use_fips_endpoint=False,
+                use_dualstack_endpoint=False,
+                # The environment's proxy could read and forge plain requests, but not TLS.
+                proxies={} if url.scheme == "http" else None,
                 # Several compatible servers reject the optional checksums. All take an MD5.
                 request_checksum_calculation="when_required",
                 response_checksum_validation="when_required",
@@ -101,7 +128,9 @@ class S3Archive:
             metadata = {name.lower(): value for name, value in reply["Metadata"].items()}
             digest = bytes.fromhex(metadata.get(DIGEST_METADATA_KEY, ""))
             summary = ObjectSummary(digest, int(reply["ContentRange"].rpartition("/")[2]), tail)
-            return ObjectInfo(summary, f"{reply['ETag']} {reply['LastModified']}")
+            date = reply["ResponseMetadata"]["HTTPHeaders"].get("date")
+            time_ms = int(1000 * parsedate_to_datetime(date).timestamp()) if date else None
+            return ObjectInfo(summary, f"{reply['ETag']} {reply['LastModified']}", time_ms)
 
         return await self._send_request(key, get_tail)
 
@@ -134,4 +163,5 @@ class S3Archive:
             return await asyncio.get_running_loop().run_in_executor(self._threads, send)
         except Exception as error:
             # Not every failure is a `BotoCoreError`: a TLS error within a body is urllib3's.
-            raise UnavailableError(f"the archive request for {key} failed: {error}") from error
+            error_type = ThrottledError if _is_throttled(error) else UnavailableError
+            raise error_type(f"the archive request for {key} failed: {error}") from error

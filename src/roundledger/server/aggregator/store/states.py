@@ -21,7 +21,7 @@ from roundledger.server.aggregator.store.sums import SumStore
 from roundledger.server.aggregator.stripe import StripeCommit
 from roundledger.storage.disk import DamagedRecordError
 from roundledger.storage.segment import SegmentFile
-from roundledger.storage.snapshot import replace_segment
+from roundledger.storage.snapshot import TEMPORARY_SUFFIX, replace_segment
 from roundledger.training.aggregation import InitialStripeSource, StripeState, build_initial_state
 
 # A snapshot is due when replay would cover this many rounds, or read this multiple of its size.
@@ -69,6 +69,7 @@ class StateStore:
         self._cached: list[HeldState] = []
         self._cached_epoch = 0
         self._snapshots: set[SnapshotKey] = set()
+        self._write_lock = asyncio.Lock()
         self.sums = SumStore(store)
         store.space.snapshot_reservations.append(
             lambda: max(0, SNAPSHOT_COUNT - len(self._snapshots)) * stripe.state_bytes
@@ -80,7 +81,7 @@ class StateStore:
         for name in await asyncio.to_thread(disk.list_files, self._directory):
             if match := _SNAPSHOT_NAME.fullmatch(name):
                 self._snapshots.add(SnapshotKey(int(match[1]), int(match[2])))
-            else:  # A crash interrupted its write.
+            elif name.endswith(TEMPORARY_SUFFIX):
                 await asyncio.to_thread(disk.delete_file, f"{self._directory}/{name}")
 
     def list_cached(self) -> list[HeldState]:
@@ -178,17 +179,22 @@ class StateStore:
             async with self._pacer.schedule_bulk_step():
                 await self._store_newest()
 
+    async def store_snapshot(self, held: HeldState) -> None:
+        if not await self._matches_ledger(held):
+            await self.verify_cached_states()
+            return
+        key = SnapshotKey(held.round_number, held.commit.seal_index)
+        async with self._write_lock:
+            if key not in self._snapshots:
+                await asyncio.to_thread(self._write_snapshot, key, held)
+                self._snapshots.add(key)
+        self._store.changes.notify()
+
     async def _store_newest(self) -> None:
         """A state that was selected before the pacer's delay would stay in memory during it."""
         if not ((newest := self.get_newest()) and self._is_snapshot_due()):
             return
-        if not await self._matches_ledger(newest):
-            await self.verify_cached_states()
-            return
-        key = SnapshotKey(newest.round_number, newest.commit.seal_index)
-        await asyncio.to_thread(self._write_snapshot, key, newest)
-        self._snapshots.add(key)
-        self._store.changes.notify()
+        await self.store_snapshot(newest)
 
     async def _matches_ledger(self, held: HeldState) -> bool:
         with suppress(NotFoundError):

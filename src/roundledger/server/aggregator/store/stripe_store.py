@@ -13,6 +13,7 @@ from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.aggregator.ledger_view import LedgerView
 from roundledger.server.aggregator.store.archive import ArchiveClient
 from roundledger.server.aggregator.store.archived_rounds import ArchivedRounds
+from roundledger.server.aggregator.store.final_index import SUM_LOCATIONS, FinalIndex
 from roundledger.server.aggregator.store.history_store import HistoryStore
 from roundledger.server.aggregator.store.records import StoredObject, build_object
 from roundledger.server.aggregator.store.round_store import RoundStore
@@ -21,11 +22,13 @@ from roundledger.server.aggregator.store.verified import (
     matches_digest,
     select_verified_updates,
     verify_delta,
+    verify_sum,
 )
 from roundledger.server.aggregator.stripe import Stripe, StripeCommit, split_buffer
 from roundledger.server.aggregator.tasks import ChangeSignal, convert_storage_errors
 from roundledger.server.caching import LruCache
 from roundledger.storage.disk import DamagedRecordError, Disk, MissingFileError, StorageError
+from roundledger.training.aggregation import StripeSum
 
 ItemT = TypeVar("ItemT")
 
@@ -70,6 +73,14 @@ class StripeStore:
         self.awaited_round = 0
         # A state is rebuildable from this disk only through a snapshot of at least this round.
         self.last_gap_round = 0
+        # Rounds that lack an abandoned delta or a struck update of which no copy was found.
+        self.rounds_with_lost_parts: set[int] = set()
+        # Those parts that nothing can reproduce, because they hold a fake or a dropped update.
+        self.irreproducible_digests: set[Digest] = set()
+        # Final rounds that have lost a fake, which only an old copy of a disk can restore.
+        self.irreparable_rounds: set[int] = set()
+        # The round whose updates are not served while the pruner decides about them, or 0.
+        self.pruning_round = 0
         self.damage_count = 0
         # Values in memory or from another node that did not match their digests.
         self.wrong_value_count = 0
@@ -89,6 +100,12 @@ class StripeStore:
             if round_number <= self.ledger.state.final_round:
                 self.incomplete_rounds.add(round_number)
             self.record_gap(round_number)
+
+    def record_lost_part(self, round_number: int, digest: Digest) -> None:
+        is_new = round_number not in self.rounds_with_lost_parts
+        if is_new and digest not in self.irreproducible_digests:
+            self.rounds_with_lost_parts.add(round_number)
+            self.changes.notify()
 
     def split_cached_first(
         self, items: Sequence[ItemT], get_digest: Callable[[ItemT], Digest]
@@ -206,6 +223,31 @@ class StripeStore:
             start % self.stripe.payload_bytes,
         )
         return memoryview(data)[offset : offset + stop - start]
+
+    async def find_sum_index(self, commit: StripeCommit) -> FinalIndex | None:
+        """Return the index of a final round whose sum has replaced its updates."""
+        if commit.round_number > self.ledger.state.final_round:
+            return None
+        index = await self.history.find_index(commit.round_number)
+        is_sum = index and index.commit == commit and index.location in SUM_LOCATIONS
+        return index if is_sum else None
+
+    async def read_sum(self, index: FinalIndex) -> StripeSum:
+        """Return the verified sum of a pruned round, or raise `DamagedRecordError`."""
+        data = await self.history.read_content(
+            index, 0, index.count_content_bytes(self.stripe.payload_bytes)
+        )
+        try:
+            return await asyncio.to_thread(verify_sum, self.stripe, index.commit, data)
+        except VerificationError as error:
+            self.record_damage(index.commit.round_number)
+            raise DamagedRecordError(str(error)) from error
+
+    async def compute_sum(self, commit: StripeCommit) -> StripeSum:
+        stripe_sum = await asyncio.to_thread(StripeSum, self.stripe.recipe, self.stripe.index)
+        async for _, payloads in self.iterate_payloads(commit):
+            await asyncio.to_thread(stripe_sum.add_payloads, payloads)
+        return stripe_sum
 
     async def iterate_payloads(
         self, commit: StripeCommit

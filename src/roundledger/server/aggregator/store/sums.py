@@ -14,7 +14,7 @@ from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.stripe import StripeCommit
 from roundledger.storage.disk import DamagedRecordError, StorageError
 from roundledger.storage.segment import SegmentFile
-from roundledger.storage.snapshot import replace_segment
+from roundledger.storage.snapshot import TEMPORARY_SUFFIX, replace_segment
 from roundledger.training.aggregation import StripeSum
 
 _SUM_NAME = re.compile(r"([0-9]+)-([0-9]+)\.sum")
@@ -47,7 +47,7 @@ class SumStore:
         for name in await asyncio.to_thread(disk.list_files, self._directory):
             if (match := _SUM_NAME.fullmatch(name)) and int(match[1]) not in self.seal_indexes:
                 self.seal_indexes[int(match[1])] = int(match[2])
-            else:  # A crash interrupted a write.
+            elif match or name.endswith(TEMPORARY_SUFFIX):  # A crash interrupted a write.
                 await asyncio.to_thread(disk.delete_file, f"{self._directory}/{name}")
 
     def holds(self, commit: StripeCommit) -> bool:

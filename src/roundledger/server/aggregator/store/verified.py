@@ -20,7 +20,8 @@ from roundledger.server.aggregator.store.records import (
     build_object,
     parse_record,
 )
-from roundledger.server.aggregator.stripe import Stripe
+from roundledger.server.aggregator.stripe import Stripe, StripeCommit
+from roundledger.training.aggregation import StripeSum
 
 
 def verify_update(
@@ -65,6 +66,13 @@ async def verify_delta(round_number: int, digest: Digest, delta: Buffer) -> Stor
         return stored
 
     return await compute_by_size(len(delta), build_verified_object)
+
+
+def verify_sum(stripe: Stripe, commit: StripeCommit, data: Buffer) -> StripeSum:
+    stripe_sum = StripeSum.from_buffer(stripe.recipe, stripe.index, data, commit.update_count)
+    if stripe_sum.compute_digest() != commit.result.aggregate:
+        raise VerificationError(f"the sum of round {commit.round_number} has another digest")
+    return stripe_sum
 
 
 async def matches_digest(data: Buffer, digest: Digest) -> bool:

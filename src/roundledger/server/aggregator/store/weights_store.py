@@ -13,7 +13,7 @@ from roundledger.server.aggregator.store.verified import matches_digest
 from roundledger.server.aggregator.stripe import StripeCommit
 from roundledger.server.caching import LruCache
 from roundledger.storage.disk import StorageError
-from roundledger.storage.snapshot import read_snapshot, write_snapshot
+from roundledger.storage.snapshot import TEMPORARY_SUFFIX, read_snapshot, write_snapshot
 from roundledger.training.aggregation import deserialize_weights, serialize_weights
 from roundledger.training.codecs.base import Int32Array
 
@@ -42,7 +42,7 @@ class WeightsStore:
         for name in await asyncio.to_thread(disk.list_files, self._directory):
             if match := _FILE_NAME.fullmatch(name):
                 self.stored_rounds.add(int(match[1]))
-            else:  # A crash interrupted its write.
+            elif name.endswith(TEMPORARY_SUFFIX):
                 await asyncio.to_thread(disk.delete_file, f"{self._directory}/{name}")
 
     def list_cached(self) -> list[RoundWeights]:

@@ -1,0 +1,90 @@
+"""Gives this disk a state from which it can replay up to any rollback's target by itself.
+
+A new member copies only the head's state, which a rollback abandons, and of an archived round only
+the result file. It therefore also needs the state of a final round that is at least as late.
+"""
+
+from roundledger.protocol.replies import NotFoundError, RequestError
+from roundledger.server.aggregator.derive.deriver import Deriver
+from roundledger.server.aggregator.derive.state_transfer import StateTransfer
+from roundledger.server.aggregator.pacing import BulkPacer
+from roundledger.server.aggregator.store.final_index import LOCAL_LOCATIONS
+from roundledger.server.aggregator.store.states import StateStore
+from roundledger.server.aggregator.store.stripe_store import StripeStore
+from roundledger.server.aggregator.tasks import RetrySchedule
+
+
+class FinalStateRepairer:
+    def __init__(
+        self,
+        store: StripeStore,
+        states: StateStore,
+        deriver: Deriver,
+        transfer: StateTransfer,
+        pacer: BulkPacer,
+    ) -> None:
+        self._store = store
+        self._states = states
+        self._deriver = deriver
+        self._transfer = transfer
+        self._pacer = pacer
+        self._retries: RetrySchedule[int] = RetrySchedule(store.stripe.settings)
+        # These final rounds were found to replay from this disk, at that `damage_count`.
+        self._local_rounds = range(0)
+        self._damage_count = 0
+
+    def can_roll_back(self) -> bool:
+        return not self._list_unchecked_rounds()
+
+    async def reconcile(self) -> None:
+        is_derived = self._deriver.get_derived_round() >= self._store.ledger.require_final_round()
+        if is_derived and (remote_round := await self._find_remote_round()):
+            await self._retries.attempt_all([remote_round], self._store_state)
+
+    async def _store_state(self, min_round: int) -> None:
+        """Store the state of a final round from `min_round` on."""
+        states, final_round = self._states, self._store.ledger.state.final_round
+        if not any(min_round <= held.round_number <= final_round for held in states.list_cached()):
+            await self._copy_snapshot()
+        if states.get_final_snapshot_round() >= min_round:
+            return
+        held = await states.load_nearest(self._store.ledger.state.final_round)
+        while held.round_number < min_round:
+            held = await self._deriver.rederive_round(held)
+            if states.get_final_snapshot_round() >= min_round:
+                return  # The snapshot of the head has become final.
+        await states.store_snapshot(held)
+
+    async def _copy_snapshot(self) -> None:
+        await self._pacer.wait_for_state_transfers()
+        own_round = self._states.get_final_snapshot_round()
+        try:
+            await self._states.store_snapshot(await self._transfer.copy_final_state(own_round + 1))
+        except RequestError as error:
+            # An absent peer must not cause a replay of the whole run.
+            if not (own_round or isinstance(error, NotFoundError)):
+                raise
+
+    def _list_unchecked_rounds(self) -> range:
+        """Return the final rounds after the final snapshot that are not known to be local."""
+        first_round = self._states.get_final_snapshot_round() + 1
+        if self._damage_count == self._store.damage_count and first_round in self._local_rounds:
+            first_round = self._local_rounds.stop
+        return range(first_round, self._store.ledger.state.final_round + 1)
+
+    async def _find_remote_round(self) -> int:
+        """Return the last round that a replay could not read from this disk, or 0."""
+        store, numbers = self._store, self._list_unchecked_rounds()
+        first_round, damage_count = self._states.get_final_snapshot_round() + 1, store.damage_count
+        # Only the keeper can tell where the content of an incomplete round is.
+        if any(number in numbers for number in store.incomplete_rounds - store.irreparable_rounds):
+            return 0
+        for number in filter(self._states.needs_updates, reversed(numbers)):
+            if number in store.irreparable_rounds:
+                return number
+            if (index := await store.history.find_index(number)) is None:
+                return 0
+            if index.location not in LOCAL_LOCATIONS:
+                return number
+        self._local_rounds, self._damage_count = range(first_round, numbers.stop), damage_count
+        return 0

@@ -1,0 +1,226 @@
+"""An archive that cannot return single objects, limits its rate, or disagrees with a disk."""
+
+import asyncio
+from random import Random
+
+import pytest
+
+from roundledger.protocol.api.nodes import REEXECUTE_STRIPE
+from roundledger.protocol.replies import InvalidRequestError, UnavailableError
+from roundledger.protocol.rpc import Service
+from roundledger.server.aggregator.repair import archiver, compaction
+from roundledger.server.aggregator.store import archived_rounds
+from roundledger.server.aggregator.store.final_index import FinalIndex, Location
+from roundledger.server.aggregator.store.records import Extent
+from roundledger.storage.snapshot import write_snapshot
+from tests.aggregator.cluster import Cluster, create_archive, run_simulated
+from tests.simulation.loop import wait_until
+
+
+def fail_reads(archive, keys):
+    """Keep the objects' metadata, and fail their reads until they are written again."""
+    read_object, inspect_object, write_object = (
+        archive.read_object,
+        archive.inspect_object,
+        archive.write_object,
+    )
+
+    async def read_or_fail(read, key, *arguments):
+        value = await read(key, *arguments)
+        if key in keys:
+            raise UnavailableError("the body ended early")
+        return value
+
+    async def write_and_heal(key, data):
+        await write_object(key, data)
+        keys.discard(key)
+
+    archive.read_object = lambda *arguments: read_or_fail(read_object, *arguments)
+    archive.inspect_object = lambda key: read_or_fail(inspect_object, key)
+    archive.write_object = write_and_heal
+
+
+def reduce_block_size(monkeypatch, byte_count):
+    for module in archived_rounds, archiver, compaction:
+        monkeypatch.setattr(module, "ARCHIVE_BLOCK_BYTES", byte_count, raising=False)
+
+    async def find_whole_index(archive, round_number):
+        """The same constant bounds the index object."""
+        data = await archive.client.read_object(archive.format_key(round_number, "index"), 2**20)
+        return data and archived_rounds.decode(data[32:], FinalIndex)
+
+    monkeypatch.setattr(archived_rounds.ArchivedRounds, "find_index", find_whole_index)
+
+
+def refuse_reexecutions(cluster, host_indexes):
+    """Make the updates of `host_indexes` fakes, and return the list of all requested headers."""
+    requested = []
+
+    async def reexecute_stripe(request):
+        requested.append(request.header)
+        if request.header.body.slot.host_index in host_indexes:
+            raise InvalidRequestError("the executor signed a false header")
+        return await cluster._reexecute_stripe(request)
+
+    referee = Service(lambda: cluster.state.position)
+    referee.bind(REEXECUTE_STRIPE, reexecute_stripe)
+    cluster.network.attach("referee-0", referee)
+    return requested
+
+
+def sum_metric(cluster, name):
+    return sum(cluster.get_metric(index, name) for index in cluster.indexes)
+
+
+@pytest.mark.parametrize("object_name", ["000000", "index", "delta-"])
+@run_simulated
+async def test_an_object_that_stays_unreadable_is_restored(object_name):
+    archive = create_archive()
+    cluster = await Cluster(archive=archive).start()
+    await cluster.run_rounds(3, is_finalized=True)
+    await cluster.wait_until_archived()
+    keys = {key for key in archive.objects if f"/0000000002/{object_name}" in key}
+    fail_reads(archive, keys)
+    await asyncio.sleep(120)
+    assert not keys
+    await cluster.wait_until_archived()
+    for index in cluster.indexes:
+        await cluster.check_all_rounds(index)
+
+
+@pytest.mark.parametrize("accepts_writes", [False, True])
+@run_simulated
+async def test_an_outage_is_not_a_loss(accepts_writes):
+    archive = create_archive()
+    cluster = await Cluster(archive=archive).start()
+    await cluster.run_rounds(2, is_finalized=True)
+    await cluster.wait_until_archived()
+
+    async def fail_read(*_):
+        raise UnavailableError("the data servers are down")
+
+    if accepts_writes:
+        archive.read_object = archive.inspect_object = fail_read
+        await asyncio.sleep(120)
+    else:
+        with archive.fail_requests(Random(1)):
+            await asyncio.sleep(120)
+    assert not sum_metric(cluster, "archive_lost_objects_total")
+    assert not sum_metric(cluster, "reexecuted_updates_total")
+
+
+@run_simulated
+async def test_recent_objects_that_became_unreadable_are_uploaded_again():
+    archive = create_archive()
+    cluster = await Cluster(archive=archive).start()
+    cluster.block_referee()
+    await cluster.run_rounds(1, is_finalized=True)
+    await wait_until(lambda: any(key.endswith("index") for key in archive.objects))
+    fail_reads(archive, keys := set(archive.objects))
+    await cluster.run_rounds(5, is_finalized=True)
+    await asyncio.sleep(120)
+    assert not keys and not any(map(cluster.count_local_rounds, cluster.indexes))
+
+
+@run_simulated
+async def test_a_round_that_cannot_be_written_blocks_no_other():
+    archive = create_archive()
+    cluster = await Cluster(stripe_groups=((0,),), archive=archive).start()
+    write_object = archive.write_object
+
+    async def refuse_first_round(key, data):
+        if "/0000000001/" in key:
+            raise UnavailableError("the object is locked")
+        await write_object(key, data)
+
+    archive.write_object = refuse_first_round
+    await cluster.run_rounds(4, is_finalized=True)
+    await asyncio.sleep(120)
+    assert cluster.count_local_rounds(0) == 1
+
+
+@run_simulated
+async def test_a_round_with_more_objects_than_the_burst_of_a_rate_limit_is_archived(monkeypatch):
+    reduce_block_size(monkeypatch, 8)
+    archive, loop = create_archive(), asyncio.get_running_loop()
+    wait_for_reply, request_times = archive._wait_for_reply, []
+
+    async def limit_rate():
+        await wait_for_reply()
+        if len(request_times) >= 10 and loop.time() - request_times[-10] < 1:
+            raise UnavailableError("SlowDown")
+        request_times.append(loop.time())
+
+    archive._wait_for_reply = limit_rate
+    cluster = await Cluster(archive=archive, scrub_interval_ms=10**6).start()
+    await cluster.run_rounds(1, is_finalized=True)
+    await asyncio.sleep(120)
+    assert len(archive.objects) > 30
+    assert not any(map(cluster.count_local_rounds, cluster.indexes))
+    await cluster.check_updates(0, 1)
+
+
+@run_simulated
+async def test_a_lost_block_is_restored_beside_a_fake(monkeypatch):
+    reduce_block_size(monkeypatch, 100)
+    cluster = await Cluster(archive=create_archive(), scrub_interval_ms=10**6).start()
+    requested = refuse_reexecutions(cluster, {0})
+    await cluster.run_rounds(1, is_finalized=True)
+    await cluster.wait_until_archived()
+    [key] = [key for key in cluster.archive.objects if key.endswith("/000001")]
+    del cluster.archive.objects[key]
+    with pytest.raises(UnavailableError):
+        await cluster.check_updates(0, 1)
+    await asyncio.sleep(30)
+    assert {header.body.slot.host_index for header in requested} == {1, 2, 3}
+    assert key in cluster.archive.objects
+    await cluster.check_updates(1, 1)
+
+
+@run_simulated
+async def test_lost_fakes_are_reported_and_cost_no_further_executions():
+    cluster = await Cluster(archive=create_archive()).start()
+    requested = refuse_reexecutions(cluster, {0})
+    await cluster.run_rounds(2, is_finalized=True)
+    await cluster.wait_until_archived()
+    for key in [key for key in cluster.archive.objects if key.endswith("/000000")]:
+        del cluster.archive.objects[key]
+    await asyncio.sleep(40)
+    requested.clear()
+    await asyncio.sleep(40)
+    assert not requested
+    assert "final_round_incomplete" in cluster.list_problems(0)
+
+
+@run_simulated
+async def test_updates_with_the_right_sum_do_not_replace_the_archived_ones():
+    cluster = await Cluster(archive=create_archive()).start()
+    await cluster.run_rounds(1, is_finalized=True)
+    await cluster.wait_until_archived()
+    expected, history = dict(cluster.archive.objects), cluster.nodes[1].members[0].store.history
+    headers = cluster.replica.round_replies[1][1]
+    data = b"".join(cluster.payloads[item.body.update_digest][0] for item in headers[::-1])
+    write_snapshot(cluster.disks[1], history.format_name(1, Location.COMPACTED), data)
+    commit, result = (await history.read_index(1)).commit, await history.read_result(1)
+    extents = (Extent(0, len(data)),)
+    await history.write_result(FinalIndex(commit, Location.COMPACTED, extents), result)
+    cluster.restart_nodes()
+    await asyncio.sleep(60)
+    assert cluster.archive.objects == expected
+    assert "archive_conflict" in cluster.list_problems(1)
+
+
+@pytest.mark.parametrize("step_seconds", [0.09, 0.4])
+@run_simulated
+async def test_many_short_clock_steps_do_not_shorten_the_wait_for_durability(step_seconds):
+    archive, durability_ms = create_archive(), 10_000
+    cluster = await Cluster(archive=archive, archive_durability_ms=durability_ms).start()
+    await cluster.run_rounds(1, is_finalized=True)
+    await wait_until(lambda: any(key.endswith("index") for key in archive.objects))
+    loop = asyncio.get_running_loop()
+    written_seconds = loop.get_true_time()
+    while all(map(cluster.count_local_rounds, cluster.indexes)):
+        await asyncio.sleep(step_seconds / 2)
+        for process in cluster.processes.values():
+            loop.step_monotonic_clock(process, step_seconds)
+    assert loop.get_true_time() - written_seconds >= durability_ms / 1000

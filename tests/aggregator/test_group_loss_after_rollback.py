@@ -1,0 +1,86 @@
+"""A group loses every disk in a run whose rounds rest on abandoned commits."""
+
+import asyncio
+
+import pytest
+
+from roundledger.harness.behaviors import Equivocate
+from roundledger.protocol.api.stripes import GET_STRUCK_UPDATE, GET_WEIGHTS, ObjectRead
+from roundledger.protocol.digests import hash_object
+from roundledger.protocol.manifest import PolicyV2, Rederivation
+from roundledger.protocol.replies import UnavailableError
+from tests.aggregator.cluster import Cluster, run_simulated
+from tests.client.scenarios import (
+    ROUND_MS,
+    build_decoder_recipe,
+    create_cluster,
+    start_auditors,
+    wait_for_completion,
+)
+from tests.simulation.test_group_loss import check_every_copy, wipe_aggregators
+
+HOST_COUNT = 2
+
+
+@pytest.mark.parametrize("is_final", [False, True])
+@pytest.mark.parametrize("stripe_count", [1, 2])
+def test_abandoned_commits_are_derived_again(stripe_count, is_final):
+    cluster = create_cluster(
+        recipe=build_decoder_recipe(stripe_count),
+        policy_type=PolicyV2,
+        rederivation=Rederivation.SELECTIVE,
+        start_host_count=HOST_COUNT + 1,
+        last_round=12,
+        window_ms=5 * ROUND_MS,
+    )
+
+    async def run_scenario():
+        cluster.start_nodes()
+        start_auditors(cluster)
+        for index in range(HOST_COUNT):
+            cluster.start_participant(index)
+        fault = Equivocate(first_round=4, last_round=4, phase="committed")
+        cluster.start_participant(HOST_COUNT, behaviors=[fault])
+        state = await cluster.wait_for_state(lambda state: state.rollbacks)
+        abandoned = state.rollbacks[0].abandoned
+        await cluster.wait_for_state(
+            lambda state: (state.final_round if is_final else state.head_round) > 4
+        )
+        await wipe_aggregators(cluster, HOST_COUNT)
+        async with asyncio.timeout(120):
+            await wait_for_completion(cluster)
+        await check_every_copy(cluster)
+        assert any(item.base_commit for item in cluster.observer.final_rounds)
+        session = cluster.create_session("reader")
+        session.retry_timeout_ms = 10_000
+        for commit in abandoned:
+            request = ObjectRead(0, commit.round_number, commit.results[0].weights)
+            reply = await session.call(["aggregator-0"], GET_WEIGHTS, request)
+            assert hash_object(reply.data) == request.digest
+        for final_round in cluster.observer.final_rounds:
+            for item in final_round.struck:
+                header = item.header.body
+                request = ObjectRead(0, header.slot.round_number, header.update_digest)
+                await session.call(["aggregator-0"], GET_STRUCK_UPDATE, request)
+
+    cluster.loop.run(run_scenario())
+
+
+@run_simulated
+async def test_failing_rounds_do_not_starve_the_repair_of_another():
+    cluster = await Cluster(1, stripe_groups=((0,),)).start()
+    await cluster.run_rounds(40, is_finalized=True)
+    await cluster.wait_for_history()
+    member, attempted_rounds = cluster.nodes[0].members[0], set()
+
+    async def fail_repair(round_number, _):
+        attempted_rounds.add(round_number)
+        raise UnavailableError("no copy is reachable")
+
+    member._keeper._complete_round = fail_repair
+    for round_number in range(1, 41):
+        member.store.record_damage(round_number)
+    await asyncio.sleep(60)
+    attempted_rounds.clear()
+    await asyncio.sleep(60)
+    assert len(attempted_rounds) == 40

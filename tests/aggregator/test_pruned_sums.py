@@ -1,0 +1,169 @@
+"""The sums that replace pruned updates, and pruning that races with other events."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from roundledger.protocol.api import stripes
+from roundledger.protocol.api.reads import GET_CERTIFICATE
+from roundledger.protocol.replies import NotFoundError, UnavailableError
+from roundledger.protocol.takedowns import ChunkRange, Exclusion
+from roundledger.training.aggregation import StripeSum
+from tests.aggregator.cluster import Cluster, create_archive, run_simulated
+from tests.aggregator.test_archive_losses import refuse_reexecutions, sum_metric
+from tests.simulation.loop import wait_until
+
+HOST_COUNT = 8
+
+
+async def run_verified_rounds(cluster, round_count):
+    replies = cluster.replica.round_replies
+    for _ in range(round_count):
+        await cluster.run_rounds(1)
+        summary, *rest = replies[number := cluster.state.head_round]
+        replies[number] = replace(summary, reexecuted_count=summary.contribution_count), *rest
+        await cluster.finalize_rounds()
+
+
+async def check_pruned_round(cluster, round_number):
+    commit = cluster.replica.round_replies[round_number][0].commit
+    digest = commit.results[0].aggregate
+    for index in cluster.indexes:
+        with pytest.raises(NotFoundError, match="retention_rounds"):
+            await cluster.check_updates(index, round_number)
+        reply = await cluster.call(
+            index, stripes.GET_SUM, stripes.ObjectRead(0, round_number, digest)
+        )
+        stripe_sum = StripeSum.from_buffer(cluster.recipe, 0, reply.data, commit.contribution_count)
+        assert stripe_sum.compute_digest() == digest
+
+
+async def start_with_pruned_rounds(archive):
+    cluster = await Cluster(HOST_COUNT, archive=archive, retention_rounds=1).start()
+    await run_verified_rounds(cluster, 3)
+    await asyncio.sleep(20)
+    return cluster
+
+
+@pytest.mark.parametrize("has_archive", [False, True])
+@run_simulated
+async def test_the_sum_of_a_pruned_fake_survives_the_replacement_of_every_member(has_archive):
+    cluster = await start_with_pruned_rounds(create_archive() if has_archive else None)
+    requested = refuse_reexecutions(cluster, {0})
+    for index in cluster.indexes:
+        cluster.crash_node(index)
+        cluster.disks[index].wipe()
+        cluster.start_node(index)
+        await cluster.wait_for_history()
+    await check_pruned_round(cluster, 1)
+    assert not requested
+    assert len(cluster.list_files(0, "final/0000000/0000000001.sum")) == (not has_archive)
+
+
+@run_simulated
+async def test_a_lost_group_replays_pruned_rounds_from_the_archived_sums():
+    cluster = await start_with_pruned_rounds(create_archive())
+    cluster.block_referee()
+    cluster.restart_nodes(wiped_indexes=cluster.indexes)
+    await cluster.wait_until_ready()
+    await run_verified_rounds(cluster, 1)
+    await check_pruned_round(cluster, 1)
+
+
+@pytest.mark.parametrize("has_archive", [False, True])
+@run_simulated
+async def test_a_damaged_sum_is_restored(has_archive):
+    cluster = await start_with_pruned_rounds(create_archive() if has_archive else None)
+    if has_archive:
+        [key] = [key for key in cluster.archive.objects if "/0000000001/sum-" in key]
+        del cluster.archive.objects[key]
+    else:
+        cluster.disks[0].flip_bit(*cluster.list_files(0, "0000000001.sum"))
+    await asyncio.sleep(60)
+    await check_pruned_round(cluster, 1)
+
+
+@run_simulated
+async def test_updates_stay_if_their_sum_is_larger():
+    cluster = await Cluster(2, retention_rounds=1).start()
+    await run_verified_rounds(cluster, 3)
+    await asyncio.sleep(20)
+    await cluster.check_all_rounds(0)
+
+
+@run_simulated
+async def test_pruning_waits_for_no_snapshot():
+    cluster = await Cluster(HOST_COUNT, retention_rounds=1).start()
+    for node in cluster.nodes.values():
+        node.members[0].states._is_snapshot_due = lambda: False
+    await run_verified_rounds(cluster, 3)
+    await asyncio.sleep(5)
+    assert cluster.count_local_rounds(0) == 1
+    cluster.block_referee()
+    cluster.restart_nodes()
+    await cluster.wait_until_ready()
+    await run_verified_rounds(cluster, 1)
+
+
+@pytest.mark.parametrize("delay_ms", [0, 2_000, 6_000])
+@run_simulated
+async def test_retention_counts_no_lost_object(delay_ms):
+    archive = create_archive()
+    cluster = await Cluster(HOST_COUNT, archive=archive, retention_rounds=1).start()
+    await run_verified_rounds(cluster, 1)
+    ledger = cluster.nodes[0].ledger
+    call_replica = ledger.call_replica
+
+    async def prune_late(endpoint, request):
+        await asyncio.sleep(20 * (endpoint is GET_CERTIFICATE))
+        return await call_replica(endpoint, request)
+
+    ledger.call_replica = prune_late
+    await asyncio.sleep(delay_ms / 1000)
+    await run_verified_rounds(cluster, 1)
+    await asyncio.sleep(60)
+    await check_pruned_round(cluster, 1)
+    assert not sum_metric(cluster, "archive_lost_objects_total")
+
+
+@run_simulated
+async def test_updates_that_were_served_after_an_exclusion_stay():
+    """`data remove` relies on that. The archive pauses just when round 1 is due."""
+    archive = create_archive()
+    cluster = await Cluster(HOST_COUNT, archive=archive, retention_rounds=1).start()
+    await run_verified_rounds(cluster, 1)
+    await cluster.wait_until_archived()
+    wait_for_reply, is_running = archive._wait_for_reply, asyncio.Event()
+
+    async def wait_for_resumption():
+        await is_running.wait()
+        await wait_for_reply()
+
+    archive._wait_for_reply = wait_for_resumption
+    await run_verified_rounds(cluster, 1)
+    await asyncio.sleep(1)
+    for node in cluster.nodes.values():
+        node.state.exclusions = (Exclusion(3, (ChunkRange(0, 1),), 2),)
+    is_running.set()
+    await asyncio.sleep(20)
+    for index in cluster.indexes:
+        await cluster.check_updates(index, 1)
+
+
+@run_simulated
+async def test_updates_are_withheld_during_the_last_check_for_an_exclusion():
+    cluster = await Cluster(HOST_COUNT, retention_rounds=1).start()
+    await run_verified_rounds(cluster, 1)
+    is_checking = asyncio.Event()
+
+    async def hang_in_barrier():
+        is_checking.set()
+        await asyncio.sleep(60)
+
+    await cluster.run_rounds(1)
+    cluster.nodes[0].ledger.synchronize = hang_in_barrier
+    await cluster.finalize_rounds()
+    await wait_until(is_checking.is_set)
+    with pytest.raises(UnavailableError):
+        await cluster.check_updates(0, 1)
