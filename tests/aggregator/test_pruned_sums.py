@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from roundledger.protocol.api import stripes
 from roundledger.protocol.api.reads import GET_CERTIFICATE
+from roundledger.protocol.history import Variation
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.protocol.takedowns import ChunkRange, Exclusion
 from roundledger.training.aggregation import StripeSum
@@ -167,3 +168,16 @@ async def test_updates_are_withheld_during_the_last_check_for_an_exclusion():
     await wait_until(is_checking.is_set)
     with pytest.raises(UnavailableError):
         await cluster.check_updates(0, 1)
+
+
+@run_simulated
+async def test_a_round_keeps_an_update_whose_result_varies():
+    cluster = await Cluster(HOST_COUNT, retention_rounds=1).start()
+    await run_verified_rounds(cluster, 1)
+    slot = cluster.replica.round_replies[1][1][0].body.slot
+    for node in cluster.nodes.values():
+        node.state.variations.append(Variation(1, slot))
+    await run_verified_rounds(cluster, 2)
+    await asyncio.sleep(20)
+    await check_pruned_round(cluster, 2)
+    await cluster.check_updates(0, 1)

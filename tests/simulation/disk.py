@@ -52,6 +52,10 @@ class _MemoryFile:
             raise
         inode.synced_size, inode.truncated_bytes, inode.is_name_durable = len(inode.data), b"", True
 
+    def rewrite(self, start, stop):
+        """A failed sync of this disk discards its bytes, so none are left to write again."""
+        self._require_open()
+
     def truncate(self, size):
         self._require_open()
         self._disk.begin_write("truncate", self._name)

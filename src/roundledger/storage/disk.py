@@ -17,6 +17,7 @@ from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.storage import direct_io, system_calls
 
 MAX_BUFFERS_PER_WRITE = 1024  # IOV_MAX
+REWRITE_BLOCK_BYTES = 1024 * 1024
 # A bad sector, and a block that fails the file system's own checksum.
 UNREADABLE_ERROR_NUMBERS = (errno.EIO, errno.EBADMSG)
 
@@ -45,6 +46,9 @@ class File(Protocol):
 
     def sync(self) -> None:
         """Make the content and the name durable. A failure discards the unsynced appends."""
+
+    def rewrite(self, start: int, stop: int) -> None:
+        """Write a range again with its present content, so that the next `sync` covers it."""
 
     def truncate(self, size: int) -> None:
         """Shorten the file to `size`. The change is durable after `sync`."""
@@ -145,6 +149,13 @@ class _PosixFile:
                 self._disk.sync_names(self._path.parent)
                 self._is_name_synced = True
         self._synced_size = self._size
+
+    def rewrite(self, start: int, stop: int) -> None:
+        for offset in range(start, stop, REWRITE_BLOCK_BYTES):
+            # Through the page cache, which may hold the only copy.
+            data = _PosixFile.read(self, offset, min(REWRITE_BLOCK_BYTES, stop - offset))
+            with _translate_errors("write", self._path):
+                _write_views(self._descriptor, [memoryview(data)] if data else [], offset)
 
     def truncate(self, size: int) -> None:
         with _translate_errors("truncate", self._path):

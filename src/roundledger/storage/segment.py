@@ -153,13 +153,13 @@ class SegmentFile:
         Before that batch, a damaged payload is yielded as None. A damaged header hides all later
         records, which are removed; with `is_only_copy`, it raises `DamagedRecordError` instead.
         """
-        scanned_offset = offset
+        scanned_offset = batch_offset = offset
         possibly_torn: list[ScannedRecord] = []
         for record in self.scan(offset):
             scanned_offset = record.end_offset
             if record.follows_sync:
                 yield from possibly_torn
-                possibly_torn, offset = [], record.offset
+                possibly_torn, offset, batch_offset = [], record.offset, record.offset
             if possibly_torn or record.payload is None:
                 possibly_torn.append(record)
             else:
@@ -169,12 +169,23 @@ class SegmentFile:
             unscanned = self._file.read(scanned_offset, max(0, self.get_size() - scanned_offset))
             if contains_header_after_sync(unscanned, scanned_offset):
                 raise self._build_error(scanned_offset)
-        # The sync is needed even without a torn tail: a killed process's writes are readable
-        # from the page cache without being durable.
+        # A killed process's last batch is readable from the page cache without being durable. If
+        # its write-back has failed, Linux has marked those pages clean, and a sync would skip them.
+        self._rewrite_records(batch_offset, offset)
         self.truncate(min(offset, self.get_size()))
 
     def close(self) -> None:
         self._file.close()
+
+    def _rewrite_records(self, start: int, stop: int) -> None:
+        self._file.rewrite(start, stop)
+        # The kernel may have dropped such pages since they were scanned.
+        for record in self.scan(start, stop):
+            if record.payload is None:
+                break
+            start = record.end_offset
+        if start < stop:
+            raise StorageError(f"the record at offset {start} of {self.name} has changed")
 
     def _read_intact(self, offset: int, size: int) -> bytes:
         """Return no bytes if the range has an unreadable sector."""

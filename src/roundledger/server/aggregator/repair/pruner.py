@@ -52,9 +52,10 @@ class Pruner:
         self._candidates.remove(number)
 
     def _is_held(self, round_number: int) -> bool:
-        """Re-execution reproduces neither a fake nor an update whose data is removed."""
+        """Re-execution reproduces no fake, no varying result and no update of removed data."""
         state = self._store.ledger.state
         slots = [advisory.slot for advisory in state.advisories]
+        slots += [variation.slot for variation in state.variations]
         slots += [dispute.header.slot for dispute in state.disputes]
         if any(slot.round_number == round_number for slot in slots):
             return True
