@@ -90,3 +90,12 @@ def test_removal_names_the_verdicts_that_can_hold_the_text(tmp_path):
     planner._reader = Mock(fetch_incidents=AsyncMock(return_value=incidents))
     removal = RemoveData(RemovedChunks(), (RoundReaders(1, (0,)),))
     assert asyncio.run(planner.list_proof_indexes(removal)) == [5, 10]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the ledger names chunks, not documents"
+)
+def test_an_excluded_document_is_recognized_among_other_text():
+    excluded = ExcludedData(WholeDataset(TEXT), [1], RemovedChunks())
+    with pytest.raises(ConfigurationError, match="excluded data"):
+        excluded.check_dataset(WholeDataset(b"Other text. " + TEXT[5000:5500]))
