@@ -1,5 +1,6 @@
 """Files that users hold: settings, keys, manifests and orders. Errors name the path."""
 
+import glob
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -55,6 +56,15 @@ def replace_file(path: Path, *, is_secret: bool = False) -> Iterator[Path]:
     finally:
         with suppress(OSError):  # On a read-only file system, also for a missing file.
             temporary_path.unlink()
+
+
+def delete_temporary_files(path: Path) -> None:
+    """Delete what killed writers of `path` left behind. No other process may be writing it."""
+    try:
+        for temporary_path in path.parent.glob(f".{glob.escape(path.name)}.*.tmp"):
+            temporary_path.unlink()
+    except OSError as error:
+        raise ConfigurationError(f"cannot delete {error.filename}: {error.strerror}") from error
 
 
 def write_file(path: Path, data: Buffer, *, is_secret: bool = False) -> None:

@@ -7,6 +7,7 @@ from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.takedowns import NO_REMOVED_CHUNKS, RemovedChunks
 from roundledger.storage.dataset_shards import ShardedDataset
 from roundledger.storage.local_files import (
+    delete_temporary_files,
     read_file,
     read_record_file,
     write_file,
@@ -43,12 +44,27 @@ class StoredDataset:
     def erase_chunks(self, removed: RemovedChunks) -> None:
         """Overwrite the chunks with zeros in the files that exist. A crash leaves a valid copy."""
         spec = self.recipe.dataset
-        write_record_file(self.removed_path, _FILE_KIND, removed)
+        self._write_removed(removed)
         if shards := self.recipe.shards:
             ShardedDataset(self.shards_path, spec, shards, removed).erase_removed_chunks()
         elif self.text_path.is_file():
-            text = bytearray(read_file(self.text_path, spec.byte_count))
-            for item in removed.ranges:
-                span = slice(item.start * spec.chunk_bytes, item.stop * spec.chunk_bytes)
-                text[span] = bytes(len(text[span]))
-            write_file(self.text_path, text)
+            self._write_text(read_file(self.text_path, spec.byte_count), removed)
+
+    def replace_text(self, text: bytes, removed: RemovedChunks) -> None:
+        """Store `text` without the chunks of `removed`."""
+        if removed.ranges or self.removed_path.exists():
+            self._write_removed(removed)
+        self._write_text(text, removed)
+
+    def _write_removed(self, removed: RemovedChunks) -> None:
+        delete_temporary_files(self.removed_path)
+        write_record_file(self.removed_path, _FILE_KIND, removed)
+
+    def _write_text(self, data: bytes, removed: RemovedChunks) -> None:
+        text, chunk_bytes = bytearray(data), self.recipe.dataset.chunk_bytes
+        for item in removed.ranges:
+            span = slice(item.start * chunk_bytes, item.stop * chunk_bytes)
+            text[span] = bytes(len(text[span]))
+        # An interrupted write has left a copy with the chunks that were removed after it.
+        delete_temporary_files(self.text_path)
+        write_file(self.text_path, text)

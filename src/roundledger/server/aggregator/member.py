@@ -22,6 +22,7 @@ from roundledger.server.aggregator.repair.archive_scrubber import ArchiveScrubbe
 from roundledger.server.aggregator.repair.archiver import Archiver
 from roundledger.server.aggregator.repair.final_rounds import HistoryKeeper
 from roundledger.server.aggregator.repair.final_state import FinalStateRepairer
+from roundledger.server.aggregator.repair.initial_state import InitialStateRepairer
 from roundledger.server.aggregator.repair.ledger_guard import LedgerGuard
 from roundledger.server.aggregator.repair.lost_rounds import LostRoundRepairer
 from roundledger.server.aggregator.repair.open_rounds import OpenRoundRepairer
@@ -32,6 +33,7 @@ from roundledger.server.aggregator.serve.downloads import DownloadHandler
 from roundledger.server.aggregator.serve.group import GroupHandler
 from roundledger.server.aggregator.serve.weights import RebuildPermits, WeightsBuilder
 from roundledger.server.aggregator.store.archive import ArchiveClient
+from roundledger.server.aggregator.store.initial_state import InitialStateFiles
 from roundledger.server.aggregator.store.space import DiskSpace
 from roundledger.server.aggregator.store.states import StateStore
 from roundledger.server.aggregator.store.stripe_store import StripeStore
@@ -148,6 +150,10 @@ class GroupMember:
                 )
                 tasks.create_task(archiver.run())
                 tasks.create_task(ArchiveScrubber(store, archive, context.random).run())
+            if isinstance(files := self._shared.load_initial_weights, InitialStateFiles):
+                initial = InitialStateRepairer(store, self.peers, files, context.problems)
+                tasks.create_task(initial.scrub_files())
+                tasks.create_task(initial.repair_files())
             tasks.create_task(store.rounds.run())
             tasks.create_task(self.replicator.relay.run())
             tasks.create_task(self.replicator.run_adoption())

@@ -112,8 +112,14 @@ class PeerGroup:
             self.peer_names, partial(self.download_object, round_number, digest)
         )
 
-    async def download_object(self, round_number: int, digest: Digest, name: str) -> bytes:
-        data = await self.download_ranges(FETCH_OBJECT, round_number, digest, name)
+    async def download_object(
+        self,
+        round_number: int,
+        digest: Digest,
+        name: str,
+        endpoint: Endpoint[ObjectRead, ByteRange] = FETCH_OBJECT,
+    ) -> bytes:
+        data = await self.download_ranges(endpoint, round_number, digest, name)
         if await asyncio.to_thread(hash_object, data) != digest:
             raise UnavailableError(f"the bytes received do not match digest={digest.hex()}")
         return data

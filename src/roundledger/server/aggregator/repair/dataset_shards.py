@@ -2,7 +2,7 @@
 
 import asyncio
 import os
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterable
 from contextlib import suppress
 from typing import NoReturn
 
@@ -24,6 +24,26 @@ MAX_PARALLEL_REQUESTS = 4
 PROBLEM_CODE = "dataset_damaged"
 
 
+async def fetch_peer_chunks(
+    context: NodeContext, dataset: PartialDataset, chunk_indexes: Iterable[int]
+) -> None:
+    """Add those of the chunks that another aggregator has."""
+    session = Session(context.transport, (), context.random, retry_timeout_ms=0)
+    peer_names = [
+        NodeRole.AGGREGATOR.format_name(index)
+        for index in range(context.run.manifest.aggregator_count)
+        if index != context.node_index
+    ]
+    pending = iter(chunk_indexes if peer_names else ())
+
+    async def fetch_pending() -> None:
+        for index in pending:
+            with suppress(RequestError, VerificationError):
+                await fetch_chunk(session, peer_names, dataset, index)
+
+    await run_concurrently(fetch_pending() for _ in range(MAX_PARALLEL_REQUESTS))
+
+
 class ShardRepairer:
     def __init__(
         self,
@@ -42,12 +62,6 @@ class ShardRepairer:
         manifest = context.run.manifest
         url = manifest.recipe.shards and manifest.recipe.shards.url
         self._mirror = ShardMirror(url, dataset.layout) if url else None
-        self._session = Session(context.transport, (), context.random, retry_timeout_ms=0)
-        self._peer_names = [
-            NodeRole.AGGREGATOR.format_name(index)
-            for index in range(manifest.aggregator_count)
-            if index != context.node_index
-        ]
         self._damaged_shards: set[int] = set()
         self._changes = ChangeSignal()
 
@@ -124,12 +138,5 @@ class ShardRepairer:
         fetched = PartialDataset(self._dataset.spec)
         if self._mirror:
             chunk_indexes = await self._mirror.add_chunks(fetched, chunk_indexes)
-        pending = iter(chunk_indexes if self._peer_names else ())
-
-        async def fetch_pending() -> None:
-            for index in pending:
-                with suppress(RequestError, VerificationError):
-                    await fetch_chunk(self._session, self._peer_names, fetched, index)
-
-        await run_concurrently(fetch_pending() for _ in range(MAX_PARALLEL_REQUESTS))
+        await fetch_peer_chunks(self._context, fetched, chunk_indexes)
         return fetched

@@ -1,6 +1,8 @@
-"""Serves chunks of the dataset, erases those that the owner has removed, and repairs shards."""
+"""Serves chunks of the dataset, erases those that the owner has removed, and repairs it."""
 
 import asyncio
+from contextlib import suppress
+from typing import NoReturn
 
 from roundledger.concurrency import run_concurrently
 from roundledger.protocol.api.stripes import ByteRange, DatasetRead
@@ -11,7 +13,8 @@ from roundledger.protocol.replies import NotFoundError
 from roundledger.protocol.signatures import verify_signature
 from roundledger.protocol.takedowns import NO_REMOVED_CHUNKS, RemovedChunks, contains_chunk
 from roundledger.server.aggregator.ledger_view import LedgerView
-from roundledger.server.aggregator.repair.dataset_shards import ShardRepairer
+from roundledger.server.aggregator.repair.dataset_shards import PROBLEM_CODE, ShardRepairer
+from roundledger.server.aggregator.repair.dataset_text import obtain_text
 from roundledger.server.aggregator.serve.downloads import select_range
 from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.server.node import NodeContext
@@ -20,12 +23,23 @@ from roundledger.storage.stored_dataset import StoredDataset
 from roundledger.training.dataset import (
     Dataset,
     DatasetChunk,
+    PartialDataset,
     WholeDataset,
     count_chunks,
     verify_text,
 )
 
+MIN_TEXT_RETRY_MS = 2_000
+
 DatasetSource = bytes | Dataset | StoredDataset
+
+
+def _open_dataset(stored: StoredDataset) -> Dataset:
+    """A damaged file leaves the dataset empty or without its removals, until it is repaired."""
+    with suppress(RoundledgerError):
+        return stored.open_dataset()
+    spec, shards = stored.recipe.dataset, stored.recipe.shards
+    return ShardedDataset(stored.shards_path, spec, shards) if shards else PartialDataset(spec)
 
 
 class DatasetService:
@@ -37,19 +51,48 @@ class DatasetService:
         source: DatasetSource,
     ) -> None:
         self._context = context
+        self._settings = settings
         self._ledger = ledger
         self._stored = source if isinstance(source, StoredDataset) else None
         if isinstance(source, bytes):
             source = verify_text(context.run.manifest.recipe.dataset, source)
-        self._dataset = source.open_dataset() if isinstance(source, StoredDataset) else source
+        self._dataset = _open_dataset(source) if isinstance(source, StoredDataset) else source
         self._write_lock = lock = asyncio.Lock()
         self._repairer = None
         if isinstance(self._dataset, ShardedDataset):
             self._repairer = ShardRepairer(context, settings, self._dataset, self._is_removed, lock)
 
     async def run(self) -> None:
-        repairs = [self._repairer.run()] if self._repairer else []
-        await run_concurrently([self._erase_removed_chunks(), *repairs])
+        if self._repairer:
+            await run_concurrently([self._erase_removed_chunks(), self._repairer.run()])
+        elif self._stored:
+            await run_concurrently([self._erase_removed_chunks(), self._scrub_text(self._stored)])
+
+    async def _scrub_text(self, stored: StoredDataset) -> NoReturn:
+        settings, problems = self._settings, self._context.problems
+        read_ms = 1000 * self._dataset.spec.byte_count // settings.scrub_bytes_per_second
+        while True:
+            if isinstance(self._dataset, WholeDataset):
+                await asyncio.sleep((settings.scrub_interval_ms + read_ms) / 1000)
+            try:
+                async with self._write_lock:
+                    await self._reload_text(stored)
+                problems.clear_problem(PROBLEM_CODE)
+            except RoundledgerError as error:
+                problems.report_problem(PROBLEM_CODE, f"cannot repair the dataset: {error}")
+                await asyncio.sleep((MIN_TEXT_RETRY_MS + read_ms) / 1000)
+
+    async def _reload_text(self, stored: StoredDataset) -> None:
+        with suppress(RoundledgerError):
+            self._dataset = await asyncio.to_thread(stored.open_dataset)
+            return
+        # A ledger that was restored from a backup can be behind the files.
+        removed = self._dataset.removed
+        if self._ledger.state.removed_chunks != NO_REMOVED_CHUNKS:
+            removed = self._verify_removal()
+        text = await obtain_text(self._context, stored, self._dataset, removed)
+        await asyncio.to_thread(stored.replace_text, text, removed)
+        self._dataset = await asyncio.to_thread(stored.open_dataset)
 
     async def _erase_removed_chunks(self) -> None:
         """Erase again after every start, because the files may be from a backup."""
@@ -106,10 +149,11 @@ class DatasetService:
         return select_range(request, encode(chunk), is_permanent=is_permanent)
 
     async def _load_chunk(self, chunk_index: int) -> DatasetChunk:
-        if self._repairer is None:
-            return self._dataset.get_chunk(chunk_index)
         try:
+            if self._repairer is None:
+                return self._dataset.get_chunk(chunk_index)
             return await asyncio.to_thread(self._dataset.get_chunk, chunk_index)
         except VerificationError as error:
-            self._repairer.record_damage(chunk_index)
+            if self._repairer:
+                self._repairer.record_damage(chunk_index)
             raise NotFoundError(f"chunk_index={chunk_index} is absent or damaged here") from error

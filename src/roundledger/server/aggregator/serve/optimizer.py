@@ -1,13 +1,15 @@
 """Serves the two optimizer states that pass between runs: the inherited one and the last one."""
 
 import asyncio
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
+from contextlib import suppress
 from pathlib import Path
 
 from roundledger.protocol.api.stripes import ByteRange, ObjectRead
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.aggregator.member import GroupMember
 from roundledger.server.aggregator.serve.downloads import resolve_range, select_range
+from roundledger.server.aggregator.store.initial_state import InitialStateFiles
 
 
 def _read_range(path: Path, request: ObjectRead) -> ByteRange:
@@ -18,11 +20,9 @@ def _read_range(path: Path, request: ObjectRead) -> ByteRange:
 
 
 class OptimizerHandler:
-    def __init__(
-        self, members: Mapping[int, GroupMember], get_initial_path: Callable[[int], Path]
-    ) -> None:
+    def __init__(self, members: Mapping[int, GroupMember], files: InitialStateFiles) -> None:
         self._members = members
-        self._get_initial_path = get_initial_path
+        self._files = files
         self._read_lock = asyncio.Lock()
 
     async def get_optimizer(self, request: ObjectRead) -> ByteRange:
@@ -36,11 +36,18 @@ class OptimizerHandler:
             state.build_checkpoint(state.final_commit),
         )
         if state.manifest.initial_step_count and request.digest == initial.stripe_optimizers[index]:
-            async with self._read_lock:
-                return await asyncio.to_thread(_read_range, self._get_initial_path(index), request)
+            return await self._read_initial(self._files.list_files(index)[-1].path, request)
         if not state.is_run_complete or request.digest != final.stripe_optimizers[index]:
             raise NotFoundError("the run neither inherited that optimizer state nor ended with it")
         for held in member.states.list_cached():
             if held.state.optimizer_digest == request.digest:
                 return select_range(request, held.state.to_buffers()[1])
         raise UnavailableError(f"round {state.final_round} of stripe {index} is being rebuilt")
+
+    async def _read_initial(self, path: Path, request: ObjectRead) -> ByteRange:
+        """Clients verify the digest, and the scrubber finds damage that they meet."""
+        if path not in self._files.damaged_paths:
+            with suppress(OSError):
+                async with self._read_lock:
+                    return await asyncio.to_thread(_read_range, path, request)
+        raise UnavailableError("this aggregator's copy is missing or damaged, and awaits repair")
