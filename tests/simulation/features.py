@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from roundledger.protocol.manifest import MILLION
 from tests.simulation.archive import SYNC_DELAY_MS, cut_archive_power, stop_archive
 from tests.simulation.corruption import corrupt_cached_value, corrupt_command, corrupt_message
+from tests.simulation.failing_replica import check_progress_after_replica_fault, shorten_suspension
 from tests.simulation.faults import cut_all_power, restore_old_disks
 from tests.simulation.fleet import add_paced_fleet
 from tests.simulation.progress import add_unresponsive_keys, check_bounded_progress
@@ -75,6 +76,7 @@ FEATURES = {
     "wrong_command": Feature(1, (corrupt_command,), _prepare_corruption),
     "archive": Feature(1, (stop_archive, cut_archive_power), _add_archive),
     "unresponsive_keys": Feature(1, (), add_unresponsive_keys, check_bounded_progress),
+    "failing_replica": Feature(1, (), shorten_suspension, check_progress_after_replica_fault),
 }
 
 

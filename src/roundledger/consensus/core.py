@@ -36,6 +36,8 @@ from roundledger.protocol.replies import UnavailableError
 TICKS_PER_HEALTH_REPORT = 10
 # A conflict is reported for this long after its latest message.
 CONFLICT_LIFETIME_MS = 10_000
+# A write that takes this share of `suspend_timeout_ms` counts as failed until it ends.
+HANGING_WRITE_DIVISOR = 6
 
 
 @dataclass
@@ -89,6 +91,8 @@ class Consensus:
         # The term and the nonce of the latest leader that this replica knows of.
         self._leader_term, self._leader_nonce = 0, UNUSED_NONCE
         self._tick_count = 0
+        # For how long changes have waited since the end of the latest write.
+        self._write_delay_ms = 0
         self._last_tick_ms: float = 0
         self._settled_change_count = 0
         self._start_incarnation(replica_index)
@@ -134,6 +138,7 @@ class Consensus:
         self.log.verify_outline()
         self._tick_count += 1
         elapsed_ms, self._last_tick_ms = round(now_ms - self._last_tick_ms), now_ms
+        self._detect_hanging_write()
         is_expired = self.timer.advance()
         if isinstance(self.role, Leadership):
             self._tick_leader(self.role, is_expired, now_ms, elapsed_ms)
@@ -198,6 +203,7 @@ class Consensus:
         log = self.log
         old_hard_state = log.durable_hard_state
         log.end_write(has_succeeded)
+        self._write_delay_ms = 0
         self.own = replace(self.own, is_disk_failing=not has_succeeded)
         if not has_succeeded:
             if not isinstance(self.role, Following):
@@ -267,6 +273,13 @@ class Consensus:
         self.role = None
         self.rejoin_index = 0
 
+    def _detect_hanging_write(self) -> None:
+        settings = self._settings
+        self._write_delay_ms += 0 if self.log.is_durable else settings.heartbeat_interval_ms
+        timeout_ms = settings.suspend_timeout_ms // HANGING_WRITE_DIVISOR
+        if self._write_delay_ms >= max(timeout_ms, settings.slow_disk_timeout_ms):
+            self.own = replace(self.own, is_disk_failing=True)
+
     def _is_conflicting(self, message: PeerMessage) -> bool:
         sender, origin = message.sender, self.own.origin
         known_nonce, _ = self._conflicts.get(sender.replica_index, (UNUSED_NONCE, 0))
@@ -288,6 +301,7 @@ class Consensus:
             self._count_votes(self.role)
         if isinstance(self.role, Leadership):
             self.role.advance_commit_index(self.own)
+            self.role.admit_suspended_replicas(self.own)
         if not self.own.origin and (origin := self.log.outline.origin):
             self.own = replace(self.own, origin=origin)
         # Only durable entries count: a replica has recovered once a crash cannot undo that.

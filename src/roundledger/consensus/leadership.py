@@ -42,6 +42,8 @@ class Progress:
     # When the latest answered request was sent.
     contact_ms: float = NO_QUORUM
     absence_ms: int = 0
+    # If it is suspended, it must sync the entries up to this one before it may rejoin.
+    admission_index: int = 0
 
 
 class _Batch(NamedTuple):
@@ -75,7 +77,7 @@ class Leadership:
         self._lag_ms = 0
         # Earlier terms' entries commit only together with an entry of this term.
         self.append_payloads([b""])
-        self._admit_replica(own)
+        self._admit_unsuspended(own)
 
     def append_payloads(self, payloads: Sequence[bytes]) -> None:
         numbered = enumerate(payloads, self._log.last_index + 1)
@@ -125,7 +127,9 @@ class Leadership:
             # The follower may have lost any entry that it had acknowledged.
             progress = Progress(self._log.last_index + 1, first_sequence=self._next_sequence)
             self.progress[replica_index], was_in_flight = progress, False
-        self._admit_replica(reply.sender)
+        if progress.reply is None:
+            progress.admission_index = max(self.first_index, self._log.commit_index)
+        self._admit_unsuspended(reply.sender)
         self.is_predecessor_alive |= reply.sender.nonce == self._predecessor_nonce
         _record_reply(progress, reply, self._next_sequence)
         if reply.conflict is None:
@@ -158,6 +162,24 @@ class Leadership:
             ):
                 kind = MembershipKind.CONFIRM_SUSPEND
                 self._append_change(kind, change.replica_index, change.nonce)
+
+    def admit_suspended_replicas(self, own: Incarnation) -> None:
+        """A `REJOIN` entry returns its replica to the cold quorum even before it commits.
+
+        It is therefore appended only once the others can commit it, and suspend that replica again.
+        """
+        log = self._log
+        if len(log.membership.cold_quorum) == len(log.membership.latest):
+            return
+        reports = [(own, log.durable_index >= self.first_index)] + [
+            (item.reply.sender, item.durable_index >= item.admission_index and not item.absence_ms)
+            for item in self.progress.values()
+            if item.reply
+        ]
+        if log.membership.has_normal_quorum(incarnation for incarnation, _ in reports):
+            for incarnation, has_caught_up in reports:
+                if has_caught_up and not incarnation.is_disk_failing:
+                    self._admit_replica(incarnation)
 
     def compute_contact_ms(self, own: Incarnation, now_ms: float) -> float:
         """Return the latest time after which a quorum is known to have followed this leader."""
@@ -246,6 +268,10 @@ class Leadership:
         pairs = zip(self.progress.values(), follower_values, strict=True)
         reports = [(progress.reply.sender, value) for progress, value in pairs if progress.reply]
         return self._log.membership.compute_quorum_value([(own, own_value), *reports])
+
+    def _admit_unsuspended(self, incarnation: Incarnation) -> None:
+        if incarnation.replica_index in self._log.membership.cold_quorum:
+            self._admit_replica(incarnation)
 
     def _admit_replica(self, incarnation: Incarnation) -> None:
         # A suspended incarnation keeps its nonce in the log, so it is never admitted twice.

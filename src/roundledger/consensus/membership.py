@@ -39,6 +39,11 @@ class Membership:
     def is_member(self, incarnation: Incarnation) -> bool:
         return self._member_nonces.get(incarnation.replica_index) == incarnation.nonce
 
+    def has_normal_quorum(self, incarnations: Iterable[Incarnation]) -> bool:
+        return (
+            sum(item.is_active and self.is_member(item) for item in incarnations) >= self.majority
+        )
+
     def can_suspend(self, replica_index: int) -> bool:
         return replica_index in self._member_nonces and len(self._member_nonces) > self.majority
 

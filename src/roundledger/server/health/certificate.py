@@ -16,8 +16,7 @@ from roundledger.protocol.errors import ConfigurationError
 from roundledger.server.problems import ProblemRegistry
 from roundledger.storage.local_files import MAX_RECORD_FILE_BYTES, read_file
 
-# The warning starts this long before the expiry, but within the last sixth of the validity.
-MAX_EXPIRY_WARNING = timedelta(days=14)
+EXPIRY_WARNING = timedelta(days=14)
 
 logger = logging.getLogger(__name__)
 
@@ -62,9 +61,9 @@ class ServerCertificate:
         return True
 
     def _report_expiry(self, problems: ProblemRegistry) -> None:
-        start, expiry = self._leaf.not_valid_before_utc, self._leaf.not_valid_after_utc
+        expiry = self._leaf.not_valid_after_utc
         remaining = expiry - datetime.now(UTC)
-        if remaining < min(MAX_EXPIRY_WARNING, (expiry - start) / 6):
+        if remaining < EXPIRY_WARNING:
             message = f"its TLS certificate is valid until {expiry:%Y-%m-%d %H:%M} UTC; renew it"
             has_expired = remaining < timedelta()
             problems.report_problem("certificate_expiry", message, is_disabling=has_expired)

@@ -17,6 +17,12 @@ class MessageReply(CheckedMessage, frozen=True):
     replies: list[VoteReply | AppendReply]
 
 
+class RelayRequest(CheckedMessage, frozen=True):
+    target_index: Unsigned
+    # None only tests the route.
+    message: PeerMessage | None
+
+
 class ReadIndexReply(CheckedMessage, frozen=True):
     commit_index: Unsigned
 
@@ -55,6 +61,9 @@ class TakeOverRequest(CheckedMessage, frozen=True):
 
 DELIVER_MESSAGE = define_replica_endpoint(
     "log.deliver_message", MessageRequest, MessageReply, "Deliver one consensus message."
+)
+RELAY_MESSAGE = define_replica_endpoint(
+    "log.relay_message", RelayRequest, MessageReply, "Pass a consensus message on to its target."
 )
 GET_READ_INDEX = define_replica_endpoint(
     "log.get_read_index", Empty, ReadIndexReply, "Confirm the leader's commit index."

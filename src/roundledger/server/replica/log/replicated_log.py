@@ -39,6 +39,7 @@ from roundledger.server.replica.log.anchor import read_anchor, save_anchors
 from roundledger.server.replica.log.endpoints import MessageReply, MessageRequest, ReadIndexReply
 from roundledger.server.replica.log.read_barrier import ReadIndexBatcher
 from roundledger.server.replica.log.reader import LogReader
+from roundledger.server.replica.log.routes import MessageRouter
 from roundledger.server.replica.log.store import LogStore, require_intact_entries
 from roundledger.storage.disk import Disk, StorageError
 
@@ -88,7 +89,14 @@ class ReplicatedLog:
         self._read_error: str | None = None
         self._fatal_error: RoundledgerError | None = None
         self._read_indexes = ReadIndexBatcher(self._fetch_read_index, settings.retry_interval_ms)
-        service.bind(endpoints.DELIVER_MESSAGE, self._handle_message)
+        self._router = MessageRouter(
+            replica_index,
+            replica_count,
+            self._transport,
+            service,
+            settings.peer_timeout_ms,
+            self._handle_message,
+        )
         service.bind(endpoints.GET_READ_INDEX, self._handle_read_index)
         service.bind(endpoints.COPY_ENTRIES, self._handle_copy_request)
         service.bind(endpoints.GET_OUTLINE, self._handle_outline_request)
@@ -294,6 +302,7 @@ class ReplicatedLog:
                 self._tasks.create_task(self._write_changes(store))
                 self._tasks.create_task(self._send_requests())
                 self._tasks.create_task(self._read_indexes.run())
+                self._tasks.create_task(self._router.run())
                 self._tasks.create_task(reader.scrub_entries())
                 self._tasks.create_task(save_anchors(self._disk, self._core.log.find_next_anchor))
                 self._reader = reader
@@ -417,12 +426,7 @@ class ReplicatedLog:
         try:
             if envelope.needs_stored_entries and isinstance(message, AppendRequest):
                 message = await self._add_stored_entries(message)
-            result = await self._transport.call(
-                NodeRole.REPLICA.format_name(envelope.target_index),
-                endpoints.DELIVER_MESSAGE,
-                MessageRequest(message),
-                timeout_ms=self._settings.peer_timeout_ms,
-            )
+            result = await self._router.send_message(envelope.target_index, message)
             for reply in result.replies:
                 self._receive_message(reply)
         except RequestError:

@@ -1,0 +1,44 @@
+# One failing machine stopped the run (N56, N45, and K27)
+
+Found by independent tests of consensus and of recovery, by models that had not written the code. No data was lost.
+No fix changes `compute_quorum_value`, so the safety of old and empty disks is as before.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A suspended replica with a full disk blocked a cold start of four healthy ones, for good | Its `Rejoin` was appended at its first reply, and returns it to the cold quorum even before it commits | A suspended replica is admitted once a normal quorum exists and it has synced what was committed at its return. That includes a suspended leader |
+| A replica whose writes hung was never suspended, and one restart then stopped the run | Only a write that returned an error counted as failed | A write counts as failed after a sixth of `suspend_timeout_ms`, until it ends |
+| A leader lost two connections, suspended both followers, and died. The four others elected nobody | The leader judged by its own connections | Consensus messages go through a third replica while the direct connection fails |
+| After the documented change of a machine's name, three running replicas elected nobody (N45) | The longest log still had the old address, so it got no cold quorum and denied its vote to the others | The same |
+
+Status also hid `suspended` behind `not_ready`.
+
+## Options
+
+- Suspending only a replica that the others cannot reach either was the first plan. Followers exchange no messages, so it
+  needs new ones anyway. It also leaves a member that the leader cannot update, so the next restart of another follower
+  stops the run, exactly as in N45. Relaying solves both, and the core does not change: it already tolerates delayed and
+  duplicated messages.
+- Keeping a suspended replica from campaigning would be simpler than delaying its own `Rejoin`. But if only its log has
+  the uncommitted `ConfirmSuspend`, the others need its vote, and it denies that to their shorter logs.
+
+State checks, certificates and forwarded requests are not relayed. A replica therefore relays its requests only while it
+reaches a majority itself, and a follower that cannot reach its leader directly serves no client.
+
+## Cost
+
+While a peer does not answer, a replica probes it about once a second, directly and through each other peer. A hanging
+disk is suspended after 35 s instead of 30 s.
+
+## What has no fix (K27, C6)
+
+Three replicas still wait if one is absent, not yet suspended, and another restarts. Let A and B commit an entry that C
+lacks. A fails, and B restarts. If B's disk is an old copy, B and C together lack the entry. Nothing on B tells that disk
+from its current one, since a snapshot of a machine restores every file. So a rule that lets B and C continue loses a
+committed entry with one old disk, which the fault model allows. Waiting is the only safe choice. For the same reason, the
+votes of suspended replicas do not count when a long partition moves from one minority to another.
+
+A replica with a broken disk attempts no write while the ledger is idle, so it is suspended only once entries arrive.
+
+## Tests
+
+`tests/consensus/test_failing_machines.py`, and the simulator's feature `failing_replica`.

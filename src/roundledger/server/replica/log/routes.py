@@ -1,0 +1,133 @@
+"""Sends consensus messages through a third replica while the direct connection fails.
+
+Otherwise a leader would suspend a replica that only it cannot reach, and a candidate with the
+longest log and one broken connection would block every cold quorum.
+"""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+from typing import NoReturn
+
+from msgspec.structs import replace
+
+from roundledger.consensus.messages import AppendRequest, PeerMessage, VoteRequest
+from roundledger.protocol.manifest import compute_majority
+from roundledger.protocol.replies import RequestError, UnavailableError
+from roundledger.protocol.rpc import NodeRole, Service, Transport
+from roundledger.server.replica.log.endpoints import (
+    DELIVER_MESSAGE,
+    RELAY_MESSAGE,
+    MessageReply,
+    MessageRequest,
+    RelayRequest,
+)
+
+PROBE_INTERVAL_MS = 500
+PROBE_TIMEOUT_MS = 1_000
+# Consecutive ones. A leader that is cut off has lost its quorum before it relays anything.
+MIN_FAILED_PROBE_COUNT = 2
+
+logger = logging.getLogger(__name__)
+
+
+class MessageRouter:
+    def __init__(
+        self,
+        replica_index: int,
+        replica_count: int,
+        transport: Transport,
+        service: Service,
+        timeout_ms: int,
+        handle_message: Callable[[MessageRequest], Awaitable[MessageReply]],
+    ) -> None:
+        self._own_index = replica_index
+        self._replica_count = replica_count
+        self._transport = transport
+        self._timeout_ms = timeout_ms
+        self._handle_message = handle_message
+        # By peer index: set if the direct connection may be broken.
+        self._suspicions = {i: asyncio.Event() for i in range(replica_count) if i != replica_index}
+        # By the index of each peer whose direct connection is broken: a replica that reaches it.
+        self._relays: dict[int, int | None] = {}
+        service.bind(DELIVER_MESSAGE, handle_message)
+        service.bind(RELAY_MESSAGE, self._handle_relay_request)
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            for peer_index in self._suspicions:
+                tasks.create_task(self._watch_peer(peer_index))
+
+    async def send_message(self, target_index: int, message: PeerMessage) -> MessageReply:
+        relay_index = self._relays.get(target_index)
+        # State checks and certificates are not relayed, so a leader must reach a majority itself.
+        is_connected = self._replica_count - len(self._relays) >= compute_majority(
+            self._replica_count
+        )
+        is_request = isinstance(message, AppendRequest | VoteRequest)
+        if relay_index is not None and (is_connected or not is_request):
+            request = RelayRequest(target_index, message)
+            return await self._call_relay(relay_index, request, self._timeout_ms)
+        try:
+            return await self._transport.call(
+                NodeRole.REPLICA.format_name(target_index),
+                DELIVER_MESSAGE,
+                MessageRequest(message),
+                timeout_ms=self._timeout_ms,
+            )
+        except RequestError:
+            self._suspicions[target_index].set()
+            raise
+
+    async def _watch_peer(self, peer_index: int) -> NoReturn:
+        while True:
+            await self._suspicions[peer_index].wait()
+            failure_count = 0
+            while True:
+                await asyncio.sleep(PROBE_INTERVAL_MS / 1000)
+                if await self._probe_route(peer_index, peer_index):
+                    break
+                if (failure_count := failure_count + 1) >= MIN_FAILED_PROBE_COUNT:
+                    await self._update_relay(peer_index)
+            self._relays.pop(peer_index, None)
+            self._suspicions[peer_index].clear()
+
+    async def _update_relay(self, peer_index: int) -> None:
+        old_index = self._relays.setdefault(peer_index, None)
+        candidates = [index for index in self._suspicions if index not in self._relays]
+        for relay_index in sorted(candidates, key=lambda index: index != old_index):
+            if await self._probe_route(relay_index, peer_index):
+                if relay_index != old_index:
+                    logger.warning(
+                        "reaching replica %d through replica %d", peer_index, relay_index
+                    )
+                self._relays[peer_index] = relay_index
+                return
+        self._relays[peer_index] = None
+
+    async def _probe_route(self, relay_index: int, target_index: int) -> bool:
+        try:
+            await self._call_relay(relay_index, RelayRequest(target_index, None), PROBE_TIMEOUT_MS)
+        except RequestError:
+            return False
+        return True
+
+    async def _call_relay(
+        self, relay_index: int, request: RelayRequest, timeout_ms: int
+    ) -> MessageReply:
+        name = NodeRole.REPLICA.format_name(relay_index)
+        return await self._transport.call(name, RELAY_MESSAGE, request, timeout_ms=timeout_ms)
+
+    async def _handle_relay_request(self, request: RelayRequest) -> MessageReply:
+        message = request.message
+        if request.target_index in self._suspicions:
+            return await self._call_relay(request.target_index, request, self._timeout_ms)
+        if request.target_index != self._own_index:
+            raise UnavailableError(f"the run has no replica {request.target_index}")
+        if message is None:
+            return MessageReply([])
+        self._suspicions[sender_index := message.sender.replica_index].set()
+        if isinstance(message, AppendRequest) and sender_index in self._relays:
+            # A follower that cannot forward requests to its leader must not serve clients.
+            message = replace(message, echo=None)
+        return await self._handle_message(MessageRequest(message))

@@ -1,0 +1,133 @@
+"""One bad machine must not stop the others: a broken disk, or broken connections."""
+
+import asyncio
+
+import pytest
+
+from roundledger.consensus.messages import MembershipKind
+from tests.consensus.cluster import Cluster, simulate
+from tests.consensus.test_scenarios import start_group
+from tests.simulation.disk import DEFAULT_CAPACITY_BYTES
+
+HANGING_DELAY_MS = 10**9
+
+
+async def commit_for(cluster, duration_seconds):
+    for _ in range(duration_seconds):
+        await cluster.commit(b"x")
+        await asyncio.sleep(1)
+
+
+async def require_commit(cluster):
+    async with asyncio.timeout(15):
+        await cluster.commit(b"last")
+
+
+async def list_unsuspended(cluster):
+    return (await cluster.wait_for_leader()).log.list_unsuspended_indexes()
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+@pytest.mark.parametrize("is_hanging", [True, False])
+def test_cold_start_does_not_wait_for_a_replica_that_cannot_write(replica_count, is_hanging):
+    cluster = Cluster(replica_count)
+
+    async def run_scenario():
+        *healthy, broken = await cluster.wait_until_settled()
+        if is_hanging:
+            broken.process.thread_delay_ms = (HANGING_DELAY_MS, HANGING_DELAY_MS)
+        else:
+            broken.disk.capacity_bytes = 0
+        await commit_for(cluster, 37)
+        assert broken.index not in await list_unsuspended(cluster)
+        for replica in healthy if is_hanging else cluster.replicas:
+            replica.restart()
+        await require_commit(cluster)
+        assert broken.index not in await list_unsuspended(cluster)
+
+        broken.disk.capacity_bytes = DEFAULT_CAPACITY_BYTES
+        broken.restart()
+        await cluster.wait_until_settled()
+
+    cluster.loop.run(run_scenario())
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+@pytest.mark.parametrize("direction", ["both", "outgoing", "incoming"])
+def test_leader_suspends_no_replica_that_the_others_reach(replica_count, direction):
+    cluster = Cluster(replica_count)
+
+    async def run_scenario():
+        leader, *followers = await cluster.wait_until_settled()
+        lost = followers[: replica_count // 2]
+        if direction != "incoming":
+            cluster.network.block([leader.name], [replica.name for replica in lost])
+        if direction != "outgoing":
+            cluster.network.block([replica.name for replica in lost], [leader.name])
+        await commit_for(cluster, 40)
+        assert len(await list_unsuspended(cluster)) == replica_count
+        assert not leader.log.is_leader or not any(replica.is_serving() for replica in lost)
+        leader.crash()
+        await require_commit(cluster)
+
+    cluster.loop.run(run_scenario())
+
+
+@simulate(3)
+async def test_longest_log_with_a_broken_connection_blocks_no_cold_start(cluster):
+    leader, other, moved = await cluster.wait_until_settled()
+    cluster.network.partition([leader.name], [moved.name])
+    other.crash()
+    leader.log.propose([b"longest"], leader.log.term)
+    await asyncio.sleep(2)
+    for replica in other, moved:
+        replica.restart()
+    await require_commit(cluster)
+    cluster.network.heal()
+    await cluster.wait_until_settled()
+
+
+@simulate(5)
+async def test_replica_that_reaches_no_majority_itself_does_not_lead(cluster):
+    leader, _, *lost = await cluster.wait_until_settled()
+    cluster.network.partition([leader.name], [replica.name for replica in lost])
+    await asyncio.sleep(10)
+    for _ in range(10):
+        (await cluster.wait_for_leader(leader)).log.yield_leadership()
+        await asyncio.sleep(2)
+        assert not leader.log.is_leader
+
+
+def test_suspended_leader_rejoins_only_after_a_normal_quorum():
+    group, a, b, c = start_group(suspend_timeout_ms=100)
+    c.stop()
+    group.run_for(200)
+    c.disk = a.disk
+    for node in a, b, c:
+        node.restart()
+    c.expire_election_timeout()
+    while not c.is_leader:
+        group.deliver_all()
+        next(node for node in group.nodes if node.write).finish_write()
+        group.deliver_all()
+    assert c.core.log.membership.latest[c.index].kind is MembershipKind.CONFIRM_SUSPEND
+    group.run_for(200)
+    assert group.format_committed().endswith("term(2) rejoin(A) rejoin(B) rejoin(C)")
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=TimeoutError,
+    reason="a restarted replica cannot prove that its disk is not an old copy",
+)
+def test_two_of_three_replicas_continue_after_one_of_them_restarts():
+    cluster = Cluster(3)
+
+    async def run_scenario():
+        _, restarted, dead = await cluster.wait_until_settled()
+        dead.crash()
+        restarted.restart()
+        async with asyncio.timeout(60):
+            await cluster.commit(b"x")
+
+    cluster.loop.run(run_scenario())
