@@ -5,6 +5,7 @@ import asyncio
 import dataclasses
 import logging
 import os
+import re
 import signal
 import socket
 import sys
@@ -48,6 +49,8 @@ PEER_DESCRIPTOR_FRACTION = 0.125
 # The most that a connection holds besides counted bodies. See journal/client-limits.md.
 MAX_CONNECTION_BYTES = 256 * 1024
 CONNECTION_MEMORY_FRACTION = 0.25
+
+_MARKER_PATTERN = re.compile(r"identity\.(replica|aggregator|referee)-[0-9]+\.[0-9a-f]{16}")
 
 _Settings = TypeVar("_Settings", HttpSettings, PeerSettings)
 
@@ -99,7 +102,7 @@ def _claim_data_directory(data_directory: Path, run: Run, node_name: str) -> Non
     """Refuse another node's data. The marker is a file name, so a damaged block cannot alter it."""
     marker = data_directory / f"identity.{node_name}.{run.run_id.hex()[:16]}"
     for path in data_directory.glob("identity.*"):
-        if path != marker:
+        if path != marker and _MARKER_PATTERN.fullmatch(path.name):
             raise ConfigurationError(
                 f"data directory {data_directory} belongs to another node or run: "
                 f"it has {path.name}, expected {marker.name}"

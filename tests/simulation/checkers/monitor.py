@@ -99,7 +99,10 @@ class Monitor:
             node._assemble_parts = assemble_watched_parts
         # A referee's replies carry no ledger data.
         start_index = 0 if name.startswith(NodeRole.REFEREE) else len(self.log)
-        return _CheckedService(self, name, node.service, start_index)
+        # A replica stores only confirmed states, so a restart must heal it.
+        has_healed = name == self.faulty_name and name.startswith(NodeRole.REPLICA)
+        self.counts["replies_judged_after_healing"] += has_healed
+        return _CheckedService(self, name, node.service, start_index, has_healed)
 
     def _watch_log(self, name, log):
         follow_log = log.follow
@@ -197,12 +200,13 @@ class Monitor:
 
 
 class _CheckedService:
-    def __init__(self, monitor, node_name, service, start_index):
+    def __init__(self, monitor, node_name, service, start_index, has_healed):
         self._monitor = monitor
         self._node_name = node_name
         self._service = service
         # A node catches up with what was committed before its start, and only then answers.
         self._start_index = start_index
+        self._has_healed = has_healed
         self.get_position = service.get_position
 
     async def dispatch(self, endpoint, request):
@@ -220,7 +224,8 @@ class _CheckedService:
             self._check_reply(endpoint, request, sent_error, min_log_index)
             raise
         except Exception as error:
-            if self._node_name != monitor.faulty_name or is_memory_exhausted(error):
+            is_faulty = self._node_name == monitor.faulty_name and not self._has_healed
+            if not is_faulty or is_memory_exhausted(error):
                 raise
             raise UnavailableError(f"{self._node_name} failed with {error!r}") from error
         if endpoint is REPORT_STRIPES and reply.leader_name == monitor.faulty_name:
@@ -232,7 +237,7 @@ class _CheckedService:
 
     def _check_reply(self, endpoint, request, reply, min_log_index):
         monitor, name = self._monitor, self._node_name
-        if name != monitor.faulty_name:
+        if name != monitor.faulty_name or self._has_healed:
             check_reply = monitor.replies.check_reply
             monitor.guard_check(check_reply, name, endpoint, request, reply, min_log_index)
         elif isinstance(reply, CertificateReply):
