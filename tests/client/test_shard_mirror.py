@@ -1,17 +1,22 @@
 """The dataset mirror is read under the same rules as the run's own servers."""
 
 import asyncio
-from contextlib import asynccontextmanager
+import itertools
+import math
+import socket
+from contextlib import asynccontextmanager, nullcontext
 from random import Random
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from aiohttp import test_utils, web
 
 from roundledger.client import shard_mirror
+from roundledger.client.session import Session
 from roundledger.client.shard_mirror import ShardMirror
 from roundledger.client.transfers import Downloader
 from roundledger.protocol.recipe import ShardSpec
+from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.storage.dataset_shards import write_shards
 from roundledger.training.dataset import PartialDataset
 from roundledger.training.shards import SHARD_CHUNK_BYTES, ShardLayout
@@ -47,6 +52,15 @@ async def serve_mirror(directory, handle_other=None):
 async def read_chunks(url, spec):
     mirror = ShardMirror(str(url), ShardLayout(spec, SHARDS))
     return await mirror.add_chunks(PartialDataset(spec), INDEXES)
+
+
+def create_downloader(url, spec, limit=None, retry_timeout_ms=None):
+    """Its aggregator has no chunk."""
+    shards = ShardSpec(SHARDS.chunks_per_shard, str(url))
+    manifest = Mock(recipe=Mock(dataset=spec, shards=shards), aggregator_count=1)
+    transport = Mock(call=AsyncMock(side_effect=NotFoundError("absent here")))
+    session = Session(transport, (), Random(0), retry_timeout_ms=retry_timeout_ms)
+    return Downloader(session, manifest, limit)
 
 
 def test_mirror_gets_no_netrc_password(tmp_path, spec, monkeypatch):
@@ -100,13 +114,47 @@ def test_mirror_shares_the_download_limit(tmp_path, spec):
 
     async def scenario():
         async with serve_mirror(tmp_path) as (server, _):
-            shards = ShardSpec(SHARDS.chunks_per_shard, str(server.make_url("/shards")))
-            manifest = Mock(recipe=Mock(dataset=spec, shards=shards))
+            downloader = create_downloader(server.make_url("/shards"), spec, limit)
             start_seconds = asyncio.get_running_loop().time()
-            await Downloader(Mock(), manifest, limit).fill_chunks(dataset, INDEXES)
+            await downloader.fill_chunks(dataset, INDEXES)
             assert asyncio.get_running_loop().time() - start_seconds >= 0.2
 
     run_without_stalls(scenario())
     assert all(map(dataset.has_chunk, INDEXES))
     record_bytes = ShardLayout(spec, SHARDS).record_bytes
     assert [call.args for call in limit.reserve_delay.call_args_list] == [(record_bytes,)] * 3
+
+
+@pytest.mark.parametrize(
+    ("status", "failure_count", "error_type"),
+    [(503, 4, None), (429, math.inf, UnavailableError), (404, math.inf, NotFoundError)],
+)
+def test_outage_of_the_only_source_is_retried(tmp_path, spec, status, failure_count, error_type):
+    request_numbers, dataset = itertools.count(), PartialDataset(spec)
+
+    async def fail_at_first(request):
+        if next(request_numbers) < failure_count:
+            return web.Response(status=status)
+        return web.FileResponse(tmp_path / request.match_info["name"])
+
+    async def scenario():
+        async with serve_mirror(tmp_path, fail_at_first) as (server, _):
+            timeout_ms = 300 if error_type else None
+            downloader = create_downloader(server.make_url("/other"), spec, None, timeout_ms)
+            await downloader.fill_chunks(dataset, INDEXES)
+
+    with pytest.raises(error_type) if error_type else nullcontext():
+        run_without_stalls(scenario())
+    assert all(map(dataset.has_chunk, INDEXES)) == (error_type is None)
+
+
+def test_silent_mirror_is_left_although_no_read_reaches_its_timeout(spec):
+    async def scenario():
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            url = f"http://127.0.0.1:{listener.getsockname()[1]}"
+            mirror = ShardMirror(url, ShardLayout(spec, SHARDS))
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(mirror.add_chunks(PartialDataset(spec), INDEXES), 1)
+            return await asyncio.wait_for(mirror.add_chunks(PartialDataset(spec), INDEXES), 1)
+
+    assert run_without_stalls(scenario()) == INDEXES

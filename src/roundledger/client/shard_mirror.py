@@ -11,6 +11,7 @@ from roundledger.concurrency import run_concurrently
 from roundledger.network.bandwidth import BandwidthLimit
 from roundledger.network.http_client import EXCHANGE_ERRORS, Exchange, create_session
 from roundledger.protocol.errors import ConfigurationError, VerificationError
+from roundledger.protocol.replies import UnavailableError
 from roundledger.training.dataset import PartialDataset
 from roundledger.training.shards import ShardLayout
 
@@ -20,8 +21,11 @@ MAX_PARALLEL_READS = 16
 READ_TIMEOUT_SECONDS = 5
 # After a failure, so that a dead mirror does not delay every round by a timeout.
 RETRY_DELAY_SECONDS = 300
+# A round may end before the timeout, so a read that is cancelled this late is a failure too.
+SLOW_READ_SECONDS = 0.5
 # Some content delivery networks refuse a request without a User-Agent.
 _HEADERS = {"Accept-Encoding": "identity", "User-Agent": aiohttp.http.SERVER_SOFTWARE}
+_OUTAGE_STATUSES = {HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS, *range(500, 600)}
 
 
 class ShardMirror:
@@ -34,6 +38,8 @@ class ShardMirror:
         self._layout = layout
         self._download_limit = download_limit
         self._retry_time = 0.0
+        # The latest failure, if another attempt may succeed.
+        self.outage: UnavailableError | None = None
 
     def cancel_retry_delay(self) -> None:
         self._retry_time = 0.0
@@ -48,8 +54,10 @@ class ShardMirror:
                 await run_concurrently(
                     self._read_records(session, dataset, indexes) for _ in range(MAX_PARALLEL_READS)
                 )
-        except (ConfigurationError, VerificationError, ValueError) as error:
+            self.outage = None
+        except (ConfigurationError, UnavailableError, VerificationError, ValueError) as error:
             self._retry_time = loop.time() + RETRY_DELAY_SECONDS
+            self.outage = error if isinstance(error, UnavailableError) else None
             logger.warning("cannot read the dataset from %r: %r", self._url, error)
         return [index for index in chunk_indexes if not dataset.has_chunk(index)]
 
@@ -65,18 +73,27 @@ class ShardMirror:
 
     async def _read_range(self, session: aiohttp.ClientSession, name: str, offsets: range) -> bytes:
         headers = _HEADERS | {"Range": f"bytes={offsets[0]}-{offsets[-1]}"}
-        exchange = Exchange(session, 1000 * READ_TIMEOUT_SECONDS)
+        exchange, loop = Exchange(session, 1000 * READ_TIMEOUT_SECONDS), asyncio.get_running_loop()
+        start_time = loop.time()
         try:
             # Progress does not postpone this timeout, or a trickling mirror would hold every round.
             async with asyncio.timeout(READ_TIMEOUT_SECONDS), exchange.timeout:
                 response = await exchange.send_request(
                     "GET", f"{self._url}/{name}", headers, None, None
                 )
-                if response.status != HTTPStatus.PARTIAL_CONTENT:
-                    raise VerificationError(f"HTTP status {response.status}, expected 206")
+                if (status := response.status) != HTTPStatus.PARTIAL_CONTENT:
+                    error_type = (
+                        UnavailableError if status in _OUTAGE_STATUSES else VerificationError
+                    )
+                    raise error_type(f"{name}: HTTP status {status}, expected 206")
                 record = await exchange.read_body(len(offsets), None)
-        except (*EXCHANGE_ERRORS, VerificationError) as error:
-            raise VerificationError(f"{name}: {exchange.describe_failure(error)}") from error
+        except EXCHANGE_ERRORS as error:
+            raise UnavailableError(f"{name}: {exchange.describe_failure(error)}") from error
+        except asyncio.CancelledError:
+            if loop.time() > start_time + SLOW_READ_SECONDS:
+                self._retry_time = loop.time() + RETRY_DELAY_SECONDS
+                self.outage = UnavailableError(f"{name}: no reply within {SLOW_READ_SECONDS} s")
+            raise
         finally:
             exchange.release_connection()
         if len(record) != len(offsets):

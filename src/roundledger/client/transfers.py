@@ -7,9 +7,15 @@ from functools import partial
 
 from msgspec import structs
 
-from roundledger.client.session import Session
+from roundledger.client.session import (
+    BACKOFF_FRACTION,
+    MAX_BACKOFF_MS,
+    MIN_BACKOFF_MS,
+    STALL_TIMEOUT_MS,
+    Session,
+)
 from roundledger.client.shard_mirror import ShardMirror
-from roundledger.concurrency import compute_by_size, run_concurrently
+from roundledger.concurrency import compute_by_size, get_monotonic_ms, run_concurrently
 from roundledger.network.bandwidth import BandwidthLimit
 from roundledger.protocol.api import stripes
 from roundledger.protocol.api.stripes import ByteRange, ObjectRead
@@ -152,11 +158,30 @@ class Downloader:
         return verify_text(spec, bytes(text), removed)
 
     async def fill_chunks(self, dataset: PartialDataset, chunk_indexes: Iterable[int]) -> None:
-        missing_indexes = sorted({index for index in chunk_indexes if not dataset.has_chunk(index)})
-        if self._mirror:
-            missing_indexes = await self._mirror.add_chunks(dataset, missing_indexes)
-        if not missing_indexes:
-            return
+        """If the aggregators lack a chunk, wait out an outage of the mirror, its only source."""
+        indexes, mirror = sorted(set(chunk_indexes)), self._mirror
+        timeout_ms = self.session.retry_timeout_ms
+        timeout_ms = STALL_TIMEOUT_MS if timeout_ms is None else timeout_ms
+        progress_ms, failed_count = 0, 0
+        while indexes := [index for index in indexes if not dataset.has_chunk(index)]:
+            if mirror:
+                indexes = await mirror.add_chunks(dataset, indexes)
+            try:
+                await self._fetch_chunks(dataset, indexes)
+                return
+            except NotFoundError as error:
+                if mirror:
+                    mirror.cancel_retry_delay()
+                if not (mirror and mirror.outage):
+                    raise
+                if len(indexes) != failed_count:
+                    progress_ms, failed_count = get_monotonic_ms(), len(indexes)
+                if (elapsed_ms := get_monotonic_ms() - progress_ms) >= timeout_ms:
+                    raise UnavailableError(f"the dataset mirror fails: {mirror.outage}") from error
+            backoff_ms = min(MAX_BACKOFF_MS, max(MIN_BACKOFF_MS, elapsed_ms * BACKOFF_FRACTION))
+            await asyncio.sleep(backoff_ms / 1000)
+
+    async def _fetch_chunks(self, dataset: PartialDataset, missing_indexes: list[int]) -> None:
         names = list(map(NodeRole.AGGREGATOR.format_name, range(self.manifest.aggregator_count)))
         chunk_indexes = iter(missing_indexes)
 
@@ -165,12 +190,7 @@ class Downloader:
                 await fetch_chunk(self.session, names, dataset, chunk_index)
 
         worker_count = min(MAX_PARALLEL_RANGES_PER_OBJECT, len(missing_indexes))
-        try:
-            await run_concurrently(fetch_chunks() for _ in range(worker_count))
-        except NotFoundError:
-            if self._mirror:
-                self._mirror.cancel_retry_delay()  # It may be the only source.
-            raise
+        await run_concurrently(fetch_chunks() for _ in range(worker_count))
 
     async def complete_download(self, download: Download) -> Buffer:
         """Fetch the missing ranges from the stripe's group, and return the verified object."""
