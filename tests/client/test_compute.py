@@ -9,8 +9,12 @@ import pytest
 
 from roundledger.client.compute import ComputeEngine, ComputeJob, Purpose, Speed
 from roundledger.protocol.contributions import Slot
-from roundledger.training.execution import Progress
+from roundledger.training.dataset import WholeDataset
+from roundledger.training.execution import Progress, iterate_contribution
+from roundledger.training.registry import build_initial_weights, load_program
+from tests.client.scenarios import SMALL_DECODER, build_decoder_recipe
 from tests.simulation.loop import SimulatedLoop
+from tests.support.runs import TEST_TEXT
 
 STEP_COUNT = 4
 
@@ -211,3 +215,36 @@ def test_only_audit_on_a_thread_stops_after_its_present_step(cause):
 
     asyncio.run(interrupt_audit())
     assert step_indexes == [0]
+
+
+@pytest.mark.parametrize(("pause_seconds", "expected_seconds"), [(0, 11), (100, 102)])
+def test_pause_of_the_process_is_not_multiplied_into_idle_time(
+    monkeypatch, pause_seconds, expected_seconds
+):
+    loop, engine, cpu_seconds = SimulatedLoop(), ComputeEngine(duty_cycle=0.1), [0]
+    pauses_seconds = [0, pause_seconds]
+
+    async def run_on_thread(compute):
+        await asyncio.sleep(1 + pauses_seconds.pop())
+        cpu_seconds[0] += 1
+        return compute()
+
+    async def run_jobs():
+        for _ in range(2):
+            job = ComputeJob(Purpose.SLOT, Slot(1, bytes(32), 0))
+            await engine.run_computation(job, (Progress(1, None) for _ in range(1)))
+
+    monkeypatch.setattr("time.process_time", lambda: cpu_seconds[0])
+    monkeypatch.setattr(engine, "_run_on_thread", run_on_thread)
+    loop.run(run_jobs())
+    assert loop.time() == pytest.approx(expected_seconds)
+
+
+def test_fused_steps_count_as_one_uninterruptible_step():
+    program = load_program(build_decoder_recipe())
+    weights, engine = build_initial_weights(program), ComputeEngine()
+    engine.pace = lambda job: program.step_count
+    slot = Slot(1, weights.digest, 0)
+    computation = iterate_contribution(program, slot, weights, WholeDataset(TEST_TEXT))
+    SimulatedLoop().run(engine.run_computation(ComputeJob(Purpose.SLOT, slot), computation))
+    assert engine.estimate_speed().step_seconds == pytest.approx(SMALL_DECODER["local_steps"], 0.01)

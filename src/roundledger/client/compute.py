@@ -7,6 +7,7 @@ to the most urgent one, and suspends another for it. See journal/compute-engine.
 import asyncio
 import itertools
 import math
+import time
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -58,6 +59,7 @@ class _Task:
     completed_share: float = 0
     max_step_share: float = 0
     busy_seconds: float = 0
+    idle_seconds: float = 0
     # The computing thread reads it after each step.
     is_interrupted: bool = False
 
@@ -189,7 +191,7 @@ class ComputeEngine:
 
     async def _advance_task(self, task: _Task) -> None:
         loop = asyncio.get_running_loop()
-        start_time = loop.time()
+        start_time, start_cpu_seconds = loop.time(), time.process_time()
         is_paced = bool(task.paced_seconds) or self._duty_cycle < 1
         stops_after_step = is_paced or self._get_reserved_time(task) is not None
         outcome = await self._run_on_thread(partial(task.run_steps, stops_after_step))
@@ -199,13 +201,19 @@ class ComputeEngine:
             await asyncio.sleep(start_time + due_seconds - loop.time())
         busy_seconds = loop.time() - start_time
         task.busy_seconds += busy_seconds
+        used_seconds = busy_seconds
+        if not task.paced_seconds:
+            # The time in which this process was paused or waited for a core is idle time already.
+            used_seconds = min(busy_seconds, time.process_time() - start_cpu_seconds)
+        idle_seconds = max(0, used_seconds / self._duty_cycle - busy_seconds)
+        task.idle_seconds += idle_seconds
         if outcome and not task.result.done():
             task.result.set_result(*outcome)
             if task.job.purpose is not Purpose.DISPUTE and task.completed_share:
-                seconds = task.busy_seconds / self._duty_cycle / task.completed_share
+                seconds = (task.busy_seconds + task.idle_seconds) / task.completed_share
                 self._speeds.append(Speed(seconds, seconds * task.max_step_share))
         if self._duty_cycle < 1:
-            await asyncio.sleep(busy_seconds / self._duty_cycle - busy_seconds)
+            await asyncio.sleep(idle_seconds)
 
     async def _run_on_thread(self, compute: Callable[[], T]) -> T:
         async with self._thread_permits:

@@ -14,6 +14,7 @@ from roundledger.protocol.digests import Digest, hash_object, hash_values
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError, VerificationError
 from roundledger.protocol.merkle import compute_merkle_root
 from roundledger.training.dataset import Dataset, list_chunk_indexes, verify_chunk
+from roundledger.training.float_mode import check_float_mode
 from roundledger.training.graph import (
     Operation,
     OperationContext,
@@ -148,6 +149,7 @@ class Interpreter:
         self._program.release_device(self.values)
 
     def run_operation(self, operation: Operation) -> Value:
+        check_float_mode()
         inputs = [self.values[name] for name in operation.inputs]
         self.values[operation.name] = compute_output(operation, self._slot, inputs, self._dataset)
         return self.values[operation.name]
@@ -169,6 +171,7 @@ class Interpreter:
         state_digests = []
         for indexes in _group_steps(self._program, step_count):
             if compute_fused := graph.steps[indexes[0]].compute_fused:
+                check_float_mode()  # Each step may run on another thread.
                 byte_ranges = graph.select_data(indexes, slot.round_number, slot.host_index)
                 context = OperationContext(slot, self._dataset.read_ranges(byte_ranges))
                 self.values.update(compute_fused(indexes, context, self.values))
@@ -177,8 +180,7 @@ class Interpreter:
             positions = [(index, len(graph.steps[index].operations)) for index in indexes]
             state_digests += [self.compute_state_digest(*position) for position in positions]
             self.values = {name: self.values[name] for name in graph.get_live_names(*positions[-1])}
-            for _ in indexes:
-                yield Progress(1 / len(graph.steps), self.release_device)
+            yield Progress(len(indexes) / len(graph.steps), self.release_device)
         return state_digests
 
     def compute_state_digest(self, step_index: int, completed_count: int) -> Digest:

@@ -17,6 +17,7 @@ from roundledger.protocol.recipe import CHUNK_PARAMETERS, LARGE_MODEL_CODEC, Cod
 from roundledger.training.codecs import create_codec
 from roundledger.training.dataset import WholeDataset
 from roundledger.training.execution import execute_contribution
+from roundledger.training.float_mode import FloatModeError, check_float_mode
 from roundledger.training.graph import hash_value
 from roundledger.training.program import Program
 from roundledger.training.registry import (
@@ -127,7 +128,11 @@ def verify_program(program: Program, program_digest: Digest | None) -> Digest:
     machine's whole digest.
     """
     recipe = program.recipe
-    program.run_self_test()  # First, because it reports a missing dependency.
+    try:
+        check_float_mode()
+    except FloatModeError as error:
+        raise VerificationError(f"{error}; its contributions would fail audits") from error
+    program.run_self_test()  # Early, because it reports a missing dependency.
     run_self_test(recipe.program.name)
     for name in sorted({recipe.update_codec.name, recipe.delta_codec.name}):
         if compute_codec_digest(*_CODEC_SPECS[name]).hex() != _CODEC_KNOWN_ANSWERS[name]:

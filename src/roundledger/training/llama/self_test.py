@@ -1,6 +1,6 @@
 """Compares a device's kernels with what the referee would compute, at a run's own shapes."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 
@@ -22,7 +22,7 @@ def compare_backend(
 ) -> None:
     """Run the first step fused, then operation by operation, and recompute tiles of each."""
     graph, step = program.graph, program.graph.steps[0]
-    context, digests = _build_context(program), _hash_first_step(program, stripes)
+    context, digests = _build_context(program, 0), next(_hash_steps(program, stripes))
     values = dict(zip(graph.base_names, stripes, strict=True))
     for operation in step.operations:
         inputs = [values[name] for name in operation.inputs]
@@ -40,27 +40,34 @@ def compare_backend(
 
 
 def compare_devices(program: Program, cpu_program: Program, stripes: Sequence[Value]) -> None:
-    """Compare a whole step, which also exposes a fault that affects only a few tiles."""
-    if _hash_first_step(program, stripes) != _hash_first_step(cpu_program, stripes):
-        raise VerificationError(
-            f"device {program.device!r} computed a step differently from the CPU; its "
-            "contributions would fail audits"
-        )
+    """Compare every whole step, which also exposes a fault that affects only a few tiles."""
+    pairs = zip(_hash_steps(program, stripes), _hash_steps(cpu_program, stripes), strict=True)
+    for step_index, (actual, expected) in enumerate(pairs):
+        if actual != expected:
+            raise VerificationError(
+                f"device {program.device!r} computed step {step_index} differently from the CPU; "
+                "its contributions would fail audits"
+            )
 
 
-def _build_context(program: Program) -> OperationContext:
-    byte_count = sum(map(len, program.graph.select_data([0], 1, 0)))
+def _build_context(program: Program, step_index: int) -> OperationContext:
+    byte_count = sum(map(len, program.graph.select_data([step_index], 1, 0)))
     return OperationContext(
         Slot(RoundNumber(1), bytes(32), ParticipantIndex(0)),
         create_hasher("self-test").digest(byte_count),
     )
 
 
-def _hash_first_step(program: Program, stripes: Sequence[Value]) -> dict[str, Digest]:
-    compute_fused = program.graph.steps[0].compute_fused
-    values = dict(zip(program.graph.base_names, stripes, strict=True))
-    outputs = compute_fused([0], _build_context(program), values) if compute_fused else {}
-    return {name: output.digest for name, output in outputs.items()}
+def _hash_steps(program: Program, stripes: Sequence[Value]) -> Iterator[dict[str, Digest]]:
+    """Yield the digests of the outputs of each fused step."""
+    graph = program.graph
+    values = dict(zip(graph.base_names, stripes, strict=True))
+    for index, step in enumerate(graph.steps):
+        context = _build_context(program, index)
+        outputs = step.compute_fused([index], context, values) if step.compute_fused else {}
+        yield {name: graph.value_types[name].compute_digest(item) for name, item in outputs.items()}
+        values.update(outputs)
+        values = {name: values[name] for name in graph.get_live_names(index, len(step.operations))}
 
 
 def _match_tiles(

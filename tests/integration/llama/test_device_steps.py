@@ -1,0 +1,35 @@
+"""The comparison of a device with the CPU covers every kind of step."""
+
+import pytest
+
+from roundledger.protocol.errors import VerificationError
+from roundledger.training.llama import fused
+from roundledger.training.llama.runtime import load_backend
+from tests.integration.llama.support import create_program
+
+
+@pytest.mark.parametrize("faulty_step", [1, 2])
+def test_fault_after_the_first_step_is_found(monkeypatch, faulty_step):
+    cpu, compute_step, compute_update = (
+        load_backend("cpu"),
+        fused.compute_step,
+        fused.compute_update,
+    )
+
+    def miscompute_step(device, dimensions, step_index, values, columns):
+        if device == "faulty" and step_index == faulty_step:
+            columns = columns[::-1]
+        return compute_step(device, dimensions, step_index, values, columns)
+
+    def miscompute_update(device, *arguments):
+        update = compute_update(device, *arguments)
+        return -update if device == "faulty" and faulty_step == 2 else update
+
+    monkeypatch.setattr(fused, "compute_step", miscompute_step)
+    monkeypatch.setattr(fused, "compute_update", miscompute_update)
+    for module in ("fused", "runtime"):
+        monkeypatch.setattr(f"roundledger.training.llama.{module}.load_backend", lambda _: cpu)
+    program = create_program()
+    program.device = "faulty"
+    with pytest.raises(VerificationError, match=f"step {faulty_step} differently from the CPU"):
+        program.run_self_test()
