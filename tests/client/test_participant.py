@@ -42,6 +42,7 @@ def test_honest_hosts_finalize_every_round_with_few_requests():
     async def run_scenario():
         cluster.network.observe_call = count_request
         cluster.start_nodes()
+        await wait_until(lambda: all(map(cluster.is_ready, cluster.node_names)))
         start_auditors(cluster)
         for index in range(3):
             cluster.start_participant(index)

@@ -6,6 +6,7 @@ import pytest
 
 from roundledger.client.signing_history import SigningHistory
 from roundledger.protocol.contributions import Header, Slot
+from roundledger.protocol.errors import ConfigurationError
 from roundledger.storage.local_files import write_record_file
 
 ZERO, ONE = bytes(32), b"\1" * 32
@@ -43,4 +44,14 @@ def test_damaged_file_is_reported_and_replaced(path, offset):
     path.write_bytes(data)
     assert str(path) in str(SigningHistory(path).read_error)
     assert register_header(path, FIRST)
+    assert not register_header(path, SECOND)
+
+
+def test_header_that_cannot_be_recorded_is_not_signed(path):
+    history = SigningHistory(path)
+    path.mkdir()
+    with pytest.raises(ConfigurationError, match="cannot"):
+        asyncio.run(history.register_header(FIRST, ZERO))
+    path.rmdir()
+    assert asyncio.run(history.register_header(FIRST, ZERO))
     assert not register_header(path, SECOND)

@@ -114,3 +114,38 @@ def test_update_is_not_resent_during_an_outage(fault):
     cluster.loop.run(run_scenario())
     # The second, if any, follows the end of the outage.
     assert sum(size > 8192 for size in payload_sizes) <= 2
+
+
+def test_hedged_copies_do_not_keep_a_slow_link_from_every_deadline():
+    """One copy takes 70% of a round, and shows no progress meanwhile."""
+    recipe = build_recipe("synthetic", {"parameter_count": 8192}, TEST_TEXT)
+    cluster = create_cluster(recipe=recipe, start_host_count=2, last_round=8)
+    create_transport, tick_count, active_copies = cluster.network.create_transport, 70, set()
+
+    async def share_link():
+        active_copies.add(task := asyncio.current_task())
+        try:
+            sent_count = 0
+            while sent_count < tick_count:
+                await asyncio.sleep(ROUND_MS / 100_000)
+                sent_count += 1 / len(active_copies)
+        finally:
+            active_copies.remove(task)
+
+    class SlowUplink:
+        def __init__(self, source_name):
+            self._inner = create_transport(source_name)
+
+        async def call(self, node_name, endpoint, request, *, timeout_ms):
+            if endpoint is UPLOAD_STRIPE and request.payload:
+                await share_link()
+            return await self._inner.call(node_name, endpoint, request, timeout_ms=timeout_ms)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        cluster.start_participant(0)
+        cluster.network.create_transport = SlowUplink
+        cluster.start_participant(1)
+        return await cluster.wait_for_state(lambda state: state.is_run_complete)
+
+    assert cluster.loop.run(run_scenario()).participants[1].credited_round_count >= 6

@@ -18,13 +18,13 @@ from roundledger.client.events import (
 )
 from roundledger.client.priorities import DevicePriorities, LoadPriorities
 from roundledger.client.signing_history import SigningHistory
-from roundledger.client.uploads import Upload
+from roundledger.client.uploads import Upload, UploadHedging
 from roundledger.concurrency import TaskScope, get_monotonic_ms
 from roundledger.protocol.api.participation import Duties
 from roundledger.protocol.api.stripes import ContributionStatus
 from roundledger.protocol.contributions import Header, Slot, compute_trace_commitment
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
@@ -84,6 +84,7 @@ class Host:
         self._signing_history = signing_history
         self._duties: Duties | None = None
         self._deadline_ms: float | None = None
+        self._hedging = UploadHedging()
         # A finished job stays for as long as the latest duties list its slot.
         self._jobs: dict[Slot, _Job] = {}
         self._prefetch: tuple[CommittedRound, asyncio.Task[None]] | None = None
@@ -176,13 +177,8 @@ class Host:
         if self._deadline_ms is not None:
             self._priorities.expect_slot(self._deadline_ms / 1000)
         header = build_header(context.run.run_id, job.slot, context.participant_index, execution)
-        history = self._signing_history
-        if history and not await history.register_header(header, job.exclusions_digest):
-            message = (
-                f"this key signed another result for host {job.slot.host_index} in round "
-                f"{job.slot.round_number}; the program is not deterministic, or memory is faulty"
-            )
-            context.emit_event(RequestFailed(message))
+        if refusal := await self._register_header(header, job):
+            context.emit_event(RequestFailed(refusal))
             return SlotOutcome.INVALID
         signed_header = context.sign_statement(header)
         context.emit_event(HeaderSigned(header))
@@ -195,6 +191,7 @@ class Host:
             self._get_remaining_ms,
             round_ms=context.resources.round_ms,
             exclusions_digest=job.exclusions_digest,
+            hedging=self._hedging,
         )
         try:
             status = await upload.deliver_update()
@@ -209,6 +206,19 @@ class Host:
             self._priorities.upload_seconds = (get_monotonic_ms() - start_ms) / 1000
         is_superseded = status is ContributionStatus.SUPERSEDED
         return SlotOutcome.SUPERSEDED if is_superseded else SlotOutcome.ACCEPTED
+
+    async def _register_header(self, header: Header, job: _Job) -> str | None:
+        """Return why `header` must not be signed, if it must not."""
+        history = self._signing_history
+        try:
+            if not history or await history.register_header(header, job.exclusions_digest):
+                return None
+        except ConfigurationError as error:
+            return str(error)
+        return (
+            f"this key signed another result for host {job.slot.host_index} in round "
+            f"{job.slot.round_number}; the program is not deterministic, or memory is faulty"
+        )
 
     async def _compute_update(self, job: _Job) -> Execution:
         """Compute again if a restore has changed the round's exclusions meanwhile."""

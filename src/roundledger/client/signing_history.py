@@ -1,7 +1,6 @@
 """The latest headers that a host has signed, so that a varying result is no equivocation."""
 
 import asyncio
-from contextlib import suppress
 from pathlib import Path
 
 from roundledger.client.state_directory import read_record_kind
@@ -50,7 +49,8 @@ class SigningHistory:
     async def register_header(self, header: Header, exclusions_digest: Digest) -> bool:
         """Make `header` durable, or return False if its slot has a different one.
 
-        A header under other exclusions does not count: a restore has discarded its ledger.
+        A header under other exclusions does not count: a restore has discarded its ledger. Raise
+        `ConfigurationError` if the file cannot be written.
         """
         signed = self._slots.get(header.slot)
         has_same_data = signed and signed.exclusions_digest in (None, exclusions_digest)
@@ -60,12 +60,18 @@ class SigningHistory:
         if len(self._slots) > MAX_HEADER_COUNT:
             del self._slots[next(iter(self._slots))]
         # A cancelled job must not release the lock while its thread still writes.
-        await asyncio.shield(self._write_slots())
+        if error := await asyncio.shield(self._write_slots()):
+            raise ConfigurationError(
+                f"a plug-in's host signs only what it can record for a restart: {error}"
+            ) from error
         return True
 
-    async def _write_slots(self) -> None:
+    async def _write_slots(self) -> Exception | None:
+        """Return the error, because nobody may be waiting for it."""
         async with self._write_lock:
             slots = list(self._slots.values())
-            # A volunteer keeps working on a state directory that is read-only or full.
-            with suppress(OSError, RoundledgerError):
+            try:
                 await asyncio.to_thread(write_record_file, self._path, _FILE_KIND, slots)
+            except (OSError, RoundledgerError) as error:
+                return error
+        return None

@@ -1,8 +1,10 @@
 """Delivers one signed update until the ledger has decided on it."""
 
 import asyncio
+import math
 from collections.abc import Callable
 from contextlib import suppress
+from dataclasses import dataclass
 from functools import partial
 from itertools import count
 from typing import Any
@@ -33,14 +35,27 @@ MAX_UNASKED_PAYLOAD_BYTES = 1024
 MAX_PROMPT_RESENDS = 3
 
 
+@dataclass
+class UploadHedging:
+    """Shared by a host's uploads. A small payload shows no progress, even on a slow link.
+
+    Copies that share that link all arrive late, so after one was sent, uploads hedge only at their
+    deadline until one succeeds. Its latency then delays the session's hedges.
+    """
+
+    is_suspended: bool = False
+
+
 class _StripeSender:
     """The transport of one stripe. After the first attempt, it sends bytes only on request."""
 
-    def __init__(self, session: Session, round_ms: int) -> None:
+    def __init__(self, session: Session, round_ms: int, hedging: UploadHedging) -> None:
+        self._hedging = hedging
         self._session = session
         self._max_delay_ms = round_ms
         self._has_sent = False
         self._resend_count = 0
+        self._attempt_count = 0
         self._resend_due_ms: float = 0
 
     async def call(
@@ -54,8 +69,13 @@ class _StripeSender:
                     structs.replace(request, payload=memoryview(b""), omits_payload=True)
                 )
             self._reserve_resend(node_name)
+            self._hedging.is_suspended |= self._attempt_count > 0
         self._has_sent = True
-        return await send(request)
+        self._attempt_count += 1
+        try:
+            return await send(request)
+        finally:
+            self._attempt_count -= 1
 
     def _reserve_resend(self, node_name: str) -> None:
         now_ms = get_monotonic_ms()
@@ -80,8 +100,11 @@ class Upload:
         *,
         round_ms: int | None = None,
         exclusions_digest: Digest | None = None,
+        hedging: UploadHedging | None = None,
     ) -> None:
         """`round_ms` replaces the manifest's."""
+        self._hedging = hedging or UploadHedging()
+        self._hedges_early = not self._hedging.is_suspended
         self._session = session
         self._manifest = manifest
         self._header = header
@@ -90,7 +113,7 @@ class Upload:
         self._tree = MerkleTree(execution.stripe_digests)
         self._get_remaining_ms = get_remaining_ms
         round_ms = round_ms or manifest.policy.round_ms
-        self._senders = [_StripeSender(session, round_ms) for _ in self._payloads]
+        self._senders = [_StripeSender(session, round_ms, self._hedging) for _ in self._payloads]
 
     async def deliver_update(self) -> ContributionStatus:
         """Return a status other than `STORED`, or raise an aggregator's final error."""
@@ -100,6 +123,7 @@ class Upload:
             # An aggregator can fail after it stored a stripe, so a repeat prefers other ones.
             status = await self._send_stripes(next(rotations))
             if status is not ContributionStatus.STORED:
+                self._hedging.is_suspended = False
                 return status
             await asyncio.sleep((start_ms + self._compute_hedge_ms() - get_monotonic_ms()) / 1000)
 
@@ -133,12 +157,13 @@ class Upload:
             exclusions_digest=self._exclusions_digest,
         )
         group_names = self._manifest.list_group_names(stripe_index)
+        remaining_ms, is_early = self._get_remaining_ms(), self._hedges_early
         reply = await self._session.call(
             group_names,
             UPLOAD_STRIPE,
             request,
-            hedge_ms=hedge_ms,
-            deadline_ms=get_monotonic_ms() + self._get_remaining_ms(),
+            hedge_ms=hedge_ms if is_early else max(hedge_ms, remaining_ms),
+            deadline_ms=get_monotonic_ms() + remaining_ms if is_early else math.inf,
             rotation=rotation,
             transport=self._senders[stripe_index],
         )
