@@ -13,7 +13,7 @@ _EXPORTS = {
     "client.events": ("ParticipantEvent",),
     "client.invitation": ("Invitation", "parse_invitation"),
     "client.participant": ("Departure", "Participant"),
-    "client.succession": ("follow_successor",),
+    "client.succession": ("SuccessorReplacedError", "follow_successor"),
     "client.volunteer": ("ResourceLimits", "join_run"),
     "protocol.errors": ("ConfigurationError", "ForkError", "RoundledgerError", "VerificationError"),
     "protocol.replies": ("EpochSupersededError", "RequestError", "UnavailableError"),
@@ -35,6 +35,7 @@ if TYPE_CHECKING:
     from roundledger.client.invitation import parse_invitation as parse_invitation
     from roundledger.client.participant import Departure as Departure
     from roundledger.client.participant import Participant as Participant
+    from roundledger.client.succession import SuccessorReplacedError as SuccessorReplacedError
     from roundledger.client.succession import follow_successor as follow_successor
     from roundledger.client.volunteer import ResourceLimits as ResourceLimits
     from roundledger.client.volunteer import join_run as join_run

@@ -1,22 +1,17 @@
-"""The start of a volunteer: its run, its URLs, its key and its successor."""
+"""The start of a volunteer: its run, its URLs and its key."""
 
 import asyncio
-from contextlib import asynccontextmanager
-from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
 
-from roundledger.client import connection, node_urls, succession, volunteer
+from roundledger.client import connection, node_urls, volunteer
 from roundledger.client.context import ParticipantSettings, RunResources
 from roundledger.client.invitation import Invitation
 from roundledger.client.reader import Reader
-from roundledger.client.state_directory import create_key, get_key_path, read_key
-from roundledger.protocol.errors import ConfigurationError, VerificationError
+from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.manifest import ParentLink, sign_manifest
-from roundledger.protocol.orders import HandOver
-from roundledger.protocol.replies import InvalidRequestError
 from tests.network.test_wrong_nodes import serve_node
 from tests.simulation.loop import SimulatedLoop
 from tests.support.runs import build_test_run, derive_seed
@@ -37,48 +32,10 @@ def invitation(keyed_run):
     )
 
 
-def serve_run(monkeypatch, module, run, invite=None):
-    @asynccontextmanager
-    async def connect_run(*_, **__):
-        reply = SimpleNamespace(invite=invite) if invite else InvalidRequestError("no invite")
-        yield SimpleNamespace(
-            run=run, session=SimpleNamespace(call_replica=AsyncMock(side_effect=[reply]))
-        )
-
-    monkeypatch.setattr(module, "connect_run", connect_run)
-
-
 def build_child_run(keyed_run, parent_id):
     link = parent_id and ParentLink(parent_id, 1, ZERO, 0)
     return sign_manifest(
         replace(keyed_run.run.manifest, name="child", parent=link), keyed_run.owner_key
-    )
-
-
-def test_volunteer_follows_only_the_signed_successor_of_its_run(
-    keyed_run, invitation, tmp_path, monkeypatch
-):
-    def follow_run(run, invite):
-        serve_run(monkeypatch, succession, run, invite)
-        handover = HandOver(("https://b.invalid",), system_roots=False)
-        return asyncio.run(succession.follow_successor(invitation, tmp_path, handover))
-
-    child = build_child_run(keyed_run, invitation.run_id)
-    invite = keyed_run.owner_key.sign(child.run_id, invitation.invite.body)
-    with pytest.raises(ConfigurationError, match="needs the key"):
-        follow_run(child, invite)
-    key = create_key(get_key_path(tmp_path, invitation))
-    for parent_id in (None, ZERO):
-        with pytest.raises(VerificationError, match="not this run's successor"):
-            follow_run(build_child_run(keyed_run, parent_id), invite)
-    with pytest.raises(VerificationError, match="invite signature"):
-        follow_run(child, invitation.invite)
-    assert not follow_run(child, None)
-    assert follow_run(child, invite)
-    latest = succession.find_latest_invitation(tmp_path, invitation)
-    assert (latest.invite, read_key(get_key_path(tmp_path, latest)).public_key) == (
-        invite,
-        key.public_key,
     )
 
 

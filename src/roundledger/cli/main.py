@@ -6,9 +6,11 @@ Importing Typer alone takes about 0.2 s, so the list of commands is printed with
 import importlib
 import io
 import sys
+from contextlib import nullcontext
 from typing import Any
 
 from roundledger.cli.output import ExitStatus, print_error
+from roundledger.cli.stop_signals import defer_stop_signals
 from roundledger.protocol.errors import ConfigurationError, ForkError, RoundledgerError
 
 _DESCRIPTION = "Auditable, replayable and undoable training rounds on untrusted volunteer machines."
@@ -115,7 +117,8 @@ def main() -> None:
 
         print(f"roundledger {version('roundledger')}")
     elif name in COMMANDS:
-        _run_command(name, arguments)
+        with defer_stop_signals() if name in _SECTIONS["Volunteer"] else nullcontext():
+            _run_command(name, arguments)
     else:
         from difflib import get_close_matches
 

@@ -3,30 +3,50 @@
 import asyncio
 import os
 import signal
+import sys
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
-from typing import cast
+from typing import TypeVar, cast
 
 import typer
 
-from roundledger.cli.output import print_report
+from roundledger.cli.output import create_retry_printer, print_report
 from roundledger.cli.participant_view import ParticipantView
+from roundledger.cli.stop_signals import STOP_SIGNALS
 from roundledger.client import volunteer
+from roundledger.client.auditor import ChallengeOutcome
 from roundledger.client.context import ParticipantSettings
+from roundledger.client.events import ChallengeOpened, ParticipantEvent, RequestFailed
 from roundledger.client.invitation import parse_invitation
 from roundledger.client.participant import Departure
-from roundledger.client.state_directory import find_state_directory, get_key_path
-from roundledger.client.succession import find_latest_invitation, follow_successor
+from roundledger.client.state_directory import (
+    find_latest_invitation,
+    find_state_directory,
+    get_key_path,
+    list_invitations,
+)
+from roundledger.client.succession import SuccessorReplacedError, follow_successor
 from roundledger.client.weights_cache import DEFAULT_CACHE_BYTES
 from roundledger.protocol.api.participation import MAX_AUDIT_CAPACITY
+from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import MAX_INTEGER, MEBIBYTE
-from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
 
 _BYTES_PER_MEGABIT = 125_000
 _AUDIT_CAPACITY_PER_THREAD = 8
+RUN_PREFIX_CHARACTERS = 16
+_AUDIT_RESULTS = {
+    True: "is correct",
+    False: "differs; the referee has settled your challenge",
+    None: "differs on this machine, but the referee has not proved it false",
+}
+
+T = TypeVar("T")
 
 
 def build_limits(
@@ -75,66 +95,139 @@ class ParticipantRunner:
             max_parallel_audits=thread_count,
             max_audits_per_round=max_audits_per_round,
         )
-        departure = None
         view = ParticipantView(self._invitation.invite.body.participant_index)
-        with view, suppress(asyncio.CancelledError, KeyboardInterrupt):
-            departure = asyncio.run(self._run_participant(settings, view))
-        print_report(view.build_report(departure), view.format_summary(departure), as_json=as_json)
+        with view:
+            departure = _run_until_stopped(partial(self._run_participant, settings, view))
+        _print_summary(view.build_report(departure), view.format_summary(departure), as_json)
         if departure is Departure.CONVICTED:
             raise typer.Exit(1)
 
     def audit_contribution(
-        self, round_number: int, host_index: ParticipantIndex, *, as_json: bool
+        self,
+        round_number: int,
+        host_index: ParticipantIndex,
+        run_prefix: str | None,
+        *,
+        as_json: bool,
     ) -> None:
         if max(round_number, host_index) > MAX_INTEGER:
             raise ConfigurationError(f"--round and --host must not exceed {MAX_INTEGER}")
-        is_correct = asyncio.run(self._run_audit(round_number, host_index))
-        result = "is correct" if is_correct else "differs; the referee has settled your challenge"
-        print_report(
-            {"round_number": round_number, "host_index": host_index, "is_correct": is_correct},
-            f"The contribution of host {host_index} to round {round_number} {result}.",
-            as_json=as_json,
+        run_id, challenged_headers = self._select_run(run_prefix), []
+        print_retry = create_retry_printer()
+
+        def handle_event(event: ParticipantEvent) -> None:
+            if isinstance(event, RequestFailed):
+                print_retry(RoundledgerError(event.message))
+            elif isinstance(event, ChallengeOpened):
+                challenged_headers.append(event.header)
+
+        async def run_audit() -> ChallengeOutcome:
+            async with volunteer.join_run(
+                self._invitation,
+                self._directory,
+                limits=self._limits,
+                device=self._device,
+                on_event=handle_event,
+                may_restart_process=True,
+                run_id=run_id,
+            ) as participant:
+                is_correct = await participant.audit_contribution(round_number, host_index)
+                await participant.answer_disputes()
+                if is_correct:
+                    return ChallengeOutcome(is_correct=True, is_challenger_convicted=False)
+                return await participant.fetch_challenge_outcome(challenged_headers[-1])
+
+        outcome = _run_until_stopped(run_audit)
+        is_convicted = bool(outcome and outcome.is_challenger_convicted)
+        report = {
+            "run_id": run_id,
+            "round_number": round_number,
+            "host_index": host_index,
+            "is_correct": outcome and outcome.is_correct,
+            "outcome": "convicted" if is_convicted else "complete" if outcome else "stopped",
+        }
+        result = _AUDIT_RESULTS[outcome.is_correct] if outcome else "has no result yet: stopped"
+        line = (
+            f"In run {run_id.hex()[:RUN_PREFIX_CHARACTERS]}, the contribution of host "
+            f"{host_index} to round {round_number} {result}."
+        )
+        if is_convicted:
+            line += " This key is convicted of signing a false result; check your hardware."
+        _print_summary(report, line, as_json)
+        if is_convicted:
+            raise typer.Exit(1)
+
+    def _select_run(self, run_prefix: str | None) -> Digest:
+        """Every run has its own round numbers, so a wrong guess could call a fake correct."""
+        run_ids = [item.run_id for item in list_invitations(self._directory, self._invitation)]
+        prefix = (run_prefix or "").strip().lower()
+        if len(matches := [item for item in run_ids if item.hex().startswith(prefix)]) == 1:
+            return matches[0]
+        raise ConfigurationError(
+            "name the run to audit with --run. The invite's run and the successors that this key "
+            f"has followed are {', '.join(item.hex()[:RUN_PREFIX_CHARACTERS] for item in run_ids)}"
         )
 
     async def _run_participant(
         self, settings: ParticipantSettings, view: ParticipantView
     ) -> Departure:
         invitation, directory = self._invitation, self._directory
-        task = cast(asyncio.Task[Departure], asyncio.current_task())
-        # Windows has no such handlers, and `asyncio.run` cancels the task at Ctrl-C.
-        for signal_number in (signal.SIGINT, signal.SIGTERM) if os.name == "posix" else ():
-            asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+
+        def show_failure(error: Exception) -> None:
+            view.show_event(RequestFailed(str(error)))
+
         while True:
-            invitation = find_latest_invitation(directory, invitation)
-            async with volunteer.join_run(
-                invitation,
-                directory,
-                settings=settings,
-                limits=self._limits,
-                device=self._device,
-                on_event=view.show_event,
-                may_restart_process=True,
-            ) as participant:
-                view.show_start(
-                    participant.manifest, get_key_path(directory, invitation), self._limits
-                )
-                if invitation.invite.body.is_auditor and not settings.is_auditor:
-                    view.show_unused_auditor_role()
-                departure = await participant.run()
+            try:
+                async with volunteer.join_run(
+                    invitation,
+                    directory,
+                    settings=settings,
+                    limits=self._limits,
+                    device=self._device,
+                    on_event=view.show_event,
+                    may_restart_process=True,
+                ) as participant:
+                    key_path = get_key_path(
+                        directory, find_latest_invitation(directory, invitation)
+                    )
+                    view.show_start(participant.manifest, key_path, self._limits)
+                    if invitation.invite.body.is_auditor and not settings.is_auditor:
+                        view.show_unused_auditor_role()
+                    departure = await participant.run()
+            except SuccessorReplacedError as error:
+                show_failure(error)
+                continue
             if participant.handover is None:
                 return departure
             view.show_handover(participant.handover.replica_urls[0])
-            if not await follow_successor(invitation, directory, participant.handover):
+            if not await follow_successor(
+                invitation, directory, participant.handover, show_failure
+            ):
+                view.show_refused_claim()
                 return departure
 
-    async def _run_audit(self, round_number: int, host_index: ParticipantIndex) -> bool:
-        async with volunteer.join_run(
-            self._invitation,
-            self._directory,
-            limits=self._limits,
-            device=self._device,
-            may_restart_process=True,
-        ) as participant:
-            is_correct = await participant.audit_contribution(round_number, host_index)
-            await participant.answer_disputes()
-            return is_correct
+
+def _run_until_stopped(work: Callable[[], Awaitable[T]]) -> T | None:
+    """Return None if SIGINT or SIGTERM arrives first."""
+
+    async def run_work() -> T:
+        task = cast(asyncio.Task[T], asyncio.current_task())
+        # Windows has no such handlers, and `asyncio.run` cancels the task at Ctrl-C.
+        if os.name == "posix":
+            for signal_number in STOP_SIGNALS:
+                asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+            signal.pthread_sigmask(signal.SIG_UNBLOCK, STOP_SIGNALS)
+        return await work()
+
+    with suppress(asyncio.CancelledError, KeyboardInterrupt):
+        return asyncio.run(run_work())
+    return None
+
+
+def _print_summary(report: object, line: str, as_json: bool) -> None:
+    """Ctrl-C also ends the reader of a pipe, and that is no error."""
+    try:
+        print_report(report, line, as_json=as_json)
+    except OSError:
+        # The interpreter flushes the stream again at its exit.
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())

@@ -31,6 +31,7 @@ _OUTCOME_LINES = {
     SlotOutcome.INVALID: ("update refused", "red"),
     SlotOutcome.CANCELLED: ("work stopped before an acceptance was confirmed", "yellow"),
 }
+_INITIAL_PROGRESS = ProgressChanged(0, None, 0, 0, is_revoked=False, waiting_for=None)
 _DEPARTURE_LINES = {
     None: "Stopped; repeat the command to continue.",
     Departure.RUN_COMPLETE: "The run is complete.",
@@ -63,7 +64,8 @@ class ParticipantView:
         )
         self._activity = "connecting and running the self-test"
         self._status = self._console.status(self._activity, refresh_per_second=4)
-        self._progress = ProgressChanged(0, None, 0, 0, is_revoked=False, waiting_for=None)
+        # None until the run has answered a poll.
+        self._progress: ProgressChanged | None = None
         self._passed_audit_count = 0
         self._last_audited_round = 0
         self._challenge_count = 0
@@ -78,12 +80,16 @@ class ParticipantView:
         self._status.stop()
 
     def show_start(self, manifest: Manifest, key_path: Path, limits: ResourceLimits) -> None:
+        self._progress, self._last_audited_round = None, 0  # Those of a predecessor.
         self._diagnosis = PaceDiagnosis(manifest, self._participant_index, limits)
         self._print_line(f"Connected to {manifest.name!r}. The self-test passed.")
         self._print_line(f"Your key is {key_path}; the invite works with this key only.")
 
     def show_handover(self, url: str) -> None:
         self._print_line(f"The run is complete. Waiting for its successor at {url}.")
+
+    def show_refused_claim(self) -> None:
+        self._print_line("The successor has no invite for this key; ask the owner for one.", "red")
 
     def show_unused_auditor_role(self) -> None:
         self._print_line(
@@ -132,18 +138,18 @@ class ParticipantView:
         return {
             "participant_index": self._participant_index,
             "outcome": departure or "stopped",
-            "credited_rounds": self._progress.credited_round_count,
-            "final_round": self._progress.final_round,
+            "credited_rounds": self._progress and self._progress.credited_round_count,
+            "final_round": self._progress and self._progress.final_round,
             "passed_audits": self._passed_audit_count,
             "challenges": self._challenge_count,
         }
 
     def format_summary(self, departure: Departure | None) -> str:
-        return f"{_DEPARTURE_LINES[departure]} {self._format_totals()}"
+        return f"{_DEPARTURE_LINES[departure]} {self._format_totals()}".rstrip()
 
     def _show_progress(self, progress: ProgressChanged) -> None:
-        previous, self._progress = self._progress, progress
-        if progress.epoch != previous.epoch:
+        previous, self._progress = self._progress or _INITIAL_PROGRESS, progress
+        if progress.epoch > previous.epoch:
             self._print_line(f"The run is in epoch {progress.epoch}, after a rollback.", "yellow")
         if progress.is_revoked != previous.is_revoked:
             change = "revoked" if progress.is_revoked else "reinstated"
@@ -166,7 +172,7 @@ class ParticipantView:
             self._print_line(message, "yellow")
 
     def _describe_wait(self) -> str:
-        progress = self._progress
+        progress = self._progress or _INITIAL_PROGRESS
         if progress.is_revoked:
             return "waiting: the owner has revoked this key"
         return f"waiting: {progress.waiting_for or 'the next round has not opened'}"
@@ -176,13 +182,13 @@ class ParticipantView:
         return f"round {slot.round_number}" + ("" if is_own else f", host {slot.host_index}")
 
     def _format_totals(self) -> str:
-        totals = [
-            f"credited rounds: {self._progress.credited_round_count}",
-            f"latest final round: {self._progress.final_round}",
-        ]
+        totals = []
+        if progress := self._progress:
+            totals.append(f"credited rounds: {progress.credited_round_count}")
+            totals.append(f"latest final round: {progress.final_round}")
         if self._passed_audit_count or self._challenge_count:
             totals.append(f"audits: {self._passed_audit_count + self._challenge_count}")
-        return f"({', '.join(totals)})"
+        return f"({', '.join(totals)})" if totals else ""
 
     def _print_line(self, message: str, style: str = "") -> None:
         timestamp = (time.strftime("%H:%M:%S  "), "dim")

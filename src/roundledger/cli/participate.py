@@ -69,6 +69,10 @@ def audit_run(
         typer.Option("--round", min=1, help="With --host: audit one contribution and exit."),
     ] = None,
     host_index: Annotated[int | None, typer.Option("--host", min=0, help="See --round.")] = None,
+    run_prefix: Annotated[
+        str | None,
+        typer.Option("--run", help="With --round, after a hand-over: the start of the run's id."),
+    ] = None,
     state_directory: StateDirectory = None,
     cpu_cores: CpuCores = DEFAULT_CPU_CORES,
     device: Device = "auto",
@@ -84,6 +88,8 @@ def audit_run(
 
     if (round_number is None) != (host_index is None):
         raise ConfigurationError("--round and --host must be given together")
+    if run_prefix is not None and round_number is None:
+        raise ConfigurationError("--run needs --round and --host")
     limits = build_limits(cpu_cores, upload_mbit, download_mbit, cache_mib)
     runner = ParticipantRunner(
         invite, state_directory, limits, device, is_host=False, is_auditor=True
@@ -91,4 +97,6 @@ def audit_run(
     if round_number is None or host_index is None:
         runner.perform_duties(max_audits_per_round, as_json=as_json)
     else:
-        runner.audit_contribution(round_number, ParticipantIndex(host_index), as_json=as_json)
+        runner.audit_contribution(
+            round_number, ParticipantIndex(host_index), run_prefix, as_json=as_json
+        )

@@ -5,7 +5,7 @@ import math
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
-from typing import cast
+from typing import NamedTuple, cast
 
 from roundledger.client.context import ParticipantContext
 from roundledger.client.events import AuditPassed, ChallengeOpened, RequestFailed
@@ -32,6 +32,7 @@ from roundledger.protocol.audits import (
 from roundledger.protocol.contributions import Header, SignedHeader, hash_header
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.history import Offence
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
@@ -52,6 +53,7 @@ ANSWER_INTERVAL_ROUND_FRACTION = 1 / 20
 MAX_SUSPENDED_AUDITS = 3
 # A capped auditor makes up for this much lateness, so that late timers do not lower its rate.
 PACING_SLACK_MS = 50
+_FAKE_OFFENCES = {Offence.FALSE_HEADER, Offence.FALSE_OPERATION, Offence.FALSE_PASS}
 
 
 async def reexecute_header(
@@ -126,6 +128,25 @@ async def _fetch_contribution(
             raise NotFoundError(f"round {round_number} has no contribution of host {host_index}")
         with suppress(EpochSupersededError):  # A rollback between the two reads.
             return headers[0], await fetch_base_weights(reader, context.run.manifest, reply)
+
+
+class ChallengeOutcome(NamedTuple):
+    # None if the ledger has no verdict on the header: its result varies, or a rollback took it.
+    is_correct: bool | None
+    is_challenger_convicted: bool
+
+
+async def fetch_challenge_outcome(context: ParticipantContext, header: Header) -> ChallengeOutcome:
+    incidents = await Reader(context.session).fetch_incidents()
+    convictions = [*incidents.convictions, *(item.conviction for item in incidents.pardons)]
+    offences = {item.offence for item in convictions if item.slot == header.slot}
+    is_correct = None
+    if offences & _FAKE_OFFENCES or any(item.slot == header.slot for item in incidents.advisories):
+        is_correct = False
+    elif Offence.FALSE_CHALLENGE in offences:
+        is_correct = True
+    convicted_indexes = {item.participant_index for item in incidents.convictions}
+    return ChallengeOutcome(is_correct, context.participant_index in convicted_indexes)
 
 
 @dataclass(eq=False)

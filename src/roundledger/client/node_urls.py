@@ -8,6 +8,7 @@ from random import Random
 from typing import NoReturn
 
 from roundledger.client.context import RunResources
+from roundledger.client.invitation import Invitation
 from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.concurrency import wait_for_event
@@ -28,6 +29,11 @@ def read_node_urls(path: Path) -> dict[str, str]:
     with suppress(RoundledgerError):
         return read_record_file(path, _FILE_KIND, dict[str, str])
     return {}
+
+
+def list_replica_urls(invitation: Invitation, saved_urls: dict[str, str]) -> list[str]:
+    saved_replica_urls = [saved_urls[name] for name in NodeRole.REPLICA.select_names(saved_urls)]
+    return list(dict.fromkeys([*saved_replica_urls, *invitation.replica_urls]))
 
 
 class UrlFollower:

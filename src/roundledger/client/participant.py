@@ -11,7 +11,12 @@ from enum import StrEnum
 from functools import partial
 from random import Random
 
-from roundledger.client.auditor import Auditor, audit_contribution
+from roundledger.client.auditor import (
+    Auditor,
+    ChallengeOutcome,
+    audit_contribution,
+    fetch_challenge_outcome,
+)
 from roundledger.client.compute import ComputeEngine
 from roundledger.client.context import ParticipantContext, ParticipantSettings, RunResources
 from roundledger.client.events import (
@@ -25,7 +30,7 @@ from roundledger.client.host import Host
 from roundledger.client.polling import DutyPoller
 from roundledger.client.priorities import DevicePriorities, LoadPriorities
 from roundledger.client.reader import Reader
-from roundledger.client.reference import verify_against_references
+from roundledger.client.reference import ReferenceMismatchError, verify_against_references
 from roundledger.client.responder import DisputeResponder
 from roundledger.client.restores import LedgerRestoredError, RestoreWatcher
 from roundledger.client.runner import ProgramRunner, SlotRunner
@@ -115,11 +120,14 @@ class Participant:
         self._context = ParticipantContext(
             resources, settings, index, signing_key, session, downloader, engine, runner, on_event
         )
+        self.run_id = resources.run.run_id
         self.manifest = manifest
         # Set when `run` returns, if the run has a successor.
         self.handover: HandOver | None = None
         self._enrollment = enrollment
-        self._is_release_known = is_built_in(manifest.recipe.program.name)
+        self._is_release_known = (
+            is_built_in(manifest.recipe.program.name) and resources.program.device == "cpu"
+        )
         self._signing_history = signing_history
         self._is_auditor = settings.is_auditor and enrollment.invite.body.is_auditor
         self._progress: ProgressChanged | None = None
@@ -148,8 +156,12 @@ class Participant:
 
         The participant must be an enrolled auditor with no other challenge of its choice open.
         """
-        audit = partial(audit_contribution, self._context, round_number, host_index)
-        return await self._watcher.repeat_after_restores(audit)
+
+        async def audit_slot() -> bool:
+            await self._verify_release(is_required=True)
+            return await audit_contribution(self._context, round_number, host_index)
+
+        return await self._watcher.repeat_after_restores(audit_slot)
 
     async def answer_disputes(self) -> None:
         """Answer the referees until no dispute involves this participant. `run` does this too.
@@ -157,6 +169,10 @@ class Participant:
         A silent challenger holds finality for a move timeout, and the verdict has no fraud proof.
         """
         await self._watcher.repeat_after_restores(self._answer_disputes)
+
+    async def fetch_challenge_outcome(self, header: Header) -> ChallengeOutcome:
+        """Return the ledger's verdict on a header of `ChallengeOpened`, after `answer_disputes`."""
+        return await fetch_challenge_outcome(self._context, header)
 
     async def _enroll_key(self) -> None:
         await self._verify_release()
@@ -249,8 +265,8 @@ class Participant:
         for responder, _ in self._dispute_tasks.values():
             await wait_for_event(responder.recomputed_event, self._context.resources.round_ms)
 
-    async def _verify_release(self) -> None:
-        """The self-test has no real inputs, but final rounds show a plug-in's results on those."""
+    async def _verify_release(self, *, is_required: bool = False) -> None:
+        """Final rounds test a plug-in or a GPU on real inputs, which the self-test lacks."""
         context = self._context
         if self._is_release_known:
             return
@@ -263,10 +279,17 @@ class Participant:
         reader = Reader(context.session)
         while True:
             with suppress(EpochSupersededError):  # A rollback between two reads.
-                final_round = (await reader.fetch_status()).final_round
-                self._is_release_known = await verify_against_references(
-                    context.run, reader, final_round, execute_slot
-                )
+                status = await reader.fetch_status()
+                if status.is_run_complete and not is_required:
+                    return  # It assigns no work, and this may be its successor's release.
+                try:
+                    self._is_release_known = await verify_against_references(
+                        context.run, reader, status.final_round, execute_slot
+                    )
+                except ReferenceMismatchError as error:
+                    if (device := context.resources.program.device) != "cpu":
+                        error.args = (f"{error}. Device {device!r} may be at fault; try the CPU",)
+                    raise
                 return
 
     def _report_progress(self, duties: Duties) -> None:

@@ -2,13 +2,18 @@
 
 import os
 import secrets
+import shutil
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from roundledger.client.invitation import Invitation
+from roundledger.client.weights_files import format_directory_name
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import Record
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.signatures import KEY_SEED_BYTES, SigningKey
+from roundledger.protocol.versions import FormatVersionError
 from roundledger.storage.disk import StorageError, lock_directory
 from roundledger.storage.local_files import (
     MAX_RECORD_FILE_BYTES,
@@ -19,6 +24,16 @@ from roundledger.storage.local_files import (
 
 FALLBACK_DIRECTORY_NAME = "roundledger-state"
 _KEY_FILE_KIND = "participant-key"
+_SUCCESSOR_KEY_FILE_KIND = "successor-key"
+_SUCCESSOR_FILE_KIND = "successor"
+
+
+class _SuccessorKey(Record, frozen=True):
+    """No token leads to a successor, so its key file holds all that joining it takes."""
+
+    seed: bytes
+    parent_run_id: Digest
+    invitation: Invitation
 
 
 def format_participant_id(invitation: Invitation) -> str:
@@ -72,12 +87,72 @@ def read_record_kind(path: Path) -> str:
 
 
 def read_key(path: Path) -> SigningKey | None:
-    if not path.exists():
+    return SigningKey(_read_seed(path)) if path.exists() else None
+
+
+def _read_seed(path: Path) -> bytes:
+    if record := _read_successor_key(path):
+        return record.seed
+    return read_record_file(path, _KEY_FILE_KIND, bytes, is_secret=True)
+
+
+def _read_successor_key(path: Path) -> _SuccessorKey | None:
+    if read_record_kind(path) != _SUCCESSOR_KEY_FILE_KIND:
         return None
-    return SigningKey(read_record_file(path, _KEY_FILE_KIND, bytes, is_secret=True))
+    return read_record_file(path, _SUCCESSOR_KEY_FILE_KIND, _SuccessorKey, is_secret=True)
 
 
 def create_key(path: Path) -> SigningKey:
     seed = secrets.token_bytes(KEY_SEED_BYTES)
     write_record_file(path, _KEY_FILE_KIND, seed, is_secret=True)
     return SigningKey(seed)
+
+
+def save_successor(state_directory: Path, invitation: Invitation, successor: Invitation) -> None:
+    """Make `successor` the run that follows that of `invitation`, instead of any other."""
+    key_path = get_key_path(state_directory, invitation)
+    replaced = _find_successor(state_directory, invitation)
+    seed = _read_seed(get_key_path(state_directory, replaced or invitation))
+    record = _SuccessorKey(seed, invitation.run_id, successor)
+    successor_path = get_key_path(state_directory, successor)
+    write_record_file(successor_path, _SUCCESSOR_KEY_FILE_KIND, record, is_secret=True)
+    link_path = key_path.with_suffix(".successor")
+    write_record_file(link_path, _SUCCESSOR_FILE_KIND, successor, is_secret=True)
+    if replaced and replaced.run_id != successor.run_id:
+        get_key_path(state_directory, replaced).unlink()  # The new file has the same key.
+    for item in filter(None, (invitation, replaced)):
+        shutil.rmtree(state_directory / format_directory_name(item.run_id), ignore_errors=True)
+
+
+def list_invitations(state_directory: Path, invitation: Invitation) -> list[Invitation]:
+    """Return `invitation` and those to the successors that this volunteer has followed since."""
+    invitations = [invitation]
+    while successor := _find_successor(state_directory, invitations[-1]):
+        invitations.append(successor)
+    return invitations
+
+
+def find_latest_invitation(state_directory: Path, invitation: Invitation) -> Invitation:
+    return list_invitations(state_directory, invitation)[-1]
+
+
+def _find_successor(state_directory: Path, invitation: Invitation) -> Invitation | None:
+    """The `.successor` file names the present one of several. Without it, any key file does."""
+    link = _read_link(get_key_path(state_directory, invitation).with_suffix(".successor"))
+    if link and get_key_path(state_directory, link).exists():
+        return link
+    for path in sorted(state_directory.glob(f"*-{invitation.invite.body.participant_index}.key")):
+        if (record := _read_successor_key(path)) and record.parent_run_id == invitation.run_id:
+            return record.invitation
+    return None
+
+
+def _read_link(path: Path) -> Invitation | None:
+    """Return None if the file is missing or damaged."""
+    try:
+        read_record_file(path, _SUCCESSOR_FILE_KIND, Invitation)
+    except FormatVersionError:
+        raise
+    except ConfigurationError:
+        return None
+    return read_record_file(path, _SUCCESSOR_FILE_KIND, Invitation, is_secret=True)

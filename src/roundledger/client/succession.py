@@ -1,35 +1,40 @@
 """Follows a run to its successor, with the same key and participant index."""
 
 import asyncio
-import shutil
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
+from typing import NoReturn
 
 from msgspec.structs import replace
 
 from roundledger.client.connection import connect_run
 from roundledger.client.invitation import Invitation
-from roundledger.client.state_directory import get_key_path, read_key
-from roundledger.client.weights_files import format_directory_name
+from roundledger.client.node_urls import list_replica_urls, read_node_urls
+from roundledger.client.polling import DutyPoller
+from roundledger.client.state_directory import (
+    find_latest_invitation,
+    get_key_path,
+    read_key,
+    save_successor,
+)
 from roundledger.protocol.api.ownership import CLAIM_INVITE, ClaimRequest, InviteClaim
-from roundledger.protocol.errors import ConfigurationError, VerificationError
+from roundledger.protocol.api.participation import Presence
+from roundledger.protocol.errors import ConfigurationError, RoundledgerError, VerificationError
 from roundledger.protocol.orders import HandOver
-from roundledger.protocol.replies import InvalidRequestError
-from roundledger.protocol.signatures import verify_signature
-from roundledger.storage.local_files import read_record_file, write_file, write_record_file
+from roundledger.protocol.replies import InvalidRequestError, RequestError
+from roundledger.protocol.signatures import SigningKey, verify_signature
+from roundledger.protocol.versions import FormatVersionError
 
-_FILE_KIND = "successor"
+# After this long without an answer at a hand-over's URLs, the old run is asked for them again.
+ATTEMPT_TIMEOUT_MS = 10_000
+RETRY_DELAY_MS = 1_000
+# While a successor fails, its predecessor is asked this often whether the owner has replaced it.
+REPLACEMENT_CHECK_INTERVAL_MS = 10_000
 
 
-def _get_successor_path(state_directory: Path, invitation: Invitation) -> Path:
-    return get_key_path(state_directory, invitation).with_suffix(".successor")
-
-
-def find_latest_invitation(state_directory: Path, invitation: Invitation) -> Invitation:
-    """Return the invitation to the last successor that this volunteer has followed, if any."""
-    while (path := _get_successor_path(state_directory, invitation)).exists():
-        invitation = read_record_file(path, _FILE_KIND, Invitation, is_secret=True)
-    return invitation
+class SuccessorReplacedError(RoundledgerError):
+    """The owner has repeated the hand-over. The next `join_run` joins the new successor."""
 
 
 async def follow_successor(
@@ -41,36 +46,124 @@ async def follow_successor(
     """Wait for the successor to start. If it invites this key, `join_run` joins it from now on."""
     state_directory = Path(state_directory)
     invitation = await asyncio.to_thread(find_latest_invitation, state_directory, invitation)
+    key = await _load_key(state_directory, invitation)
+    while True:
+        try:
+            successor = await _claim_invite(invitation, key, handover, on_retry)
+            break
+        except InvalidRequestError:
+            return False
+        except FormatVersionError:
+            raise
+        except (RequestError, ConfigurationError, VerificationError) as error:
+            if on_retry:
+                on_retry(error)
+        await asyncio.sleep(RETRY_DELAY_MS / 1000)
+        handover = await fetch_handover(invitation, state_directory) or handover
+    await asyncio.to_thread(_verify_and_save, state_directory, invitation, successor)
+    return True
+
+
+async def fetch_handover(invitation: Invitation, state_directory: Path) -> HandOver | None:
+    """Return the run's latest hand-over, or None if it has none for this key or does not answer."""
+    urls_path = get_key_path(state_directory, invitation).with_suffix(".urls")
+    urls = list_replica_urls(invitation, await asyncio.to_thread(read_node_urls, urls_path))
+    with suppress(RoundledgerError):
+        key = await _load_key(state_directory, invitation)
+        async with connect_run(
+            urls,
+            invitation.owner_key,
+            run_id=invitation.run_id,
+            system_roots=invitation.system_roots,
+            retry_timeout_ms=ATTEMPT_TIMEOUT_MS,
+        ) as connection:
+            # A poll would show this key as online in a run that still counts on it.
+            if (await connection.fetch_status()).is_run_complete:
+                presence = Presence(invitation.invite.body.participant_index, 0, False)
+                poller = DutyPoller(connection.session, key.sign(invitation.run_id, presence))
+                duties = await poller.fetch_duties(None)
+                return None if duties.is_convicted else duties.handover
+    return None
+
+
+class SuccessorWatcher:
+    """Looks for the volunteer's run elsewhere, when the last of `invitations` fails."""
+
+    def __init__(self, state_directory: Path, invitations: list[Invitation]) -> None:
+        self.check_requested = asyncio.Event()
+        self._state_directory = state_directory
+        self._current = invitations[-1]
+        self._predecessor = invitations[-2] if len(invitations) > 1 else None
+
+    async def run(self, *, is_failing: bool = False) -> NoReturn:
+        """Raise `SuccessorReplacedError` once the predecessor names another successor."""
+        while True:
+            if not is_failing:
+                await self.check_requested.wait()
+            await asyncio.sleep(REPLACEMENT_CHECK_INTERVAL_MS / 1000)
+            self.check_requested.clear()
+            await self._check_predecessor()
+
+    async def check_urls(self) -> None:
+        """Raise the same if the run's own URLs, which serve another run, lead to a successor."""
+        await self._check_predecessor()
+        own_urls = HandOver(self._current.replica_urls, system_roots=self._current.system_roots)
+        for parent in filter(None, (self._current, self._predecessor)):
+            await self._switch_run(parent, own_urls)
+
+    async def _check_predecessor(self) -> None:
+        parent = self._predecessor
+        if parent and (handover := await fetch_handover(parent, self._state_directory)):
+            await self._switch_run(parent, handover)
+
+    async def _switch_run(self, parent: Invitation, handover: HandOver) -> None:
+        try:
+            key = await _load_key(self._state_directory, self._current)
+            successor = await _claim_invite(parent, key, handover, None)
+        except RoundledgerError:
+            return
+        if successor.run_id != self._current.run_id:
+            await asyncio.to_thread(_verify_and_save, self._state_directory, parent, successor)
+            raise SuccessorReplacedError(
+                f"the owner has replaced run {self._current.run_id.hex()} "
+                f"by run {successor.run_id.hex()}"
+            )
+
+
+async def _load_key(state_directory: Path, invitation: Invitation) -> SigningKey:
     key_path = get_key_path(state_directory, invitation)
     if (key := await asyncio.to_thread(read_key, key_path)) is None:
         raise ConfigurationError(f"the successor run needs the key {key_path}")
+    return key
+
+
+async def _claim_invite(
+    invitation: Invitation,
+    key: SigningKey,
+    handover: HandOver,
+    on_retry: Callable[[Exception], None] | None,
+) -> Invitation:
+    """Return the unverified invitation to the successor at the URLs of `handover`."""
     urls, system_roots = handover.replica_urls, handover.system_roots
     async with connect_run(
         urls,
         invitation.owner_key,
         system_roots=system_roots,
-        retry_timeout_ms=None,
+        retry_timeout_ms=ATTEMPT_TIMEOUT_MS,
         on_retry=on_retry,
     ) as connection:
         run_id, parent = connection.run.run_id, connection.run.manifest.parent
         if parent is None or parent.run_id != invitation.run_id:
             raise VerificationError(f"run {run_id.hex()} at {urls[0]} is not this run's successor")
         claim = key.sign(run_id, InviteClaim(invitation.invite.body.participant_index))
-        try:
-            reply = await connection.session.call_replica(CLAIM_INVITE, ClaimRequest(claim))
-        except InvalidRequestError:
-            return False
-    verify_signature(run_id, reply.invite, invitation.owner_key)
-    successor = replace(
+        _, reply = await connection.session.select_replica(
+            CLAIM_INVITE, ClaimRequest(claim), refusal_types=(InvalidRequestError,)
+        )
+    return replace(
         invitation, replica_urls=urls, run_id=run_id, invite=reply.invite, system_roots=system_roots
     )
-    await asyncio.to_thread(_save_successor, state_directory, invitation, successor)
-    return True
 
 
-def _save_successor(state_directory: Path, invitation: Invitation, successor: Invitation) -> None:
-    key_data = get_key_path(state_directory, invitation).read_bytes()
-    write_file(get_key_path(state_directory, successor), key_data, is_secret=True)
-    path = _get_successor_path(state_directory, invitation)
-    write_record_file(path, _FILE_KIND, successor, is_secret=True)
-    shutil.rmtree(state_directory / format_directory_name(invitation.run_id), ignore_errors=True)
+def _verify_and_save(state_directory: Path, invitation: Invitation, successor: Invitation) -> None:
+    verify_signature(successor.run_id, successor.invite, invitation.owner_key)
+    save_successor(state_directory, invitation, successor)

@@ -3,10 +3,11 @@
 import asyncio
 import math
 from collections.abc import AsyncIterator, Callable
-from contextlib import ExitStack, asynccontextmanager
+from contextlib import ExitStack, asynccontextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from random import Random
+from typing import NamedTuple
 
 from roundledger.client.compute import ComputeEngine
 from roundledger.client.connection import DEFAULT_RETRY_TIMEOUT_MS, UPGRADE_ADVICE, connect_run
@@ -14,27 +15,33 @@ from roundledger.client.context import ParticipantSettings, RunResources
 from roundledger.client.events import DisputeJoined, ParticipantEvent, RequestFailed
 from roundledger.client.hash_seeds import has_pinned_hash_seed, restart_with_hash_seed
 from roundledger.client.invitation import Invitation, parse_invitation
-from roundledger.client.node_urls import UrlFollower, read_node_urls
+from roundledger.client.node_urls import UrlFollower, list_replica_urls, read_node_urls
 from roundledger.client.participant import Participant
 from roundledger.client.runner import ProgramRunner
 from roundledger.client.signing_history import SigningHistory
 from roundledger.client.state_directory import (
     create_key,
     get_key_path,
+    list_invitations,
     lock_state_directory,
     read_key,
 )
-from roundledger.client.succession import find_latest_invitation
+from roundledger.client.succession import (
+    SuccessorReplacedError,
+    SuccessorWatcher,
+    fetch_handover,
+    follow_successor,
+)
 from roundledger.client.weights_cache import DEFAULT_CACHE_BYTES, WeightsCache
 from roundledger.client.weights_files import WeightsFiles
 from roundledger.concurrency import TaskScope
 from roundledger.network.http_transport import HttpTransport
 from roundledger.network.tls import normalize_url
+from roundledger.protocol.digests import Digest
 from roundledger.protocol.enrollment import build_enrollment
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.replies import InvalidRequestError, WrongNodeError
-from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import SigningKey
 from roundledger.storage.disk import FileDisk
 from roundledger.storage.installed_programs import verify_installed_program
@@ -61,6 +68,17 @@ class ResourceLimits:
         return math.ceil(self.cpu_cores)
 
 
+class _Location(NamedTuple):
+    """The run to which an invite leads."""
+
+    invitation: Invitation
+    saved_key: SigningKey | None
+    watcher: SuccessorWatcher
+    run: Run
+    node_urls: dict[str, str]
+    reached_url: str
+
+
 @asynccontextmanager
 async def join_run(
     invitation: Invitation | str,
@@ -71,33 +89,38 @@ async def join_run(
     device: str = "auto",
     on_event: Callable[[ParticipantEvent], None] = lambda event: None,
     may_restart_process: bool = False,
+    run_id: Digest | None = None,
 ) -> AsyncIterator[Participant]:
     """Lock `state_directory`, verify the run and this machine, and yield a participant to `run`.
 
     A plug-in needs a `PYTHONHASHSEED` of 1 to 8. Without one, this raises `ConfigurationError` or,
     with `may_restart_process`, starts the process's command again.
+
+    It joins the last successor that the volunteer has followed, unless `run_id` names another of
+    its runs. If the owner replaces that successor, the block ends with `SuccessorReplacedError`.
     """
     invitation = parse_invitation(invitation) if isinstance(invitation, str) else invitation
     state_directory = Path(state_directory)
     limits = limits or ResourceLimits()
-    invitation = await asyncio.to_thread(find_latest_invitation, state_directory, invitation)
-    key_path = get_key_path(state_directory, invitation)
-    urls_path = key_path.with_suffix(".urls")
     with ExitStack() as lock:
         lock.enter_context(lock_state_directory(state_directory))
-        saved_key = await asyncio.to_thread(read_key, key_path)
-        # A volunteer that has reached the run before waits out an outage; a new one reports it.
-        retry_timeout_ms = None if saved_key else DEFAULT_RETRY_TIMEOUT_MS
-        saved_urls = await asyncio.to_thread(read_node_urls, urls_path)
-        run, node_urls, reached_url = await _fetch_run(
-            invitation, saved_urls, retry_timeout_ms, on_event
-        )
-        is_plugin = not is_built_in(run.manifest.recipe.program.name)
-        if is_plugin and not await asyncio.to_thread(has_pinned_hash_seed):
-            lock.close()
-            participant_index = invitation.invite.body.participant_index
-            restart_with_hash_seed(participant_index, may_restart=may_restart_process)
-        resources = await _prepare_resources(run, node_urls, limits, device)
+        while True:
+            location = await _locate_run(invitation, state_directory, run_id, on_event)
+            run, node_urls, saved_key = location.run, location.node_urls, location.saved_key
+            is_plugin = not is_built_in(run.manifest.recipe.program.name)
+            if is_plugin and not await asyncio.to_thread(has_pinned_hash_seed):
+                lock.close()
+                participant_index = invitation.invite.body.participant_index
+                restart_with_hash_seed(participant_index, may_restart=may_restart_process)
+            try:
+                resources = await _prepare_resources(run, node_urls, limits, device)
+                break
+            except (ConfigurationError, VerificationError):
+                # A hand-over is how a run changes its program, and this may be the next release.
+                if run_id or not await _follow_handover(location, state_directory, on_event):
+                    raise
+        invitation, watcher = location.invitation, location.watcher
+        key_path = get_key_path(state_directory, invitation)
         # The key is durable before the invite, which works only once, is redeemed for it.
         signing_key = saved_key or await asyncio.to_thread(create_key, key_path)
         signing_history = None
@@ -118,15 +141,16 @@ async def join_run(
             download_bytes_per_second=limits.download_bytes_per_second,
         )
         # A silent URL costs a timeout, so the list that has just worked is tried first.
-        if reached_url in map(normalize_url, node_urls.values()):
+        if location.reached_url in map(normalize_url, node_urls.values()):
             transport.add_node_urls(node_urls)
         transport.add_node_urls(invitation.node_urls)
         transport.add_node_urls(node_urls)
-        url_follower = UrlFollower(transport, resources, node_urls, urls_path)
+        url_follower = UrlFollower(transport, resources, node_urls, key_path.with_suffix(".urls"))
 
         def handle_event(event: ParticipantEvent) -> None:
             if isinstance(event, RequestFailed | DisputeJoined):
                 url_follower.refresh_requested.set()
+                watcher.check_requested.set()
             on_event(event)
 
         files = WeightsFiles(FileDisk(state_directory), resources)
@@ -134,6 +158,7 @@ async def join_run(
         async with transport, TaskScope() as scope:
             scope.create_task(files.run(lambda error: on_event(RequestFailed(str(error)))))
             scope.create_task(url_follower.run())
+            scope.create_task(watcher.run())
             participant = Participant(
                 resources,
                 build_enrollment(run, invitation.invite, invite_key, signing_key),
@@ -149,6 +174,47 @@ async def join_run(
             )
             await _enroll_key(participant, key_path, is_new=saved_key is None)
             yield participant
+
+
+async def _locate_run(
+    first_invitation: Invitation,
+    state_directory: Path,
+    run_id: Digest | None,
+    on_event: Callable[[ParticipantEvent], None],
+) -> _Location:
+    while True:
+        invitations = await asyncio.to_thread(list_invitations, state_directory, first_invitation)
+        if run_id and not (invitations := [item for item in invitations if item.run_id == run_id]):
+            raise ConfigurationError(f"the invite has not led to run_id={run_id.hex()}")
+        invitation, watcher = invitations[-1], SuccessorWatcher(state_directory, invitations)
+        key_path = get_key_path(state_directory, invitation)
+        saved_key = await asyncio.to_thread(read_key, key_path)
+        # A volunteer that has reached the run before waits out an outage; a new one reports it.
+        retry_timeout_ms = None if saved_key else DEFAULT_RETRY_TIMEOUT_MS
+        saved_urls = await asyncio.to_thread(read_node_urls, key_path.with_suffix(".urls"))
+        with suppress(SuccessorReplacedError):
+            try:
+                async with TaskScope() as scope:
+                    scope.create_task(watcher.run(is_failing=True))
+                    result = await _fetch_run(invitation, saved_urls, retry_timeout_ms, on_event)
+            except VerificationError:
+                if not run_id:
+                    await watcher.check_urls()
+                raise
+            return _Location(invitation, saved_key, watcher, *result)
+
+
+async def _follow_handover(
+    location: _Location, state_directory: Path, on_event: Callable[[ParticipantEvent], None]
+) -> bool:
+    if not (handover := await fetch_handover(location.invitation, state_directory)):
+        return False
+    return await follow_successor(
+        location.invitation,
+        state_directory,
+        handover,
+        lambda error: on_event(RequestFailed(f"waiting for the run's successor: {error}")),
+    )
 
 
 async def _prepare_resources(
@@ -186,10 +252,9 @@ async def _fetch_run(
     on_event: Callable[[ParticipantEvent], None],
 ) -> tuple[Run, dict[str, str], str]:
     """Return the run, the URLs that it publishes, and the URL that answered."""
-    saved_replica_urls = [saved_urls[name] for name in NodeRole.REPLICA.select_names(saved_urls)]
     try:
         async with connect_run(
-            list(dict.fromkeys([*saved_replica_urls, *invitation.replica_urls])),
+            list_replica_urls(invitation, saved_urls),
             invitation.owner_key,
             run_id=invitation.run_id,
             system_roots=invitation.system_roots,

@@ -1,0 +1,127 @@
+"""The exit status and the last line of `join` and `audit`."""
+
+import asyncio
+import json
+import os
+import signal
+import subprocess
+import sys
+from contextlib import asynccontextmanager
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+from msgspec.structs import replace
+
+from roundledger.client import auditor, volunteer
+from roundledger.client.events import ChallengeOpened
+from roundledger.client.invitation import format_invitation
+from roundledger.client.state_directory import create_key, get_key_path, save_successor
+from roundledger.protocol.api.reads import IncidentsReply
+from roundledger.protocol.contributions import Header, Slot
+from roundledger.protocol.history import Advisory, Conviction, Offence
+from roundledger.protocol.replies import Position
+from tests.support.commands import create_small_run, run_command, run_failing, run_json
+
+HEADER = Header(Slot(2, bytes(32), 5), 5, bytes(32), bytes(32))
+OTHER_SLOT = Slot(1, bytes(32), 5)
+STOP_AT_FIRST_IMPORT = """
+import os, sys
+from roundledger.cli.main import main
+signal_number = int(sys.argv.pop(1))
+def stop_process(event, items):
+    if event == "import" and items[0] == "typer":
+        os.kill(os.getpid(), signal_number)
+sys.addaudithook(stop_process)
+main()
+"""
+
+
+@pytest.fixture(scope="module")
+def invitation(tmp_path_factory):
+    owner = create_small_run(tmp_path_factory.mktemp("run"))
+    (invitation,) = owner.create_invitations(1, is_auditor=True)
+    return invitation
+
+
+@pytest.fixture
+def audit(invitation, tmp_path):
+    options = "--state-directory", tmp_path, "--round", 2, "--host", 5
+    return "audit", format_invitation(invitation), *options
+
+
+def replace_participant(monkeypatch, incidents=None):
+    """It challenges if there are `incidents`. Return the list of the runs that are joined."""
+    run_ids = []
+
+    @asynccontextmanager
+    async def join_run(*_, on_event, run_id, **options):
+        run_ids.append(run_id)
+        on_event(ChallengeOpened(HEADER))
+        context = Mock(participant_index=0)
+        context.session.call_replica = AsyncMock(return_value=incidents)
+        yield AsyncMock(
+            audit_contribution=AsyncMock(return_value=incidents is None),
+            fetch_challenge_outcome=lambda header: auditor.fetch_challenge_outcome(context, header),
+        )
+
+    monkeypatch.setattr(volunteer, "join_run", join_run)
+    return run_ids
+
+
+@pytest.mark.parametrize(
+    ("convictions", "advisories", "expected"),
+    [
+        ([(5, Offence.FALSE_HEADER, HEADER.slot)], [], (0, False, "complete")),
+        ([(5, Offence.FALSE_HEADER, OTHER_SLOT)], [HEADER.slot], (0, False, "complete")),
+        ([(0, Offence.FALSE_CHALLENGE, HEADER.slot)], [], (1, True, "convicted")),
+        ([(0, Offence.FALSE_PASS, OTHER_SLOT)], [], (1, None, "convicted")),
+        ([], [OTHER_SLOT], (0, None, "complete")),
+    ],
+)
+def test_audit_reports_the_ledger_s_verdict(audit, monkeypatch, convictions, advisories, expected):
+    incidents = IncidentsReply(
+        Position(0, 9),
+        tuple(Conviction(index, 9, offence, slot, None) for index, offence, slot in convictions),
+        (),
+        tuple(Advisory(9, slot, 5) for slot in advisories),
+    )
+    replace_participant(monkeypatch, incidents)
+    result = run_command(*audit, "--json")
+    report = json.loads(result.stdout)
+    assert (result.returncode, report["is_correct"], report["outcome"]) == expected
+
+
+def test_audit_after_a_hand_over_needs_the_run_s_name(audit, invitation, tmp_path, monkeypatch):
+    run_ids, successor = replace_participant(monkeypatch), replace(invitation, run_id=bytes(32))
+    assert run_json(*audit)["run_id"] == invitation.run_id.hex()
+    create_key(get_key_path(tmp_path, invitation))
+    save_successor(tmp_path, invitation, successor)
+    assert invitation.run_id.hex()[:16] in run_failing(*audit)
+    for run_id in (invitation.run_id, successor.run_id):
+        assert run_json(*audit, "--run", run_id.hex()[:16].upper())["run_id"] == run_id.hex()
+    assert run_ids == [invitation.run_id, invitation.run_id, successor.run_id]
+
+
+def test_stopped_audit_has_no_result(audit, monkeypatch):
+    @asynccontextmanager
+    async def join_run(*_, **options):
+        os.kill(os.getpid(), signal.SIGINT)
+        yield await asyncio.Event().wait()
+
+    monkeypatch.setattr(volunteer, "join_run", join_run)
+    report = run_json(*audit)
+    assert (report["is_correct"], report["outcome"]) == (None, "stopped")
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
+@pytest.mark.parametrize("is_output_closed", [False, True])
+def test_stop_during_the_imports_is_no_error(invitation, tmp_path, signal_number, is_output_closed):
+    token = format_invitation(replace(invitation, replica_urls=("http://127.0.0.1:1",)))
+    arguments = [str(int(signal_number)), "join", token, "--state-directory", tmp_path, "--json"]
+    command = [sys.executable, "-c", STOP_AT_FIRST_IMPORT, *arguments]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        if is_output_closed:
+            process.stdout.close()
+        else:
+            assert json.loads(process.stdout.readlines()[-1])["outcome"] == "stopped"
+    assert process.returncode == 0

@@ -1,0 +1,194 @@
+"""A volunteer follows any sequence of hand-overs, with nothing but its key files."""
+
+import asyncio
+from contextlib import asynccontextmanager
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+from msgspec.structs import replace
+
+from roundledger.client import node_urls, succession, volunteer
+from roundledger.client.invitation import Invitation
+from roundledger.client.state_directory import (
+    create_key,
+    find_latest_invitation,
+    get_key_path,
+    read_key,
+)
+from roundledger.protocol.api.ownership import CLAIM_INVITE
+from roundledger.protocol.errors import ConfigurationError, VerificationError
+from roundledger.protocol.manifest import ParentLink, sign_manifest
+from roundledger.protocol.orders import HandOver
+from roundledger.protocol.replies import InvalidRequestError, UnavailableError, WrongNodeError
+from roundledger.storage.local_files import write_record_file
+from tests.simulation.loop import SimulatedLoop
+from tests.support.runs import build_test_run, derive_seed
+
+KEYED_RUN = build_test_run()
+OLD_RUN, INVITE = KEYED_RUN.run, KEYED_RUN.sign_invite(0)
+URL_A, URL_B, URL_C = (f"https://{name}.invalid" for name in "abc")
+INVITATION = Invitation(
+    (URL_A,), OLD_RUN.run_id, OLD_RUN.manifest.owner_key, INVITE, derive_seed("invite", 0)
+)
+
+
+def build_child_run(name, parent_id=OLD_RUN.run_id):
+    link = parent_id and ParentLink(parent_id, 1, bytes(32), 0)
+    return sign_manifest(replace(OLD_RUN.manifest, name=name, parent=link), KEYED_RUN.owner_key)
+
+
+FIRST, SECOND = build_child_run("first"), build_child_run("second")
+
+
+class Servers:
+    """Which run answers at each URL, and where the old run's latest hand-over points."""
+
+    def __init__(self, directory):
+        self.directory = directory
+        self.runs = {URL_A: OLD_RUN, URL_B: FIRST}
+        self.handover_url = URL_B
+        self.sign_invite = lambda run: KEYED_RUN.owner_key.sign(run.run_id, INVITE.body)
+        self.failures = []
+
+    @asynccontextmanager
+    async def connect_run(self, urls, owner_key, *, retry_timeout_ms, run_id=None, **options):
+        if not (run := self.runs.get(urls[0])):
+            await asyncio.sleep((retry_timeout_ms or 10**9) / 1000)
+            raise UnavailableError("no reply")
+        if run_id not in (None, run.run_id):
+            raise WrongNodeError("another run")
+
+        async def select_replica(endpoint, request, **options):
+            if endpoint is CLAIM_INVITE:
+                return "replica-0", SimpleNamespace(invite=self.sign_invite(run))
+            handover = HandOver((self.handover_url,), system_roots=False)
+            return "replica-0", Mock(assignment=None, is_convicted=False, handover=handover)
+
+        session = Mock(select_replica=select_replica, pause_count=0, min_hedge_ms=1)
+        yield Mock(
+            run=run, session=session, published_urls={}, reached_url="", fetch_status=AsyncMock()
+        )
+
+    def follow_successor(self):
+        handover = HandOver((URL_B,), system_roots=False)
+        follow = succession.follow_successor(
+            INVITATION, self.directory, handover, self.failures.append
+        )
+        return SimulatedLoop().run(asyncio.wait_for(follow, 100))
+
+    def join_run(self, duration_seconds=0, on_start=lambda: None, **options):
+        """Return the run that the volunteer joins."""
+
+        async def take_part():
+            async with volunteer.join_run(INVITATION, self.directory, **options) as participant:
+                on_start()
+                await asyncio.sleep(duration_seconds)
+                return participant.run_id
+
+        return SimulatedLoop().run(asyncio.wait_for(take_part(), 100))
+
+    def find_latest_run(self):
+        return find_latest_invitation(self.directory, INVITATION).run_id
+
+
+@pytest.fixture
+def servers(tmp_path, monkeypatch):
+    servers = Servers(tmp_path)
+    for module in (succession, volunteer):
+        monkeypatch.setattr(module, "connect_run", servers.connect_run)
+    monkeypatch.setattr(volunteer, "verify_installed_program", Mock())
+    monkeypatch.setattr(volunteer.Participant, "enroll", AsyncMock())
+    monkeypatch.setattr(node_urls.UrlFollower, "run", AsyncMock())
+    servers.key = create_key(get_key_path(tmp_path, INVITATION))
+    return servers
+
+
+def test_successor_gets_the_same_key(servers):
+    assert servers.follow_successor()
+    latest = find_latest_invitation(servers.directory, INVITATION)
+    assert (latest.run_id, latest.invite) == (FIRST.run_id, servers.sign_invite(FIRST))
+    assert read_key(get_key_path(servers.directory, latest)).public_key == servers.key.public_key
+
+
+def test_following_needs_the_key_and_a_signed_invite(servers):
+    servers.sign_invite = lambda run: INVITE
+    with pytest.raises(VerificationError, match="invite signature"):
+        servers.follow_successor()
+    servers.sign_invite = Mock(side_effect=InvalidRequestError("no invite"))
+    assert not servers.follow_successor()
+    get_key_path(servers.directory, INVITATION).unlink()
+    with pytest.raises(ConfigurationError, match="needs the key"):
+        servers.follow_successor()
+    assert servers.find_latest_run() == OLD_RUN.run_id
+
+
+@pytest.mark.parametrize("parent_id", [None, bytes(32)])
+def test_another_run_at_the_successor_s_urls_is_reported_and_not_followed(servers, parent_id):
+    servers.runs[URL_B] = build_child_run("other", parent_id)
+    with pytest.raises(TimeoutError):
+        servers.follow_successor()
+    assert "not this run's successor" in str(servers.failures[0])
+    assert servers.find_latest_run() == OLD_RUN.run_id
+
+
+def test_waiting_volunteer_follows_a_repeated_hand_over(servers):
+    servers.runs, servers.handover_url = {URL_A: OLD_RUN, URL_C: SECOND}, URL_C
+    assert servers.follow_successor() and servers.failures
+    assert servers.find_latest_run() == SECOND.run_id
+
+
+@pytest.mark.parametrize(("url", "has_old_nodes"), [(URL_B, True), (URL_B, False), (URL_C, True)])
+def test_start_leaves_a_discarded_successor(servers, url, has_old_nodes):
+    servers.follow_successor()
+    servers.runs, servers.handover_url = {URL_A: has_old_nodes and OLD_RUN, url: SECOND}, url
+    assert servers.join_run() == SECOND.run_id
+    assert len(list(servers.directory.glob("*.key"))) == 2
+
+
+def test_running_volunteer_leaves_a_discarded_successor(servers, monkeypatch):
+    monkeypatch.setattr(volunteer, "Participant", create := Mock(return_value=AsyncMock()))
+
+    def discard_successor():
+        servers.runs, servers.handover_url = {URL_A: OLD_RUN, URL_C: SECOND}, URL_C
+        create.call_args.kwargs["on_event"](volunteer.RequestFailed("no reply"))
+
+    servers.follow_successor()
+    with pytest.raises(succession.SuccessorReplacedError):
+        servers.join_run(60, discard_successor)
+    assert servers.find_latest_run() == SECOND.run_id
+
+
+def test_start_finds_a_successor_that_has_taken_over_the_old_urls(servers):
+    servers.runs = {URL_A: FIRST}
+    assert servers.join_run() == FIRST.run_id
+
+
+def test_start_follows_without_the_old_run_s_release(servers):
+    volunteer.verify_installed_program.side_effect = [VerificationError("another release"), None]
+    assert servers.join_run() == FIRST.run_id
+
+
+@pytest.mark.parametrize("content", [None, b"roundledger successor 1\ndamaged"])
+def test_key_files_suffice_after_the_old_nodes_have_stopped(servers, content):
+    servers.follow_successor()
+    (path,) = servers.directory.glob("*.successor")
+    path.write_bytes(content) if content else path.unlink()
+    del servers.runs[URL_A]
+    assert servers.join_run() == FIRST.run_id
+
+
+def test_successor_that_release_0_2_0_saved_is_joined(servers):
+    key_path = get_key_path(servers.directory, INVITATION)
+    invite = servers.sign_invite(FIRST)
+    successor = replace(INVITATION, replica_urls=(URL_B,), run_id=FIRST.run_id, invite=invite)
+    get_key_path(servers.directory, successor).hardlink_to(key_path)
+    write_record_file(key_path.with_suffix(".successor"), "successor", successor, is_secret=True)
+    assert servers.join_run() == FIRST.run_id
+
+
+def test_run_id_selects_a_predecessor(servers):
+    servers.follow_successor()
+    assert servers.join_run(run_id=OLD_RUN.run_id) == OLD_RUN.run_id
+    with pytest.raises(ConfigurationError, match="has not led to"):
+        servers.join_run(run_id=SECOND.run_id)
