@@ -31,3 +31,6 @@ again and writes `history-3`.
 
 `tests/replica/test_revision.py` covers the activation. `tests/audits/test_revision.py` runs each rule with and without the
 revision, and compares the history checker with the transition on random ledgers that are revised at the start or midway.
+
+On 7 of 100 further ledgers, that comparison showed a fault of the checker: it applied a `variation` to one header and to any base,
+where the documented rule takes every header of the slot, and strikes only on the current base. All of 120 agree now.

@@ -34,11 +34,14 @@ class RollbackRules:
         slot = header.slot
         attempt = self._timeline.attempts[slot.round_number][-1]
         accepted = attempt.slots.get(slot.host_index)
-        if attempt.final_index == NEVER:
+        if attempt.final_index != NEVER:
+            return
+        if slot.base_digest == attempt.base_digest:
             attempt.barred_hosts.setdefault(slot.host_index, log_index)
             if accepted:
                 self._strike_slot(attempt, accepted, log_index)
-            self.taint_bases(header)
+        for varying in self._timeline.list_slot_headers(slot):
+            self.taint_bases(varying)
 
     def taint_bases(self, fake: Header) -> None:
         """Taint the first later base that was set while `fake` filled its slot, and all after."""

@@ -113,6 +113,11 @@ class Timeline:
     def list_acceptances(self, header: Header) -> list[AcceptedHeader]:
         return self._acceptances.get(header, [])
 
+    def list_slot_headers(self, slot: Slot) -> list[Header]:
+        """Return the headers that `slot` has accepted, from any executor."""
+        contributions = self.iterate_round_contributions(slot.round_number)
+        return [item.header for item in contributions if item.header.slot == slot]
+
     def list_lineage_slots(self, round_number: int, log_index: int) -> list[AcceptedHeader]:
         """Return the round's filled slots in the lineage of `log_index`, in order of host index."""
         attempt = self.find_attempt(round_number, log_index)

@@ -52,7 +52,8 @@ class VerdictRules:
                 if not self._is_final(header):
                     required.add(header.executor_index)
             case entries.RecordVariation(signed_header) if not decision.is_rejected:
-                self._settle_header(signed_header.body)
+                for header in timeline.list_slot_headers(signed_header.body.slot):
+                    self._settle_header(header)
         if not (required or disproved):
             return self._report_convictions(required, disproved, decision, log_index)
         required = {index for index in required if not timeline.is_convicted(index, log_index)}
