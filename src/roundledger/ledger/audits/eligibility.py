@@ -1,7 +1,12 @@
 """Who may audit a contribution in a version 2 ledger, and when the referee must."""
 
 from roundledger.ledger.audits.pardons import is_round_pardoned
-from roundledger.ledger.audits.pool import MIN_READY_DIVISOR, is_pool_depleted
+from roundledger.ledger.audits.pool import (
+    MIN_READY_DIVISOR,
+    compute_takeover_ms,
+    is_pool_absent,
+    is_pool_depleted,
+)
 from roundledger.ledger.audits.state import Audit
 from roundledger.ledger.state import Contribution, LedgerState
 from roundledger.protocol.identifiers import ParticipantIndex
@@ -43,11 +48,13 @@ def is_candidate(
 def needs_referee(state: LedgerState, audit: Audit) -> bool:
     """Return whether `audit` is required, and exclusions leave it no auditor that answers.
 
-    If the auditors are absent, or all are late, audits wait, since they would overload a referee.
+    If the auditors are absent, or all are late, audits wait first, to spare the referee.
     """
     if not audit.is_required or audit.has_current_assignment:
         return False
     contribution, pool = state.get_audited_contribution(audit), state.audits.pool
+    if is_pool_absent(state):
+        return True
     if is_pool_depleted(pool):
         # A lapsed key that may audit nothing gets no probe, so it cannot end the depletion.
         is_fleet_online = MIN_READY_DIVISOR * len(pool.online) >= max(1, pool.fleet_size)
@@ -55,4 +62,5 @@ def needs_referee(state: LedgerState, audit: Audit) -> bool:
         return not any(may_audit(state, contribution, index) for index in indexes)
     if any(is_candidate(state, contribution, index) for index in pool.ready):
         return False
-    return not all(may_audit(state, contribution, index) for index in pool.ready)
+    is_overdue = state.time_ms >= compute_takeover_ms(state, audit.last_assigned_ms)
+    return is_overdue or not all(may_audit(state, contribution, index) for index in pool.ready)

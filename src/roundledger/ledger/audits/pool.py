@@ -35,6 +35,16 @@ def is_pool_depleted(pool: AuditorPool) -> bool:
     return MIN_READY_DIVISOR * len(pool.ready) < max(1, pool.fleet_size)
 
 
+def compute_takeover_ms(state: LedgerState, start_ms: int = 0) -> int:
+    """Return when the referee takes over from auditors that have been idle since `start_ms`."""
+    return start_ms + PEAK_ROUND_COUNT * state.policy.round_ms
+
+
+def is_pool_absent(state: LedgerState) -> bool:
+    """Return whether no auditor was ready in the last `PEAK_ROUND_COUNT` round lengths."""
+    return not state.audits.pool.fleet_size and state.time_ms >= compute_takeover_ms(state)
+
+
 def compute_cap_size(pool: AuditorPool) -> int:
     """Return the number of auditors to which the cap on a key's share refers.
 

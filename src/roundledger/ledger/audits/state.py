@@ -119,6 +119,10 @@ class Audit(Struct, gc=False):
         return any(item.is_counted and not item.is_expired for item in self.assignments.values())
 
     @property
+    def last_assigned_ms(self) -> int:
+        return max((i.assigned_ms for i in self.assignments.values() if i.is_counted), default=0)
+
+    @property
     def latest_auditor(self) -> ParticipantIndex | None:
         counted = [index for index, item in self.assignments.items() if item.is_counted]
         return next(reversed(self.assignees or counted or self.assignments), None)

@@ -97,6 +97,10 @@ class AuditPlanner(ABC):
         """Yield times until which the ledger's clock should be logged."""
 
     @abstractmethod
+    def iterate_takeovers_ms(self) -> Iterator[int]:
+        """Yield times from which the referee runs audits. It learns of each by one entry."""
+
+    @abstractmethod
     def _iterate_commands(self, time_ms: int, is_reconnecting: bool) -> Iterator[Command]: ...
 
     def _limit_capacities(self, time_ms: int) -> dict[ParticipantIndex, int]:

@@ -72,6 +72,8 @@ class IdleWork:
         # By auditor index, fastest first.
         self._devices: dict[ParticipantIndex, Device] = {}
         self._spare_counts: Counter[int] = Counter()
+        # The keys that may host, and have shown no speed although they had a round for it.
+        self._idle_hosts: list[ParticipantIndex] = []
 
     def add_unanswered(self, contribution: Contribution, time_ms: int) -> None:
         self._predictor.record_acceptance(contribution.header.executor_index, time_ms)
@@ -125,6 +127,14 @@ class IdleWork:
         measured = filter(self._tracker.is_measured, state.audits.pool.ready)
         ranking = sorted((self._tracker.estimate_device(index), index) for index in measured)
         self._devices = {index: device for device, index in ranking}
+        seal_index = newest.base.commit.seal_index if newest.base.commit else 0
+        self._idle_hosts = sorted(
+            index
+            for index in state.active_hosts.intersection(state.audits.pool.ready)
+            if not state.audits.pool.weights.get(index)
+            and index not in self._devices
+            and state.participants[index].enroll_index < seal_index
+        )
         self._unrepeated = sorted(item for item in self._unrepeated if item[1] > state.final_round)
         self._drop_answered()
 
@@ -226,9 +236,14 @@ class IdleWork:
                 yield draw
 
     def _iterate_probes(self) -> Iterator[Draw]:
-        """Keep one audit in the queue of each lapsed key, whose answer restores its weight."""
+        """Keep one audit in the queue of each lapsed key, whose answer restores its weight.
+
+        A key that may host and only audits gets its first weight in the same way.
+        """
         state, pool = self._state, self._state.audits.pool
-        indexes = [i for i in pool.lapsed if i in pool.online and i not in state.audits.queues]
+        unmeasured = (i for i in self._idle_hosts if not self._tracker.is_measured(i))
+        candidates = dict.fromkeys((*pool.lapsed, *unmeasured))
+        indexes = [i for i in candidates if i in pool.online and i not in state.audits.queues]
         rounds = (round_ for round_ in reversed(state.rounds.values()) if round_.contributions)
         if not indexes or (round_ := next(rounds, None)) is None:
             return
@@ -241,7 +256,7 @@ class IdleWork:
         for index in indexes:
             offsets = range(index, index + MAX_TRIAL_COUNT)
             for contribution in [contributions[i % len(contributions)] for i in offsets] + waiting:
-                if not pool.lapsed[index] and can_assign(
+                if not pool.lapsed.get(index) and can_assign(
                     state, contribution, DrawKind.SPARE, index
                 ):
                     yield build_draw(state, contribution, DrawKind.SPARE, index)

@@ -7,9 +7,10 @@ from roundledger.ledger.audits.coverage import (
     is_coverage_due,
     list_undrawn_rounds,
 )
-from roundledger.ledger.audits.pool import find_peak, record_peak
+from roundledger.ledger.audits.pool import compute_takeover_ms, find_peak, record_peak
 from roundledger.ledger.audits.standing import find_standing_blocker
 from roundledger.ledger.audits.version1.assignment import (
+    compute_audit_takeover_ms,
     count_free_capacities,
     get_excluded_auditors,
     list_due_audits,
@@ -85,7 +86,10 @@ def _adds_referee_audit(
 
 
 def plan_audits(
-    state: LedgerState, time_ms: int, capacities: Mapping[ParticipantIndex, int]
+    state: LedgerState,
+    time_ms: int,
+    capacities: Mapping[ParticipantIndex, int],
+    is_pool_absent: bool = False,
 ) -> AssignAudits | None:
     """Return the entry that keeps the live auditors busy, or None if it would change nothing.
 
@@ -96,7 +100,7 @@ def plan_audits(
         for index, capacity in capacities.items()
         if capacity and index in state.active_auditors
     }
-    if state.active_auditors and not capacities:
+    if state.active_auditors and not (capacities or is_pool_absent):
         return None
     moved_audits = list_due_audits(state, capacities.keys(), time_ms)
     required_audits = [audit for audit in state.audits.pending.values() if audit.is_required]
@@ -121,6 +125,7 @@ def plan_audits(
             for audit in moved_audits
         )
         or coverage
+        or (is_pool_absent and state.audits.capacities)
         or best_effort
         or _adds_referee_audit(state, capacities.keys(), time_ms)
     ):
@@ -150,6 +155,10 @@ class SealDrawPlanner(AuditPlanner):
     def iterate_deadlines_ms(self) -> Iterator[int]:
         return (audit.deadline_ms for audit in self._state.audits.pending.values())
 
+    def iterate_takeovers_ms(self) -> Iterator[int]:
+        audits = self._state.audits.pending.values()
+        return (compute_audit_takeover_ms(self._state, item) for item in audits if item.is_required)
+
     def _iterate_commands(self, time_ms: int, is_reconnecting: bool) -> Iterator[Command]:
         state, round_ms = self._state, self._state.policy.round_ms
         if needs_beacon(state, time_ms):
@@ -163,7 +172,10 @@ class SealDrawPlanner(AuditPlanner):
         peak = min(find_peak(self._peaks, 0, time_ms, round_ms), len(state.active_auditors))
         if 0 < MIN_LIVE_DIVISOR * live_count < peak:
             self.blocker = describe_depleted_pool(live_count, peak)
-        elif audits := plan_audits(state, time_ms, self._remove_lapsed(capacities, time_ms)):
+            return
+        is_absent = not peak and time_ms >= compute_takeover_ms(state)
+        capacities = self._remove_lapsed(capacities, time_ms)
+        if audits := plan_audits(state, time_ms, capacities, is_absent):
             yield audits
 
     def _remove_lapsed(

@@ -11,7 +11,12 @@ from roundledger.ledger.audits.dealer import Dealer, build_draw, compute_input_c
 from roundledger.ledger.audits.draws import can_balance, needs_seal_sample
 from roundledger.ledger.audits.eligibility import is_candidate
 from roundledger.ledger.audits.lifecycle import is_fully_audited
-from roundledger.ledger.audits.pool import hash_draw_inputs, is_pool_depleted
+from roundledger.ledger.audits.pool import (
+    compute_takeover_ms,
+    hash_draw_inputs,
+    is_pool_absent,
+    is_pool_depleted,
+)
 from roundledger.ledger.conditions import find_finality_blocker
 from roundledger.ledger.state import Contribution, LedgerState, Round
 from roundledger.ledger.transition import Outcome
@@ -72,6 +77,14 @@ class AcceptanceDrawPlanner(AuditPlanner):
     def iterate_deadlines_ms(self) -> Iterator[int]:
         if self._state.audits.pending:
             yield self._last_draw_ms + self._state.policy.audit_timeout_ms
+
+    def iterate_takeovers_ms(self) -> Iterator[int]:
+        state, audits = self._state, self._state.audits
+        if state.rounds and state.active_auditors and not audits.pool.fleet_size:
+            yield compute_takeover_ms(state)
+        for audit in map(audits.pending.__getitem__, audits.unassigned_ids):
+            if audit.is_required and audit.assignments:
+                yield compute_takeover_ms(state, audit.last_assigned_ms)
 
     def _iterate_commands(self, time_ms: int, is_reconnecting: bool) -> Iterator[Command]:
         """The draws come first, because the other entries would invalidate them."""
@@ -183,7 +196,7 @@ class AcceptanceDrawPlanner(AuditPlanner):
         """A coverage audit starts only when it can run soon, because a later target covers more."""
         state = self._state
         max_count = free_counts.total() - sample_count
-        if not state.active_auditors:
+        if not state.active_auditors or is_pool_absent(state):
             max_count = REFEREE_AUDIT_CAPACITY - len(state.audits.pending)
         elif state.audits.pool.online and not state.audits.pool.ready:
             # Lapsed auditors have no capacity, and the referee covers their own work.

@@ -8,6 +8,7 @@ from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence, Set
 
 from roundledger.ledger.audits.coverage import is_predictable
+from roundledger.ledger.audits.pool import compute_takeover_ms
 from roundledger.ledger.audits.state import Audit
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.digests import hash_values
@@ -50,8 +51,21 @@ def needs_referee(
 
 
 def list_referee_audits(state: LedgerState) -> list[Audit]:
-    live_auditors, audits = state.audits.capacities.keys(), state.audits.pending.values()
-    return [item for item in audits if needs_referee(state, item, live_auditors, state.time_ms)]
+    """Include those that have waited too long. The transition uses only `needs_referee`."""
+    live_auditors, time_ms = state.audits.capacities.keys(), state.time_ms
+    return [
+        audit
+        for audit in state.audits.pending.values()
+        if needs_referee(state, audit, live_auditors, time_ms)
+        or (audit.is_required and time_ms >= compute_audit_takeover_ms(state, audit))
+    ]
+
+
+def compute_audit_takeover_ms(state: LedgerState, audit: Audit) -> int:
+    if not state.audits.capacities:
+        return compute_takeover_ms(state)
+    opened_ms = state.rounds[audit.round_number].opened_ms
+    return compute_takeover_ms(state, max(opened_ms, audit.deadline_ms))
 
 
 def list_due_audits(
