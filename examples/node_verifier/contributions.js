@@ -4,8 +4,11 @@ import { buildCheckpoint, followReference } from "./rounds.js";
 
 const getHostIndex = ([[, , hostIndex]]) => hostIndex;
 
-/** Returns the header digests of each final round, in increasing order of host index. */
-export function findContributions(run, commands, finalizeIndexes, pardonIndexes) {
+/**
+ * Returns the header digests of each final round, in increasing order of host index.
+ * Without the `periods` of `convictions.bin`, it assumes that all evidence and all pardons took effect.
+ */
+export function findContributions(run, commands, finalizeIndexes, pardonIndexes, periods) {
   const finalRounds = [];
   const rounds = new Map(); // The non-final rounds, by number.
   const checkpoints = [run.initialCheckpoint];
@@ -45,7 +48,8 @@ export function findContributions(run, commands, finalizeIndexes, pardonIndexes)
   }
 
   function convictParticipants(indexes, logIndex, isFalse = () => false) {
-    indexes.forEach((index) => convicted.add(index));
+    const listed = periods?.filter(([, convictionIndex]) => convictionIndex === logIndex);
+    (listed?.map(([index]) => index) ?? indexes).forEach((index) => convicted.add(index));
     rollBack(logIndex, isConvicted, isFalse);
   }
 
@@ -84,7 +88,8 @@ export function findContributions(run, commands, finalizeIndexes, pardonIndexes)
       rounds.delete(number);
     },
     order([[[, [, indexes]]]], logIndex) {
-      for (const index of pardonIndexes.has(logIndex) ? indexes : []) {
+      const listed = periods?.filter(([, , pardonIndex]) => pardonIndex === logIndex);
+      for (const index of listed?.map(([index]) => index) ?? (pardonIndexes.has(logIndex) ? indexes : [])) {
         convicted.delete(index);
         auditsByDigest.forEach(({ auditorIndexes }) => auditorIndexes.delete(index));
       }

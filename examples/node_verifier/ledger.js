@@ -1,5 +1,5 @@
 // "Hash chain", "Signatures" and "Rejected commands" of docs/formats.md.
-import { readFileSync } from "node:fs";
+import { existsSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { decode, decodeRecordFile, ensure, hashBytes, isEqual, toHex, verifySigned } from "./primitives.js";
 
@@ -12,6 +12,13 @@ export function readEntries(exportDirectory, entryCount) {
     for (const entry of segment) entries.push(entry);
   }
   return entries.slice(0, entryCount);
+}
+
+/** Returns the periods of `convictions.bin`, or undefined if they do not reach `entryCount`. */
+export function readConvictions(exportDirectory, entryCount) {
+  const path = join(exportDirectory, "convictions.bin");
+  const [logIndex, periods] = existsSync(path) ? decodeRecordFile("convictions", readFileSync(path)) : [0];
+  return logIndex >= entryCount ? periods : undefined;
 }
 
 export const computeChainDigest = (runId, entries) =>
@@ -71,6 +78,7 @@ export function verifySignatures(run, commands) {
       }
       lastSequenceNumber = sequenceNumber;
     },
+    revision: (number) => ensure(number === 1, `revision ${number} of the rules is unknown`),
     beacon(value) {
       if (isEqual(hashBytes("beacon", value), beaconValue)) beaconValue = value;
     },

@@ -3,7 +3,7 @@ import { readFileSync, statSync } from "node:fs";
 import { join } from "node:path";
 import { verifyCertificate } from "./certificate.js";
 import { findContributions } from "./contributions.js";
-import { computeChainDigest, decodeCommands, readEntries, verifySignatures } from "./ledger.js";
+import { computeChainDigest, decodeCommands, readConvictions, readEntries, verifySignatures } from "./ledger.js";
 import { computeRoot, decodeRecordFile, ensure, hashValues, isEqual, toHex } from "./primitives.js";
 import { findFinalRounds } from "./rounds.js";
 
@@ -26,7 +26,8 @@ function verifyExport(directory, ownerKey) {
 
   const { finalizeIndexes, checkpoint } = findFinalRounds(run, commands, certificate.roundNumber);
   ensureCertified("checkpoint", checkpoint, certificate.checkpoint);
-  const finalRounds = findContributions(run, commands, finalizeIndexes, pardonIndexes);
+  const periods = readConvictions(directory, entries.length);
+  const finalRounds = findContributions(run, commands, finalizeIndexes, pardonIndexes, periods);
   const headerDigests = finalRounds.at(-1) ?? [];
   ensureCertified("contribution_root", computeRoot(headerDigests), certificate.contributionRoot);
   ensureCertified("contribution_count", headerDigests.length, certificate.contributionCount);

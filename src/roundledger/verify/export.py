@@ -40,6 +40,7 @@ from roundledger.verify.downloads import (
     fetch_newest_certificate,
     fetch_optimizer_state,
 )
+from roundledger.verify.export_convictions import build_conviction_list, write_convictions
 from roundledger.verify.export_directory import (
     MANIFEST_NAME,
     UPDATES_NAME,
@@ -230,6 +231,7 @@ class _Exporter:
                     slot = verdict.header.body.slot
                     path = find_base_path(self._manifest, lineage, state.final_commit, slot)
                     yield from self._iterate_delta_jobs(path)
+        yield partial(asyncio.to_thread, write_convictions, directory, build_conviction_list(state))
         yield from self._iterate_dataset_jobs(removed)
 
     def _iterate_dataset_jobs(self, removed: RemovedChunks) -> Iterator[_Job]:

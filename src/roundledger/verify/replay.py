@@ -51,6 +51,7 @@ from roundledger.verify import spans
 from roundledger.verify.ancestry import Ancestry
 from roundledger.verify.bases import TaintCheck
 from roundledger.verify.checkpoint_files import LoadedCheckpoint, load_checkpoint
+from roundledger.verify.export_convictions import verify_convictions
 from roundledger.verify.export_directory import ExportDirectory, open_export
 from roundledger.verify.export_index import read_snapshot_index
 from roundledger.verify.job_runner import JobRunner, choose_process_count
@@ -147,6 +148,7 @@ def replay_export(
     state = decode_state(result.last_state)
     with label_errors(directory.certificate_path):
         finalization = replay.verify_finalization(state)
+    verify_convictions(directory, state)
     if runner.context.dataset.removed not in (NO_REMOVED_CHUNKS, state.removed_chunks):
         raise VerificationError(
             f"{directory.stored_dataset.removed_path} does not match the ledger's removals; "
