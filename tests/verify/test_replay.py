@@ -78,7 +78,8 @@ def test_any_changed_or_missing_file_is_named(export_copy):
     random = Random(0)
     for path in list_files(export_copy):
         original = path.read_bytes()
-        variants = [None, original[:-1], original + b"\0"]
+        # Replay needs no list of convictions, and the exports of earlier releases have none.
+        variants = [None] * (path.name != "convictions.bin") + [original[:-1], original + b"\0"]
         for offset in (0, random.randrange(len(original)), len(original) - 1):
             variants.append(bytearray(original))
             variants[-1][offset] ^= 1 << random.randrange(8)
