@@ -1,0 +1,88 @@
+"""Limits of audits and disputes. Each test asserts the behaviour that the product lacks."""
+
+import asyncio
+import itertools
+
+import numpy as np
+import pytest
+
+from roundledger.protocol import entries
+from roundledger.protocol.evidence import EquivocationProof
+from roundledger.protocol.manifest import Policy
+from roundledger.protocol.orders import Pardon
+from tests.audits.script import AuditScript
+from tests.audits.test_revision import REVISION, build_finalization, reexecute_final_header
+from tests.client.scenarios import ROUND_MS
+from tests.ledger.script import AUDITORS, LedgerScript
+from tests.referee.test_mistakes import create_audited_cluster, edit_slot, run_cluster
+
+
+def expect_failure(reason):
+    return pytest.mark.xfail(strict=True, reason=reason, raises=AssertionError)
+
+
+@expect_failure("another installation's result has the same bytes as a fake")
+def test_host_whose_dependency_differs_on_one_slot_is_not_convicted(monkeypatch):
+    edit_slot(monkeypatch, lambda name, seed: ~seed if name == "participant-0" else seed)
+    state, _ = run_cluster(create_audited_cluster())
+    assert not state.convictions
+
+
+@expect_failure("a header has no signing time")
+def test_equivocation_after_a_pardon_in_a_round_that_it_covers_convicts():
+    script = AuditScript(2, 1)
+    script.apply(REVISION)
+    script.open_round()
+    script.convict_participant(0)
+    script.apply_order(Pardon((0,)))
+    proof = EquivocationProof(*(script.build_header(0, variant) for variant in "ab"))
+    script.append(entries.RecordEquivocation(proof))
+    assert 0 in script.state.convictions
+
+
+@expect_failure("no trusted node re-executes a contribution that its drawn auditor has passed")
+def test_fake_that_a_colluding_auditor_passes_does_not_become_final():
+    script = AuditScript(1, 1)
+    script.apply(REVISION)
+    script.run_rounds(fakes=[0])
+    script.settle_rounds()
+    assert script.state.final_round == 0
+
+
+@expect_failure("every entry of version 1 that closes a dispute convicts one of its parties")
+def test_version_1_run_continues_after_a_varying_slot(monkeypatch):
+    counter = itertools.count(1)
+    edit_slot(monkeypatch, lambda _, seed: seed + np.uint8(next(counter) % 256))
+
+    async def wait_for_rounds(cluster):
+        await asyncio.sleep(20 * ROUND_MS / 1000)
+        return cluster.observer.state
+
+    state, _ = run_cluster(create_audited_cluster(Policy), wait_for_rounds)
+    assert state.is_run_complete
+
+
+@expect_failure("a second auditor can copy the challenger's result")
+def test_version_1_run_convicts_a_lying_challenger_whose_partner_confirms_it():
+    script, (challenger, partner, _) = LedgerScript(1), AUDITORS
+    script.run_rounds(fakes=[0])
+    header = script.get_header(1, 0)
+    script.apply(script.build_challenge(challenger, header, "lie"))
+    script.apply(script.build_proved_verdict(header))
+    script.assign_audits([partner])
+    script.append(
+        entries.ConfirmChallenge(script.build_challenge(partner, header, "lie").challenge)
+    )
+    assert challenger in script.state.convictions or script.state.audits.pending
+
+
+@expect_failure("a version 1 run keeps the rules of release 0.1.0")
+def test_earlier_conviction_hides_no_false_pass_in_version_1():
+    script = AuditScript(2, 1, version=1)
+    script.run_rounds(hosts=[0])
+    script.run_rounds(hosts=[1], fakes=[1])
+    fake = script.get_header(2, 1)
+    script.settle_rounds()
+    script.convict_participant(1000)
+    reexecute_final_header(script, fake)
+    assert build_finalization(script, 1).reexecuted_count == 0
