@@ -128,11 +128,12 @@ def replay_directory(
     lines.append("Not checked: advisories logged after the export (repeat `roundledger export`).")
     fields = vars(report) | {
         "ancestors": report.ancestry.get_finalizations(),
+        "fakes": list(map(vars, report.fakes)),
         "unchecked_ancestor": report.ancestry.unchecked,
     }
     del fields["ancestry"]
     print_report(fields, *lines, as_json=as_json)
-    if report.advisories or report.withdrawals or report.ancestry.has_advisory:
+    if report.advisories or report.withdrawals or report.fakes or report.ancestry.has_advisory:
         raise typer.Exit(ExitStatus.ADVISORY)
 
 
@@ -160,6 +161,11 @@ def _format_report(report: ReplayReport) -> list[str]:
             f"Not re-executed: host {slot.host_index} in round {slot.round_number}, "
             "which read data that the owner has removed."
             for slot in report.skipped_slots
+        ),
+        *(
+            f"Proved fake: host {item.host_index} in round {item.round_number}. The servers pruned "
+            "that round, so its checkpoint was derived from their sum."
+            for item in report.fakes
         ),
         *map(describe_advisory, report.advisories),
         *map(describe_withdrawal, report.withdrawals),

@@ -17,14 +17,19 @@ from roundledger.protocol.digests import Digest, hash_object
 from roundledger.protocol.encoding import Record
 from roundledger.protocol.entries import extend_chain
 from roundledger.protocol.errors import VerificationError
-from roundledger.protocol.history import ChainLink
+from roundledger.protocol.history import ChainLink, CommittedRound
 from roundledger.protocol.manifest import Run, SignedManifest, verify_manifest
 from roundledger.protocol.merkle import compute_merkle_root
 from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.signatures import PublicKey
 from roundledger.storage.local_files import read_file, read_record_file, write_record_file
 from roundledger.storage.stored_dataset import StoredDataset
-from roundledger.training.aggregation import StripeSum, count_optimizer_bytes, deserialize_weights
+from roundledger.training.aggregation import (
+    TOTAL_WIDTHS,
+    StripeSum,
+    count_optimizer_bytes,
+    deserialize_weights,
+)
 from roundledger.training.codecs import create_codec
 from roundledger.training.codecs.base import Int32Array
 from roundledger.training.dataset import Dataset
@@ -79,6 +84,24 @@ def sum_update_file(
                 codec.validate(payload, len(stripe_sum.totals), recipe.norm_cap)
             stripe_sum.add_payloads(payloads)
     return stripe_sum, digests
+
+
+def get_max_sum_bytes(recipe: Recipe, stripe_index: int) -> int:
+    return max(TOTAL_WIDTHS) * len(recipe.get_stripe_range(stripe_index))
+
+
+def read_sum_file(
+    path: Path, recipe: Recipe, commit: CommittedRound, stripe_index: int
+) -> StripeSum:
+    with label_errors(path):
+        require_regular_file(path)
+        if path.stat().st_size > (max_bytes := get_max_sum_bytes(recipe, stripe_index)):
+            raise VerificationError(f"it exceeds the limit of {max_bytes} bytes")
+        data = path.read_bytes()
+        stripe_sum = StripeSum.from_buffer(recipe, stripe_index, data, commit.contribution_count)
+        if stripe_sum.compute_digest() != commit.results[stripe_index].aggregate:
+            raise VerificationError("it is not the committed aggregate")
+    return stripe_sum
 
 
 def _list_payload_bounds(recipe: Recipe) -> list[int]:
@@ -143,6 +166,22 @@ class ExportDirectory:
     def get_pruned_path(self, round_number: int) -> Path:
         """Return the empty file which says that the servers have deleted a round's updates."""
         return self.root / UPDATES_NAME / f"{round_number:08}.pruned"
+
+    def get_sum_path(self, round_number: int, stripe_index: int) -> Path:
+        return self.get_updates_path(round_number, stripe_index).with_suffix(".sum.bin")
+
+    def read_sum(self, commit: CommittedRound, stripe_index: int) -> StripeSum:
+        return read_sum_file(
+            self.get_sum_path(commit.round_number, stripe_index),
+            self.run.manifest.recipe,
+            commit,
+            stripe_index,
+        )
+
+    def has_sums(self, round_number: int) -> bool:
+        """Release 0.2.0 kept no sum of the rounds that it pruned."""
+        indexes = range(self.run.manifest.recipe.stripe_count)
+        return all(self.get_sum_path(round_number, index).exists() for index in indexes)
 
     def has_pruned_rounds(self) -> bool:
         return any(self.root.glob(f"{UPDATES_NAME}/*.pruned"))

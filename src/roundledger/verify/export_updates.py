@@ -11,16 +11,27 @@ from msgspec.structs import replace
 
 from roundledger.client.session import Session
 from roundledger.concurrency import run_concurrently
-from roundledger.protocol.api.stripes import GET_UPDATES, ByteRange, ObjectRead, UpdatesRead
+from roundledger.protocol.api.stripes import (
+    GET_SUM,
+    GET_UPDATES,
+    ByteRange,
+    ObjectRead,
+    UpdatesRead,
+)
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.history import CommittedRound, FinalRound
 from roundledger.protocol.merkle import compute_merkle_root
 from roundledger.protocol.replies import NotFoundError
 from roundledger.protocol.rpc import Endpoint
-from roundledger.storage.local_files import replace_file
+from roundledger.storage.local_files import replace_file, write_file
 from roundledger.training.layout import get_update_bytes
-from roundledger.verify.export_directory import ExportDirectory, sum_update_file
+from roundledger.verify.export_directory import (
+    ExportDirectory,
+    get_max_sum_bytes,
+    read_sum_file,
+    sum_update_file,
+)
 
 MAX_PARALLEL_FILES = 8
 UPDATES_RANGE_BYTES = 4 * 1024 * 1024
@@ -41,6 +52,14 @@ def _match_headers(copies: Sequence[_Copy], update_digests: Sequence[Digest]) ->
     return all(compute_merkle_root(list(leaves)) == digest for leaves, digest in rows)
 
 
+def _check_replaceable(path: Path) -> None:
+    if path.parent.is_symlink() and path.exists():
+        raise ConfigurationError(
+            f"{path} is not this run's file, and `export` replaces nothing through a symbolic "
+            "link; if it is only damaged, delete it and repeat the command"
+        )
+
+
 class UpdateExporter:
     def __init__(self, session: Session, directory: ExportDirectory) -> None:
         self._session = session
@@ -58,8 +77,44 @@ class UpdateExporter:
                 raise
             pruned_path.parent.mkdir(exist_ok=True)
             pruned_path.touch()
+            with suppress(NotFoundError):
+                for index in range(self._manifest.recipe.stripe_count):
+                    await self._ensure_sum(final_round.commit, index)
         else:
             pruned_path.unlink(missing_ok=True)
+
+    async def _ensure_sum(self, commit: CommittedRound, stripe_index: int) -> None:
+        """No re-execution restores a fake, so only the sum gives the checkpoint of its round."""
+        directory, recipe, round_number = (
+            self._directory,
+            self._manifest.recipe,
+            commit.round_number,
+        )
+        with suppress(VerificationError):
+            await asyncio.to_thread(directory.read_sum, commit, stripe_index)
+            return None
+        _check_replaceable(path := directory.get_sum_path(round_number, stripe_index))
+        # Each group prunes by itself, so this one may still have the updates.
+        with suppress(NotFoundError):
+            await self._ensure_stripe(commit, stripe_index)
+            source = directory.get_updates_path(round_number, stripe_index)
+            stripe_sum, _ = await asyncio.to_thread(
+                sum_update_file, source, recipe, stripe_index, commit.contribution_count
+            )
+            return await asyncio.to_thread(write_file, path, stripe_sum.to_buffer())
+        names = self._manifest.list_group_names(stripe_index)
+        request = ObjectRead(stripe_index, round_number, commit.results[stripe_index].aggregate)
+        for rotation in self._list_rotations(commit, stripe_index):
+            probe = await self._session.call(
+                names, GET_SUM, replace(request, max_bytes=1), rotation=rotation
+            )
+            total_bytes = min(probe.total_bytes, get_max_sum_bytes(recipe, stripe_index))
+            with suppress(VerificationError), replace_file(path) as target:
+                with target.open("wb") as file:
+                    await self.download_ranges(file, GET_SUM, request, total_bytes, rotation)
+                await asyncio.to_thread(read_sum_file, target, recipe, commit, stripe_index)
+                return None
+        raise VerificationError(f"no aggregator sent the committed sum for {path}")
 
     async def _ensure_updates(
         self, commit: CommittedRound, update_digests: Sequence[Digest]
@@ -94,11 +149,7 @@ class UpdateExporter:
         self, commit: CommittedRound, stripe_index: int, expected: _Copy | None = None
     ) -> _Copy:
         path = self._directory.get_updates_path(commit.round_number, stripe_index)
-        if path.parent.is_symlink() and path.exists():
-            raise ConfigurationError(
-                f"{path} is not this run's file, and `export` replaces nothing through a symbolic "
-                "link; if it is only damaged, delete it and repeat the command"
-            )
+        _check_replaceable(path)
         for rotation in self._list_rotations(commit, stripe_index):
             with suppress(VerificationError, _DiscardedCopyError), replace_file(path) as target:
                 copy = await self._download_stripe(target, commit, stripe_index, rotation)
@@ -127,7 +178,7 @@ class UpdateExporter:
         update_bytes = get_update_bytes(self._manifest.recipe, stripe_index)
         total_bytes = commit.contribution_count * update_bytes
         aggregate = commit.results[stripe_index].aggregate
-        request = UpdatesRead(stripe_index, commit.round_number, aggregate)
+        request = UpdatesRead(stripe_index, commit.round_number, aggregate, commit.seal_index)
         async with self._permits:
             with path.open("wb") as file:
                 await self.download_ranges(file, GET_UPDATES, request, total_bytes, rotation)

@@ -9,6 +9,7 @@ from concurrent.futures import Future, wait
 from dataclasses import dataclass
 from itertools import chain
 from pathlib import Path
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -70,7 +71,7 @@ class _UpdateFiles:
     writers: Sequence[Future[None]]
 
 
-def _delete_files(paths: Sequence[Path], readers: _Checkpoint) -> None:
+def _delete_files(paths: Sequence[Path], readers: Sequence[Future[Any]]) -> None:
     wait(readers)
     for path in paths:
         path.unlink()
@@ -117,8 +118,12 @@ class Recomputation:
         bases: RoundBases,
         reexecuted: Sequence[AuditedHeader],
         is_pruned: bool,
+        has_sums: bool,
     ) -> None:
-        """Derive the round's checkpoints, and execute the slots of `reexecuted` on its base."""
+        """Derive the round's checkpoints, and execute the slots of `reexecuted` on its base.
+
+        `has_sums`: the export has the sums of this pruned round, so `reexecuted` may omit slots.
+        """
         submit_task, previous = self._window.submit_task, self._checkpoints
         source = self._scratch if is_pruned else self._directory
         stripe_indexes = range(len(self._checkpoint))
@@ -137,12 +142,21 @@ class Recomputation:
             return checkpoint
 
         self._checkpoints = {}
-        self._checkpoint = submit_commit(RetainedCommit(commit, [], []), self._checkpoint)
+        readers: list[Future[Any]] = []
+        if has_sums:
+            self._checkpoint = self._checkpoints[commit.commit_index] = [
+                submit_task(self._derive_from_sum, commit, index, stripe)
+                for index, stripe in enumerate(self._checkpoint)
+            ]
+            readers.append(submit_task(self._verify_sums, files, commit, len(reexecuted)))
+        else:
+            self._checkpoint = submit_commit(RetainedCommit(commit, [], []), self._checkpoint)
         for item in bases.retained:
             parent_index = find_parent_index(item.commit, list(previous))
             submit_commit(item, previous[parent_index or INITIAL_COMMIT_INDEX])
         if is_pruned:
-            submit_task(_delete_files, paths, list(chain.from_iterable(self._checkpoints.values())))
+            readers += chain.from_iterable(self._checkpoints.values())
+            submit_task(_delete_files, paths, readers)
 
     def _submit_executions(
         self, headers: Sequence[AuditedHeader], base: _Checkpoint, output_paths: Sequence[Path]
@@ -203,6 +217,38 @@ class Recomputation:
         recipe = recipe.append_schedules(schedules)
         state, _, result = advance_stripe(recipe, previous.result().state, stripe_sum)
         return _DerivedStripe(state, result, digests)
+
+    def _derive_from_sum(
+        self, commit: CommittedRound, stripe_index: int, previous: Future[_DerivedStripe]
+    ) -> _DerivedStripe:
+        stripe_sum = self._directory.read_sum(commit, stripe_index)
+        recipe = self._program.recipe.append_schedules(self.amended_schedules)
+        state, _, result = advance_stripe(recipe, previous.result().state, stripe_sum)
+        if result != commit.results[stripe_index]:
+            raise VerificationError(
+                f"{self._directory.get_sum_path(commit.round_number, stripe_index)}: the sum does "
+                f"not give the checkpoint that round {commit.round_number} committed"
+            )
+        return _DerivedStripe(state, result)
+
+    def _verify_sums(
+        self, files: _UpdateFiles, commit: CommittedRound, executed_count: int
+    ) -> None:
+        """If re-execution restored every signed update of the round, they must give its sums."""
+        for writer in files.writers:
+            writer.result()
+        if executed_count < files.update_count or any(
+            item.round_number == commit.round_number for item in self.mismatches
+        ):
+            return
+        for index, path in enumerate(files.paths):
+            summed = self._runner.run_job(SumJob(bytes(path), index, files.update_count), SumResult)
+            digest = summed.build_sum(self._program.recipe, index).compute_digest()
+            if digest != commit.results[index].aggregate:
+                raise VerificationError(
+                    f"the signed updates do not give the sum that round {commit.round_number} "
+                    f"committed for stripe {index}"
+                )
 
     def _verify_round(
         self,

@@ -103,6 +103,8 @@ class ReplayReport:
     # that the owner then replaced, or followed a challenge after the last reveal.
     unchecked_draw_count: int
     ancestry: Ancestry
+    # The fakes in pruned rounds, which replay always re-executes.
+    fakes: tuple[Mismatch, ...]
 
 
 def replay_export(
@@ -162,7 +164,8 @@ def replay_export(
         )
     if replay.recomputation.mismatches:
         load_verified_program(state.manifest)
-        raise ReexecutionMismatchError(replay.recomputation.mismatches)
+        if reexecute:
+            raise ReexecutionMismatchError(replay.recomputation.mismatches)
     advisories, withdrawals = list(state.advisories), list(list_withdrawals(state))
     ancestry = directory.read_ancestry()
     if fetched:
@@ -192,6 +195,7 @@ def replay_export(
             if number <= finalization.round_number
         ),
         ancestry=ancestry,
+        fakes=tuple(sorted(replay.recomputation.mismatches)),
     )
     _check_uncertified_entries(directory, state)
     return report
@@ -408,18 +412,23 @@ class _Replay:
     def _check_final_round(self, event: spans.RoundFinalized) -> None:
         commit, audited_headers = event.commit, []
         self._taint_check.check_round(commit, event.bases)
-        is_pruned = self._runner.context.directory.get_pruned_path(commit.round_number).exists()
+        directory = self._runner.context.directory
+        is_pruned = directory.get_pruned_path(commit.round_number).exists()
+        # An abandoned commit has another sum, which only the updates give.
+        has_sums = (
+            is_pruned and directory.has_sums(commit.round_number) and not event.bases.retained
+        )
         if self._reexecute or is_pruned:
             details = event.decode_details()
             columns = details.headers, details.contribution_ids, details.final_round.contributions
             audited_headers = [
                 item
                 for item in map(self._attach_passes, *columns)
-                if is_pruned or not self._skip_if_removed(item.header.slot)
+                if (is_pruned and not has_sums) or not self._skip_if_removed(item.header.slot)
             ]
         self.recomputation.amended_schedules = event.amended_schedules
         self.recomputation.submit_round(
-            commit, event.update_digests, event.bases, audited_headers, is_pruned
+            commit, event.update_digests, event.bases, audited_headers, is_pruned, has_sums
         )
         self.counts["pruned_updates" if is_pruned else "stored_updates"] += len(
             event.update_digests
