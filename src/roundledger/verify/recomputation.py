@@ -145,7 +145,7 @@ class Recomputation:
         readers: list[Future[Any]] = []
         if has_sums:
             self._checkpoint = self._checkpoints[commit.commit_index] = [
-                submit_task(self._derive_from_sum, commit, index, stripe)
+                submit_task(self._derive_from_sum, commit, index, stripe, self.amended_schedules)
                 for index, stripe in enumerate(self._checkpoint)
             ]
             readers.append(submit_task(self._verify_sums, files, commit, len(reexecuted)))
@@ -219,10 +219,14 @@ class Recomputation:
         return _DerivedStripe(state, result, digests)
 
     def _derive_from_sum(
-        self, commit: CommittedRound, stripe_index: int, previous: Future[_DerivedStripe]
+        self,
+        commit: CommittedRound,
+        stripe_index: int,
+        previous: Future[_DerivedStripe],
+        schedules: Sequence[Schedule],
     ) -> _DerivedStripe:
         stripe_sum = self._directory.read_sum(commit, stripe_index)
-        recipe = self._program.recipe.append_schedules(self.amended_schedules)
+        recipe = self._program.recipe.append_schedules(schedules)
         state, _, result = advance_stripe(recipe, previous.result().state, stripe_sum)
         if result != commit.results[stripe_index]:
             raise VerificationError(

@@ -41,7 +41,11 @@ def check_rederived_rounds(
     }
     with ThreadPoolExecutor(count_usable_cores()) as pool:
         for final in finals[:last_round]:
-            attempts, executions = commits[final.round_number], dict(_read_updates(export, final))
+            is_pruned = export.get_pruned_path(final.round_number).exists()
+            if is_pruned and any(item.header in fake_headers for item in final.slots.values()):
+                return  # Nothing restores that update. Replay has derived the rest from the sum.
+            attempts = commits[final.round_number]
+            executions = {} if is_pruned else dict(_read_updates(export, final))
             stored = {
                 item for item in executions if item in fake_headers or not final.earlier_hosts
             }

@@ -9,10 +9,10 @@ from roundledger.client.session import Session
 from roundledger.concurrency import run_concurrently
 from roundledger.harness.loadtest.history import FaultRecord
 from roundledger.harness.loadtest.scenario import FaultKind
-from roundledger.protocol.api.stripes import GET_UPDATES, UpdatesRead
+from roundledger.protocol.api.stripes import GET_SUM, GET_UPDATES, ObjectRead, UpdatesRead
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.history import CommittedRound
-from roundledger.protocol.replies import RequestError
+from roundledger.protocol.replies import NotFoundError, RequestError
 from roundledger.protocol.rpc import Transport
 from roundledger.verify.export_directory import ExportDirectory
 from roundledger.verify.export_updates import UPDATES_RANGE_BYTES
@@ -72,9 +72,16 @@ async def _compare_updates(
     if not commit.contribution_count:
         return  # Convictions emptied the round, so the export has no file for it.
     target = (stripe_index, commit.round_number, commit.results[stripe_index].aggregate)
-    with export.get_updates_path(commit.round_number, stripe_index).open("rb") as file:
-        while expected := await asyncio.to_thread(file.read, UPDATES_RANGE_BYTES):
-            offset = file.tell() - len(expected)
-            request = UpdatesRead(*target, offset=offset, max_bytes=len(expected))
-            if bytes((await session.call([name], GET_UPDATES, request)).data) != expected:
-                raise VerificationError(f"its updates of round {commit.round_number} differ")
+    try:
+        if export.get_pruned_path(commit.round_number).exists():
+            await session.call([name], GET_UPDATES, UpdatesRead(*target, max_bytes=1))
+            return
+        with export.get_updates_path(commit.round_number, stripe_index).open("rb") as file:
+            while expected := await asyncio.to_thread(file.read, UPDATES_RANGE_BYTES):
+                offset = file.tell() - len(expected)
+                request = UpdatesRead(*target, offset=offset, max_bytes=len(expected))
+                if bytes((await session.call([name], GET_UPDATES, request)).data) != expected:
+                    raise VerificationError(f"its updates of round {commit.round_number} differ")
+    except NotFoundError:
+        # Retention replaces the updates by their sum, perhaps after the export.
+        await session.call([name], GET_SUM, ObjectRead(*target, max_bytes=1))
