@@ -148,8 +148,6 @@ async def read_every_copy(simulation):
 
 
 async def replay_offline(simulation):
-    if simulation.monitor.retention.may_have_deleted_fake:
-        return
     with tempfile.TemporaryDirectory() as directory:
         root = Path(directory) / "export"
         async with asyncio.timeout(PROGRESS_TIMEOUT_MS / 1000):

@@ -55,7 +55,7 @@ class Monitor:
         self.replies = ReplyChecker(self.timeline, oracle, self.durability)
         self.replies.eligible_indexes.update(honest_indexes)
         retention_rounds = cluster.aggregator_settings.retention_rounds
-        self.retention = RetentionModel(retention_rounds, self.timeline, oracle, self.durability)
+        self.retention = RetentionModel(retention_rounds, self.timeline, self.durability)
         # An ordered set.
         self._lineage_headers = {}
         self._outage_start_seconds = None

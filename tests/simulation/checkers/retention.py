@@ -4,14 +4,11 @@ from roundledger.protocol.api.stripes import UpdatesRead
 
 
 class RetentionModel:
-    def __init__(self, retention_rounds, timeline, oracle, durability):
+    def __init__(self, retention_rounds, timeline, durability):
         self._retention_rounds = retention_rounds
         self._timeline = timeline
-        self._oracle = oracle
         self._durability = durability
         self.deletable_rounds = set()
-        # Such a run cannot be replayed, as docs/storage.md says.
-        self.may_have_deleted_fake = False
 
     def observe_entry(self):
         if self._retention_rounds is None:
@@ -24,7 +21,6 @@ class RetentionModel:
             if is_reexecuted and not (number in self.deletable_rounds or number in held_rounds):
                 self.deletable_rounds.add(number)
                 for item in slots:
-                    self.may_have_deleted_fake |= self._oracle.is_fake(item.header)
                     for stripe_index in range(timeline.run.manifest.recipe.stripe_count):
                         self._durability.release_obligation((item.header, stripe_index))
 
