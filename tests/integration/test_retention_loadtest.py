@@ -9,8 +9,10 @@ from tests.support.commands import TIMEOUT_SECONDS, run_json
 
 SCENARIO = """
 participants = [
-    { name = "hosts", role = "both", count = 8 },
-    { name = "cheater", behaviors = [{ kind = "equivocate", first_round = 3 }] },
+    { name = "hosts", role = "both", count = 8, compute_seconds = 0.05 },
+    { name = "cheater", compute_seconds = 0.05, behaviors = [
+        { kind = "equivocate", first_round = 3 },
+    ] },
 ]
 faults = [{ kind = "pause", targets = ["aggregator-0"], duration_seconds = 0 }]
 
@@ -29,9 +31,10 @@ def test_history_with_pruned_rounds_is_checked(tmp_path, monkeypatch):
         for attempt_index in itertools.count():
             await export_run(session, run, trial := tmp_path / f"trial-{attempt_index}")
             if any(trial.glob("updates/*.pruned")):
-                return await export_run(session, run, path)
+                break
             assert time.monotonic() < deadline
             await asyncio.sleep(1)
+        await export_run(session, run, path)
 
     monkeypatch.setattr(runner, "export_run", export_after_pruning)
     (path := tmp_path / "scenario.toml").write_text(SCENARIO)

@@ -40,7 +40,7 @@ class CallChecker:
         self._cheaters = {p.participant_index for p in summary.participants if not p.is_honest}
         self._reads = ReadChecker(timeline)
         self._duties = DutyChecker(timeline)
-        self._downloads = DownloadChecker(timeline)
+        self._downloads = DownloadChecker(timeline, summary.retention_rounds)
         self._uploads = UploadChecker(timeline, summary.faults)
         self._sessions = SessionChecker()
         self._faults = summary.faults

@@ -33,8 +33,9 @@ _RESULT_FIELDS = {
 
 
 class DownloadChecker:
-    def __init__(self, timeline: Timeline) -> None:
+    def __init__(self, timeline: Timeline, retention_rounds: int | None) -> None:
         self._timeline = timeline
+        self._retention_rounds = retention_rounds
         # (digest of the bytes, size of the object) of each range that was served.
         self._served_ranges: dict[RangeRead, tuple[Digest, int]] = {}
 
@@ -60,9 +61,18 @@ class DownloadChecker:
             and endpoint_name in _RESULT_FIELDS
             and attempt.get_phase(log_index) in (Phase.COMMITTED, Phase.FINAL)
             and _has_committed_object(attempt, endpoint_name, request)
+            and not (endpoint_name == GET_UPDATES.name and self._may_be_pruned(attempt, log_index))
         ):
             message = f"not_found for an object of committed round {request.round_number}"
             raise ViolationError(Check.ERROR_MEANING, message)
+
+    def _may_be_pruned(self, attempt: RoundAttempt, log_index: int) -> bool:
+        final_round = self._timeline.states[log_index].final.round_number
+        return (
+            self._retention_rounds is not None
+            and attempt.round_number <= final_round - self._retention_rounds
+            and all(item.passes or item.is_cleared for item in attempt.slots.values())
+        )
 
     def _check_updates(self, request: UpdatesRead, total_bytes: int) -> None:
         """Only a sealed set is readable, without the uploads that its round did not accept."""

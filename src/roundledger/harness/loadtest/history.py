@@ -105,6 +105,8 @@ class Summary(Struct, frozen=True):
     is_run_complete: bool
     # Relative to the history. None if no round became final.
     export_directory: str | None
+    # The aggregators' setting.
+    retention_rounds: int | None = None
 
 
 def append_record(file: BinaryIO, value: object) -> None:
