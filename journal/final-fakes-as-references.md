@@ -13,7 +13,8 @@ plug-in run, one host and two auditors kept every honest volunteer from starting
 - After a mismatch in the latest final round, three references are drawn from up to eight random final rounds. Distinct
   executors come first. Requiring them would fail for good on a single key that was honest only earlier.
 - The referee then tries non-final contributions, because a dispute keeps honest work from becoming final. For a plug-in,
-  they need a standing pass.
+  they need a pass. Requiring a standing one failed in a later test: a challenge of a header that both auditors had passed
+  left none.
 - For a built-in program, reproducing a signed header or challenge passes the check and ends an earlier mismatch. The referee
   keeps that result as a reference, since verdicts on struck updates have no challenge.
 - That does not extend to plug-ins: one challenger with the referee's wrong dependency would convict every host.

@@ -14,3 +14,5 @@ has none of those words now strikes an honest slot if it hits both trials and sp
 convicts nobody, whereas the opposite mistake stopped the run.
 
 **Tests.** `tests/referee/test_program_errors.py`.
+
+Held-out ranges beyond the dataset, a lead of the same test, ended the referee at its first loss. It now reports `loss_unavailable`.

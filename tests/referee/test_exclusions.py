@@ -9,7 +9,7 @@ from roundledger.protocol.api import participation
 from roundledger.protocol.errors import CorruptMemoryError
 from roundledger.protocol.history import Offence
 from roundledger.protocol.manifest import PolicyV2
-from roundledger.protocol.takedowns import ChunkRange
+from roundledger.protocol.takedowns import ChunkRange, Exclusion, list_range_indexes
 from roundledger.training.exclusions import ChunkMap
 from roundledger.training.registry import load_program
 from tests.client.scenarios import build_decoder_recipe, create_cluster
@@ -89,3 +89,15 @@ def test_no_logged_proof_holds_the_text_or_its_tokens(operation_offset, has_proo
 
     assert list(cluster.loop.run(run_scenario())) == [0]
     assert any(verdict.fraud_proofs for verdict in verdicts) == has_proof
+
+
+def test_mapping_a_chunk_scans_no_ranges():
+    """The referee maps every held-out chunk on its event loop, for each loss."""
+    ranges = tuple(ChunkRange(5 * index, 5 * index + 1 + index % 3) for index in range(4000))
+    chunk_map = ChunkMap([Exclusion(1, ranges, 19_000)], 1)
+    excluded = set(list_range_indexes(ranges))
+    kept = [index for index in range(19_000) if index not in excluded]
+    chunk_map._ranges = None
+    assert list(map(chunk_map.map_index, range(21_000))) == [
+        kept[index % len(kept)] if index in excluded else index for index in range(21_000)
+    ]

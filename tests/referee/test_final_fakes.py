@@ -27,13 +27,13 @@ def plugin_referee(monkeypatch):
         monkeypatch.setattr(f"roundledger.server.referee.{module}.is_built_in", lambda _: False)
 
 
-def create_audited_cluster(host_count):
+def create_audited_cluster(host_count, **audit_fields):
     return create_cluster(
         policy_type=PolicyV2,
         replica_count=1,
         start_host_count=host_count,
         window_ms=3 * ROUND_MS,
-        audit=AuditPolicy(sample_ppm=MILLION),
+        audit=AuditPolicy(sample_ppm=MILLION, **audit_fields),
     )
 
 
@@ -63,7 +63,7 @@ def test_referee_convicts_every_colluder_although_every_final_contribution_is_fa
 @pytest.mark.usefixtures("plugin_referee")
 @pytest.mark.parametrize("has_honest_final_work", [True, False])
 def test_one_honest_host_lets_the_referee_of_a_plugin_convict(has_honest_final_work):
-    cluster = create_audited_cluster(3 + has_honest_final_work)
+    cluster = create_audited_cluster(3 + has_honest_final_work, repeat_ppm=MILLION)
 
     async def run_scenario():
         cluster.start_nodes()
@@ -77,9 +77,12 @@ def test_one_honest_host_lets_the_referee_of_a_plugin_convict(has_honest_final_w
         if not has_honest_final_work:
             await cluster.wait_for_state(lambda state: state.final_round)
         cluster.start_participant(3)
-        state = await cluster.wait_for_state(
-            lambda state: state.final_round and 3 in state.rounds[state.head_round].contributions
-        )
+
+        def has_both_passes(state):
+            contribution = state.final_round and state.rounds[state.head_round].contributions.get(3)
+            return contribution and len(contribution.audits.auditor_indexes) == 2
+
+        state = await cluster.wait_for_state(has_both_passes)
         assert not state.convictions
         await challenge_falsely(cluster, 3)
         return await wait_for_offences(cluster, 1)
@@ -130,3 +133,10 @@ def test_any_honest_final_contribution_can_be_drawn(round_number, host_index):
 
     assert any(verify_with_honest_slots(seed, is_honest) for seed in range(100))
     assert not any(verify_with_honest_slots(seed, lambda _: False) for seed in range(9))
+
+
+@pytest.mark.xfail(
+    strict=True, reason="a wrong installation sees the same ledger", raises=AssertionError
+)
+def test_correct_installation_passes_although_every_audited_contribution_is_fake():
+    assert verify_with_honest_slots(0, lambda _: False)

@@ -3,6 +3,7 @@
 import pytest
 
 from roundledger.training.graph import Graph
+from roundledger.training.synthetic import SyntheticProgram
 from tests.client.scenarios import assert_final_lineage, build_decoder_recipe
 from tests.referee.test_mistakes import (
     HOSTS,
@@ -60,3 +61,9 @@ def test_failed_selection_of_data_strikes_the_slot(monkeypatch, is_auditor, byte
     state, _ = run_cluster(cluster, is_auditor=is_auditor)
     assert not state.convictions
     assert_final_lineage(cluster, [HOSTS, (1, 2), HOSTS])
+
+
+def test_invalid_held_out_range_is_reported_and_does_not_end_the_referee(monkeypatch):
+    monkeypatch.setattr(SyntheticProgram, "get_held_out_ranges", lambda _: [range(2**40, 2**41)])
+    _, problems = run_cluster(create_audited_cluster(), is_auditor=False)
+    assert "exceeds byte_count" in problems["loss_unavailable"]

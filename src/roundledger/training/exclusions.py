@@ -3,7 +3,9 @@
 Byte offsets stay the same, so a program needs to know nothing about exclusions.
 """
 
+from bisect import bisect_right
 from collections.abc import Iterable, Sequence
+from itertools import accumulate
 
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.recipe import DatasetSpec
@@ -24,17 +26,24 @@ class ChunkMap:
 
     def __init__(self, exclusions: Iterable[Exclusion], round_number: int) -> None:
         self.exclusions = select_exclusions(exclusions, round_number)
-        self._ranges = merge_exclusions(self.exclusions)
+        self._ranges = ranges = merge_exclusions(self.exclusions)
+        chunk_count = self.exclusions[-1].training_chunk_count if self.exclusions else 0
+        self._kept_count = count_kept_chunks(ranges, chunk_count)
+        self._bounds = [bound for item in ranges for bound in (item.start, item.stop)]
+        # The numbers of excluded chunks and of kept chunks before each range.
+        self._excluded_counts = [0, *accumulate(item.stop - item.start for item in ranges)]
+        self._kept_counts = [
+            item.start - count for item, count in zip(ranges, self._excluded_counts, strict=False)
+        ]
 
     def map_index(self, chunk_index: int) -> int:
-        if not contains_chunk(self._ranges, chunk_index):
+        if not self._is_excluded(chunk_index):
             return chunk_index
-        kept_count = count_kept_chunks(self._ranges, self.exclusions[-1].training_chunk_count)
-        source_index = chunk_index % kept_count
-        for item in self._ranges:
-            if item.start <= source_index:
-                source_index += item.stop - item.start
-        return source_index
+        rank = chunk_index % self._kept_count
+        return rank + self._excluded_counts[bisect_right(self._kept_counts, rank)]
+
+    def _is_excluded(self, chunk_index: int) -> bool:
+        return bisect_right(self._bounds, chunk_index) % 2 == 1
 
     def list_sources(self, spec: DatasetSpec, byte_ranges: Iterable[range]) -> list[int]:
         return list(map(self.map_index, list_chunk_indexes(spec, byte_ranges)))
@@ -42,7 +51,7 @@ class ChunkMap:
     def build_view(self, dataset: Dataset, byte_ranges: Iterable[range]) -> Dataset:
         """Return `dataset` itself unless `byte_ranges` overlap an excluded chunk."""
         indexes = list_chunk_indexes(dataset.spec, byte_ranges) if self._ranges else ()
-        is_affected = any(contains_chunk(self._ranges, index) for index in indexes)
+        is_affected = any(map(self._is_excluded, indexes))
         return MappedDataset(dataset, self) if is_affected else dataset
 
 

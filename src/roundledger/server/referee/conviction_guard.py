@@ -11,7 +11,7 @@ from roundledger.client.reference import (
     verify_against_references,
 )
 from roundledger.concurrency import get_monotonic_ms
-from roundledger.ledger.audits.standing import is_verified
+from roundledger.ledger.audits.lifecycle import PHASE_RULES
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.audits import get_claimed_result
 from roundledger.protocol.history import Offence
@@ -95,11 +95,12 @@ class ConvictionGuard:
 
     def _draw_fallbacks(self, state: LedgerState) -> list[Reference]:
         """A dispute holds finality, so no honest contribution may ever become final."""
+        # An open dispute may contradict every auditor, so a pass counts here even then.
         headers = (
             contribution.header
             for round_ in state.rounds.values()
             for contribution in round_.contributions.values()
-            if self._is_built_in or is_verified(state, contribution)
+            if self._is_built_in or PHASE_RULES[contribution.audits.phase].is_verified
         )
         references = [
             Reference(header.slot, state.get_stripe_weights(header), get_claimed_result(header))

@@ -13,6 +13,7 @@ from roundledger.protocol.manifest import MILLION
 from roundledger.server.follower import LedgerFollower
 from roundledger.server.node import NodeContext
 from roundledger.server.referee.evaluator import Evaluator
+from roundledger.training.dataset import list_chunk_indexes
 from roundledger.training.execution import rehash_inputs
 
 
@@ -31,6 +32,16 @@ class LossRecorder:
         self._downloader = evaluator.downloader
         self._get_standby_delay_ms = get_standby_delay_ms
         self._failed_seal_index = self._measured_seal_index = 0
+
+    def can_measure(self) -> bool:
+        """Return whether the program has held-out data. Report wrong ranges as a problem."""
+        program = self._resources.program
+        try:
+            return bool(list_chunk_indexes(program.recipe.dataset, program.get_held_out_ranges()))
+        except Exception as error:
+            message = f"no round has a loss: the program's get_held_out_ranges fails with {error!r}"
+            self._problems.report_problem("loss_unavailable", message)
+            return False
 
     async def run(self) -> None:
         """Take the newest round first, so that slow evaluations skip rounds and never lag."""

@@ -86,10 +86,7 @@ class Referee:
             group.create_task(self._follower.run())
             await self._pass_self_test()
             group.create_task(self._confirmer.run())
-            if (
-                self._settings.records_loss
-                and self._evaluator.resources.program.get_held_out_ranges()
-            ):
+            if self._settings.records_loss and self._losses.can_measure():
                 group.create_task(self._repeat_job(self._losses.run))
             await self._schedule_jobs(group)
 
