@@ -57,11 +57,11 @@ UNFINISHED_UPLOAD = build_request("POST", "/echo", {"Content-Length": 1_000_000}
 def open_connections():
     """Send `request` on `count` connections from 127.0.0.2, and read nothing."""
 
-    def open_sockets(port, count, request=b""):
+    def open_sockets(port, count, request=b"", address="127.0.0.2"):
         sockets = [stack.enter_context(socket.socket()) for _ in range(count)]
         for client in sockets:
             client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
-            client.bind(("127.0.0.2", 0))
+            client.bind((address, 0))
             client.connect(("127.0.0.1", port))
             client.sendall(request)
         return sockets
@@ -268,6 +268,18 @@ def test_download_bytes(open_connections, caplog):
 
     uvloop.run(scenario())
     assert not caplog.records
+
+
+def test_slow_readers_at_many_addresses_leave_room_for_a_download(open_connections):
+    async def scenario():
+        async with start_http(max_download_bytes=16 * SEGMENT_BYTES) as fixture:
+            for index in range(32):
+                open_connections(fixture.port, 1, LARGE_DOWNLOAD, f"127.0.1.{1 + index}")
+            await wait_until(lambda: fixture.get_metric("requests_total") == 32)
+            reply = await fixture.call(GET_DATASET_CHUNK, DatasetRead(DIGEST, 0))
+            assert bytes(reply.data) == OBJECTS[0]
+
+    uvloop.run(scenario())
 
 
 def test_slow_readers_that_hold_all_download_bytes_do_not_delay_deltas(open_connections):

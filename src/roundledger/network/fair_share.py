@@ -22,6 +22,10 @@ class FairShare:
     def has_capacity(self, address: str) -> bool:
         return self._held.get(address, 0) < self._capacity - self.used
 
+    def is_contended(self, margin: int) -> bool:
+        """Return whether more is used than one address can hold, by over `margin`."""
+        return self.used > self._capacity // 2 + margin
+
     def charge_units(self, address: str, amount: int) -> None:
         """Take an `amount` that is known only after the work that `has_capacity` admitted."""
         self._held[address] = self._held.get(address, 0) + amount

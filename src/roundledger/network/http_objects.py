@@ -15,6 +15,8 @@ from roundledger.protocol.replies import ErrorReply, InvalidRequestError, Unavai
 
 # The most that one reader keeps in memory, however large the object is.
 SEGMENT_BYTES = 4 * MEBIBYTE
+# Once several addresses fill the limit, so that a few slow readers cannot hold all of it.
+CONTENDED_SEGMENT_BYTES = 256 * 1024
 # RFC 9110 lets a server ignore other forms, such as several ranges, and send the whole object.
 _SINGLE_RANGE = re.compile(r"bytes=(?:([0-9]{1,15})-([0-9]{1,15})?|-([0-9]{1,15}))")
 _OBJECT_HEADERS = format_headers(
@@ -63,14 +65,15 @@ class ObjectReply:
         connection, limits = self._connection, self._connection.limits
         share, address = connection.traffic_class.download_share, connection.address
         is_head = connection.method == b"HEAD"
-        held_bytes = 1 if is_head else min(SEGMENT_BYTES, self._stop - self._start)
+        max_bytes = CONTENDED_SEGMENT_BYTES if share.is_contended(SEGMENT_BYTES) else SEGMENT_BYTES
+        held_bytes = 1 if is_head else min(max_bytes, self._stop - self._start)
         if not await share.acquire(
             address, held_bytes, timeout_ms=limits.settings.stall_timeout_ms
         ):
             raise limits.build_limit_error(address, "max_download_bytes")
         try:
             segment = await self._read_range(self._start, held_bytes)
-            if memoryview(segment.data.obj).nbytes > 2 * SEGMENT_BYTES:
+            if memoryview(segment.data.obj).nbytes > 2 * max_bytes:
                 # A view would keep the whole object in memory, even after its cache evicts it.
                 segment = replace(segment, data=memoryview(bytes(segment.data)))
             share.release(address, held_bytes - len(segment.data))
