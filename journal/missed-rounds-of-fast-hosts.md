@@ -22,8 +22,9 @@ a plug-in's other groupings, and a difference would convict the auditor.
 
 On a link that carries one update in 70% of a round, no update of eight arrived. A payload below 256 KiB
 shows no progress, so the host hedged, the copies shared the link, and no success ever gave the session
-the latency that would have delayed the hedges. After a copy was sent, uploads now hedge only at their
-deadline until one succeeds. The first round is still lost: the client cannot tell a slow link from a
+the latency that would have delayed the hedges. After a copy was sent, uploads now hedge only after their
+deadline until one succeeds, and at most two copies are ever in flight. Without that bound, the first round's
+copies sat in buffers for five more rounds. The first round is still lost: the client cannot tell a slow link from a
 silent aggregator before it has tried both ways. A first version switched when the lost upload was
 cancelled, which is up to 2 s after the next one has started.
 

@@ -33,13 +33,17 @@ ACCEPTANCE_WAIT_FACTOR = 4
 MAX_UNASKED_PAYLOAD_BYTES = 1024
 # After this many resends of one stripe, each further one waits twice as long as the one before.
 MAX_PROMPT_RESENDS = 3
+# A silent aggregator asks for no payload, so one copy gets past any number of them.
+MAX_PAYLOADS_IN_FLIGHT = 2
+# By then the round is sealed, unless it waits for this update.
+SUSPENDED_HEDGE_DELAY_MS = 1_000
 
 
 @dataclass
 class UploadHedging:
     """Shared by a host's uploads. A small payload shows no progress, even on a slow link.
 
-    Copies that share that link all arrive late, so after one was sent, uploads hedge only at their
+    Copies that share that link all arrive late, so after one was sent, uploads hedge only after their
     deadline until one succeeds. Its latency then delays the session's hedges.
     """
 
@@ -79,6 +83,8 @@ class _StripeSender:
 
     def _reserve_resend(self, node_name: str) -> None:
         now_ms = get_monotonic_ms()
+        if self._attempt_count >= MAX_PAYLOADS_IN_FLIGHT:
+            raise UnavailableError(f"{node_name} lacks a stripe that is on its way to two others")
         if now_ms < self._resend_due_ms:
             raise UnavailableError(f"{node_name} lacks a stripe after {self._resend_count} resends")
         self._resend_count += 1
@@ -162,7 +168,9 @@ class Upload:
             group_names,
             UPLOAD_STRIPE,
             request,
-            hedge_ms=hedge_ms if is_early else max(hedge_ms, remaining_ms),
+            hedge_ms=hedge_ms
+            if is_early
+            else max(hedge_ms, remaining_ms + SUSPENDED_HEDGE_DELAY_MS),
             deadline_ms=get_monotonic_ms() + remaining_ms if is_early else math.inf,
             rotation=rotation,
             transport=self._senders[stripe_index],
