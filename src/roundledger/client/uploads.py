@@ -43,8 +43,8 @@ SUSPENDED_HEDGE_DELAY_MS = 1_000
 class UploadHedging:
     """Shared by a host's uploads. A small payload shows no progress, even on a slow link.
 
-    Copies that share that link all arrive late, so after one was sent, uploads hedge only after their
-    deadline until one succeeds. Its latency then delays the session's hedges.
+    Copies that share that link all arrive late, so after one was sent, uploads hedge only past
+    their deadline until one succeeds. Its latency then delays the session's hedges.
     """
 
     is_suspended: bool = False
