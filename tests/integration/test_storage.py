@@ -272,7 +272,7 @@ def test_a_group_that_loses_every_disk_recovers_under_load(archive_settings, tmp
         return await resolve_targets(faults, targets)
 
     monkeypatch.setattr(NodeFaults, "resolve_targets", resolve_after_archival)
-    scenario = replace(read_small_scenario("group-loss"), referee_compute_seconds=None)
+    scenario = replace(read_small_scenario("group-loss"), stall_timeout_seconds=None)
     nodes = replace(scenario.run.nodes, aggregator=AggregatorSettings(archive=archive_settings))
     report = run_scenario(replace(scenario, run=replace(scenario.run, nodes=nodes)), tmp_path)
     assert (report.violation_messages, report.skipped_faults) == ([], [])

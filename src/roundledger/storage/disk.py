@@ -7,6 +7,7 @@ with `/` between directories. A file has one writer at a time and any number of 
 import errno
 import os
 import shutil
+import socket
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -18,6 +19,7 @@ from roundledger.storage import direct_io, system_calls
 
 MAX_BUFFERS_PER_WRITE = 1024  # IOV_MAX
 REWRITE_BLOCK_BYTES = 1024 * 1024
+BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 # A bad sector, and a block that fails the file system's own checksum.
 UNREADABLE_ERROR_NUMBERS = (errno.EIO, errno.EBADMSG)
 
@@ -286,6 +288,13 @@ class FileDisk:
         if directory not in self._durable_directories:
             self.sync_names(directory.parent)
             self._durable_directories.add(directory)
+
+
+def identify_file_system(directory: Path) -> str:
+    """Return a name that is equal for the processes that share the free space of `directory`."""
+    # Containers have their own host names, but their kernel's boot id and device numbers.
+    kernel_name = BOOT_ID_PATH.read_text() if BOOT_ID_PATH.exists() else socket.gethostname()
+    return f"{kernel_name.strip()}:{directory.stat().st_dev}"
 
 
 @contextmanager

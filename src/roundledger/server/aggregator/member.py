@@ -18,6 +18,7 @@ from roundledger.server.aggregator.ledger_view import LedgerView
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.repair.abandoned_commits import AbandonedCommitRepairer
+from roundledger.server.aggregator.repair.abandoned_uploads import AbandonedUploadCollector
 from roundledger.server.aggregator.repair.archive_scrubber import ArchiveScrubber
 from roundledger.server.aggregator.repair.archiver import Archiver
 from roundledger.server.aggregator.repair.final_rounds import HistoryKeeper
@@ -139,6 +140,7 @@ class GroupMember:
             lost_rounds.reconcile,
             AbandonedCommitRepairer(store, self.peers, self.deriver, self._restorer).reconcile,
             self._final_state.reconcile,
+            AbandonedUploadCollector(store, self.pending).reconcile,
         ]
         if retention_rounds := self.stripe.settings.retention_rounds:
             reconcilers.append(Pruner(store, self.peers, retention_rounds).reconcile)

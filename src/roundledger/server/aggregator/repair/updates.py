@@ -97,9 +97,10 @@ class UpdateRestorer:
                     self._final_fakes.add(header.body.slot)
                 raise
 
-        reply = await self._peers.try_members(
-            NodeRole.REFEREE.select_names(self._node_urls), call_referee
-        )
+        # All stripes ask the same referee for a slot, so that it executes that once.
+        names = NodeRole.REFEREE.select_names(self._node_urls)
+        offset = header.body.slot.host_index % max(1, len(names))
+        reply = await self._peers.try_members(names[offset:] + names[:offset], call_referee)
         stored = await asyncio.to_thread(
             verify_update, stripe, header, reply.siblings, reply.payload
         )

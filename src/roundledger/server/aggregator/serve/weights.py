@@ -30,6 +30,8 @@ MAX_QUEUED_HISTORY_REBUILDS = 32
 # After a burst of this length, other rebuilds take at most this share of one thread.
 HISTORY_BURST_MS = 2_000
 HISTORY_DUTY_CYCLE = 0.2
+# A rebuild that takes longer has probably spanned a pause of the process.
+MAX_CHARGED_REBUILD_MS = 30_000
 # Weights that were read this lately are being downloaded. Evicting them would cause a rebuild for
 # each further range, so the next rebuild waits, up to the second limit.
 DOWNLOAD_IDLE_MS = 500
@@ -53,7 +55,9 @@ class RebuildPermits:
         try:
             yield
         finally:
-            cost_ms = (get_monotonic_ms() - start_ms) / HISTORY_DUTY_CYCLE
+            cost_ms = (
+                min(get_monotonic_ms() - start_ms, MAX_CHARGED_REBUILD_MS) / HISTORY_DUTY_CYCLE
+            )
             self._budget_end_ms = max(self._budget_end_ms, start_ms) + cost_ms
 
 

@@ -250,11 +250,20 @@ class RoundStore:
             if file := self._files.get(round_number):
                 try:
                     if not await asyncio.to_thread(self._is_recoverable, file.segment):
-                        await self._rewrite_segment(round_number, file)
+                        await self._rewrite_segment(round_number, file, dict(file.extents))
                 except MissingFileError:
                     self._close_file(round_number)
                     self._on_damage(round_number)
             self.suspect_rounds.discard(round_number)
+
+    async def drop_records(
+        self, round_number: int, list_digests: Callable[[], set[Digest]]
+    ) -> None:
+        """Free the space of the objects that `list_digests` returns once no write is running."""
+        async with self._lock_round(round_number):
+            if (file := self._files.get(round_number)) and (dropped := list_digests()):
+                kept = {key: extent for key, extent in file.extents.items() if key not in dropped}
+                await self._rewrite_segment(round_number, file, kept)
 
     async def retire(
         self,
@@ -340,9 +349,11 @@ class RoundStore:
         with SegmentFile(self._disk, segment.name) as current:
             return current.get_size() == segment.get_size() and current.has_intact_headers()
 
-    async def _rewrite_segment(self, round_number: int, file: _RoundFile) -> None:
-        """Copy the indexed records. Scanning past a damaged header would trust hosts' payloads."""
-        name, extents = file.segment.name, dict(file.extents)
+    async def _rewrite_segment(
+        self, round_number: int, file: _RoundFile, extents: Mapping[Digest, Extent]
+    ) -> None:
+        """Copy only `extents`. Scanning past a damaged header would trust hosts' payloads."""
+        name = file.segment.name
         temporary_name = name + TEMPORARY_SUFFIX
 
         def write_copy() -> list[tuple[Label, Extent]]:
@@ -365,9 +376,11 @@ class RoundStore:
         except StorageError:
             # The name may refer to either file, so the next write indexes it again.
             self._close_file(round_number)
-            raise
-        finally:
             self._on_damage(round_number)
+            raise
+        if len(records) < len(extents):
+            self._on_damage(round_number)
+        self._changes.notify()
 
     async def _write_objects(self, round_number: int, objects: list[StoredObject]) -> None:
         await self._wait_until_unlocked(round_number)
