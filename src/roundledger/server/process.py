@@ -39,7 +39,7 @@ from roundledger.server.membership import Membership, omit_referees
 from roundledger.server.node import Node, NodeContext
 from roundledger.server.roles import build_node
 from roundledger.server.telemetry import MetricsPage, collect_log_metrics, configure_logging
-from roundledger.storage.disk import FileDisk, lock_directory
+from roundledger.storage.disk import FileDisk, identify_file_system, lock_directory
 
 # More than the cores need, so that an fsync never queues behind computations.
 THREAD_COUNT = 32
@@ -72,7 +72,7 @@ def run_node(
     configure_logging(config.node_name)
     with lock_directory(data_directory):
         _claim_data_directory(data_directory, run, config.node_name)
-        file_system_id = f"{socket.gethostname()}:{data_directory.stat().st_dev}"
+        file_system_id = identify_file_system(data_directory)
         try:
             uvloop.run(
                 _serve_node(directory, config, run, FileDisk(data_directory), file_system_id)

@@ -34,7 +34,6 @@ _PROVISIONAL_ADMISSIONS = (
     Admission.STALE_BASE,
     Admission.NOT_ELIGIBLE,
     Admission.CONVICTED,
-    Admission.EQUIVOCATION,
 )
 _REFUSALS: dict[Admission, tuple[type[RequestError], str]] = {
     Admission.EQUIVOCATION: (InvalidRequestError, "the executor signed another header for it"),

@@ -1,0 +1,17 @@
+# Files outside the data directory ended an aggregator (N48, N57)
+
+**Found** by independent tests of files, by models that had not written the code.
+
+| File or variable | What happened | Now |
+|---|---|---|
+| A flipped bit in `dataset.txt` | Unnoticed, then every start failed | A scrubber restores it from memory or from the other aggregators |
+| A damaged or missing `removed-chunks.bin` | Every start failed | It is written again from the signed order in the ledger |
+| A flipped bit in `initial-weights/` | Repeated exits, and no repair | It is copied from the group, and verified against the manifest |
+| `Copy of 0000000001.result` | Every start failed in `int()` | Only exact names count. Unknown files beside snapshots, sums and weights are no longer deleted |
+| `AWS_PROFILE` | Every start failed | The archive's client reads no profile or configuration file |
+| `http_proxy` | It received signed plaintext requests | A plain HTTP endpoint is reached directly |
+
+The common cause of the first three was that they were read as configuration, whose errors end the process, although peers have the same bytes.
+`https_proxy` still applies, because it sees only TLS, and some networks have no other way out.
+
+**Tests.** `tests/aggregator/test_node_files.py` and `test_environment.py`. **Cost.** The scrubber also reads these files.

@@ -1,0 +1,26 @@
+# One bad object, or a rate limit, stopped the archive's repair (N6, N40)
+
+**Found** by an independent test of storage, by a model that had not written the code.
+
+| Fault | What happened | Cause |
+|---|---|---|
+| SeaweedFS had the metadata of an object, but not its data | 503 for good, or no later round was archived | Every failure but `NoSuchKey` was an outage, and each loop stopped at its first failing round |
+| 10 requests per second, 33 objects in a round | The local copies were never deleted | The last check began again at its first object after each failure |
+| A lost block beside a missed fake | Honest updates were never restored | A batch of 8 MiB was lost as a whole |
+| `retention_rounds` | The alert for lost objects fired | A block that a peer had pruned was counted |
+
+**Fix.**
+
+- The client retries a request up to five times. This serves every sequence of requests at once, including replay and compaction.
+- If a read still fails, the client writes, reads and deletes a small probe. An object is lost if it fails at two times, 20 s
+  apart, at which the probe works, with no success between. A member that still has its copy uploads it at once, which is harmless.
+  Throttling never counts. Reading an absent key was rejected as the probe: SeaweedFS answers that without its volume servers.
+- `RetrySchedule` delays each failing item by itself, and attempts it last. The archiver, the pruner, stored weights and
+  proofs of equivocation use it. A request that is refused during the backoff does not count against its item.
+- Compaction combines its sources per update.
+- A missing block is counted only if the archive's index does not say that it was pruned.
+
+**Limit.** A store that serves new objects but not old ones for over 20 s causes needless re-executions, and deletes nothing.
+
+**Tests.** `tests/aggregator/test_archive_losses.py`, and `test_retention_counts_no_lost_object`.
+**Cost.** At the start of an outage, a read waits for about 2 s before it fails.

@@ -1,0 +1,23 @@
+# Updates were named only by their sum (N4)
+
+**Found** by an independent check of clients' histories, by a model that had not written the code. A substitute exchanged
+the first chunks of two updates, which keeps the aggregate digest, and was convicted. A new member then copied those fakes
+from a member that lagged behind the rollback, and after two more replacements no member had the signed updates. A cache
+kept the fakes under the final round's URL in the same way.
+
+**Cause.** The URL names the aggregate digest, and repair checked only the sum. Two commits of a round can share it.
+
+**Fix.**
+
+- A request can name the commit's `seal_index`. Repair always does, and a member answers only for that commit.
+- The updates of a non-final round are sent with `no-store` and without an ETag. A final round has one commit, so its URL is unique.
+- A member whose compacted copy has the right sum no longer overwrites intact archived blocks that also have it. Both stay,
+  and it reports `archive_conflict`. An upload segment may still overwrite them, because it was checked against the headers.
+
+A member cannot check a compacted payload against its header: the update digest is a Merkle root over all stripes, and those
+files have no proofs. Only `export`, which has all stripes, finds wrong copies that an earlier release stored.
+
+**Not chosen.** Refusing non-final updates without `seal_index` would make one URL one content, but breaks clients of the documented API.
+
+**Tests.** `tests/aggregator/test_stale_views.py`, `tests/network/test_temporary_objects.py`, and the conflict in
+`tests/aggregator/test_archive_losses.py`. **Cost.** Caches that an earlier release filled must be emptied once.
