@@ -28,3 +28,12 @@ restart. They look for a returned copy once per scrub interval. **Test.** `test_
 `group-loss.toml` had timed out with referees at the hosts' pace, and was given instant ones. That was no hang: ten rounds of 550
 executions at 0.3 s are 1,650 s of work, against a stall timeout of 90 s. The scenario has its paced referees again, and a timeout
 that follows from that work. Members also spread their requests over all referees, by host index.
+
+## Windows during the rebuild
+
+The promises said that an outage closes no challenge window, but ledger time ran on while a lost group could serve no challenger. A member now
+reports that it is rebuilding from its start, or from a wait for repair, until it reaches the head. The leader does not count it toward its group's majority
+meanwhile, which stops ledger time. **Test.** `test_no_window_closes_while_a_group_rebuilds`.
+
+An independent test, by a model that had not written the code, noticed that one passing error of the local disk made a round's result file omit an abandoned delta or struck
+update, if the peers lacked it. Only damage now counts as its absence. **Test.** `test_a_passing_disk_error_drops_no_abandoned_delta`.

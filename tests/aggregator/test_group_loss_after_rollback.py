@@ -84,3 +84,26 @@ async def test_failing_rounds_do_not_starve_the_repair_of_another():
     attempted_rounds.clear()
     await asyncio.sleep(60)
     assert len(attempted_rounds) == 40
+
+
+def test_no_window_closes_while_a_group_rebuilds():
+    window_ms = 20 * ROUND_MS
+    cluster = create_cluster(start_host_count=HOST_COUNT, last_round=3, window_ms=window_ms)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        start_auditors(cluster)
+        for index in range(HOST_COUNT):
+            cluster.start_participant(index)
+        await cluster.wait_for_state(lambda state: state.head_round == 3)
+        cluster.kill_process("referee-0")
+        for name in cluster.run.manifest.list_group_names(0):
+            cluster.kill_process(name)
+            cluster.disks[name].wipe()
+            cluster.start_node(name)
+        await asyncio.sleep(3 * window_ms / 1000)
+        cluster.start_node("referee-0")
+        state = await cluster.wait_for_state(lambda state: state.final_round)
+        assert state.time_ms < 2 * window_ms
+
+    cluster.loop.run(run_scenario())

@@ -13,6 +13,7 @@ from roundledger.protocol.manifest import PolicyV2, Rederivation
 from roundledger.protocol.merkle import compute_merkle_root
 from roundledger.protocol.replies import NotFoundError
 from roundledger.server.aggregator.repair import final_rounds
+from roundledger.storage.disk import StorageError
 from roundledger.training.aggregation import StripeSum
 from tests.aggregator.cluster import Cluster, create_archive, run_simulated
 from tests.client.scenarios import build_decoder_recipe, create_cluster, wait_for_completion
@@ -142,3 +143,27 @@ def test_a_member_that_finalized_a_round_without_a_part_fetches_it_later(lost_pa
 
     monkeypatch.setattr(final_rounds, "collect_result", lose_part_once)
     cluster.loop.run(run_scenario())
+
+
+@run_simulated
+async def test_a_passing_disk_error_drops_no_abandoned_delta():
+    cluster = await Cluster(stripe_groups=((0,),), policy=SELECTIVE).start()
+    await cluster.run_rounds(1)
+    abandoned, store = cluster.state.head_commit, cluster.nodes[0].members[0].store
+    await sum_rounds_again(cluster)
+    await cluster.close_round()
+    await store.ledger.synchronize()
+    load_delta = store.load_delta
+
+    async def fail_for_abandoned_delta(round_number, digest):
+        if digest == abandoned.results[0].delta:
+            raise StorageError("Too many open files")
+        return await load_delta(round_number, digest)
+
+    store.load_delta = fail_for_abandoned_delta
+    with pytest.raises(StorageError):
+        await final_rounds.collect_result(
+            store, cluster.nodes[0].members[0].peers, await store.load_commit(1)
+        )
+    with pytest.raises(NotFoundError):
+        await cluster.call(0, GET_STRUCK_UPDATE, ObjectRead(0, 0, bytes(32)))

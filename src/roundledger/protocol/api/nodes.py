@@ -27,6 +27,8 @@ class StripeReport(Message, frozen=True):
     seal_results: tuple[SealResult, ...]
     # The committed, non-final seals whose bytes are all on this aggregator's disk.
     held_seal_indexes: tuple[Unsigned, ...]
+    # Whether it has yet to reach the head's weights after its start or a loss of updates.
+    is_rebuilding: bool = False
 
 
 class DiskReservation(Message, frozen=True):

@@ -206,7 +206,13 @@ class GroupMember:
             if round_.seal_index is not None and self._repairer.holds_round(round_)
         )
         seal_results = tuple(self.deriver.list_seal_results())
-        return StripeReport(self.stripe.index, durable_headers, seal_results, held_seal_indexes)
+        return StripeReport(
+            self.stripe.index,
+            durable_headers,
+            seal_results,
+            held_seal_indexes,
+            self.deriver.is_rebuilding,
+        )
 
     def collect_metrics(self) -> dict[str, int]:
         return {

@@ -77,7 +77,10 @@ class Reporter:
             ]
             unreported += entries
             stripes.append(member.build_report(tuple(entry.header for entry in entries)))
-        holdings = [(stripe.seal_results, stripe.held_seal_indexes) for stripe in stripes]
+        holdings = [
+            (stripe.seal_results, stripe.held_seal_indexes, stripe.is_rebuilding)
+            for stripe in stripes
+        ]
         now_ms = get_monotonic_ms()
         has_slow_writes = self._has_slow_writes(now_ms)
         status = report_key, self._space.can_open_round(), has_slow_writes, holdings

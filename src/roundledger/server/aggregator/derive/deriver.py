@@ -54,6 +54,8 @@ class Deriver:
         # The states of the last of those, as far as the cache has room.
         self.candidates: list[HeldState] = []
         self._needs_recomputation = False
+        # From the start, or from a replay's wait for repair, until the head is reached.
+        self.is_rebuilding = True
         self.mismatch_count = 0
 
     def get_derived_round(self) -> int:
@@ -103,6 +105,9 @@ class Deriver:
                 await self._catch_up(newest)
             return
         self._transfer.record_progress()
+        if self.is_rebuilding:
+            self.is_rebuilding = False
+            self._store.changes.notify()
         round_ = state.rounds.get(RoundNumber(newest.round_number + 1))
         if round_ and round_.seal_index is not None:
             with self._pacer.prioritize_delta():
@@ -249,6 +254,7 @@ class Deriver:
     async def _replay_round(self, parent: HeldState) -> None:
         commit = await self._store.load_commit(parent.round_number + 1)
         if (stripe_sum := await self._sum_committed_round(commit)) is None:
+            self.is_rebuilding = True
             await self._transfer.wait_for_repair(commit.round_number)
             return
         held = await self._advance(parent, commit.seal_index, stripe_sum)

@@ -1,6 +1,7 @@
 """Obtains the deltas and struck updates that stay with a round for good."""
 
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
@@ -12,22 +13,37 @@ from roundledger.server.aggregator.store.records import StoredObject
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.store.verified import verify_record
 from roundledger.server.aggregator.stripe import StripeCommit
-from roundledger.storage.disk import StorageError
+from roundledger.storage.disk import DamagedRecordError, StorageError
+
+
+@contextmanager
+def _require_damage(local_error: Exception) -> Iterator[None]:
+    """An object that the peers lack is not lost if this disk has only failed to open its file."""
+    try:
+        yield
+    except NotFoundError:
+        if isinstance(local_error, DamagedRecordError | VerificationError):
+            raise
+        raise local_error from None
 
 
 async def collect_result(store: StripeStore, peers: PeerGroup, commit: StripeCommit) -> RoundResult:
     number = commit.round_number
 
     async def obtain_delta(digest: Digest) -> bytes:
-        with suppress(StorageError):
+        try:
             return bytes(await store.load_delta(number, digest))
-        return await fetch_delta(store, peers, number, digest)
+        except StorageError as error:
+            with _require_damage(error):
+                return await fetch_delta(store, peers, number, digest)
 
     async def obtain_struck(header: SignedHeader) -> StoredObject:
-        with suppress(StorageError, VerificationError):
+        try:
             record = await store.read_struck(number, header.body.update_digest)
             return await verify_record(store.stripe, header, record)
-        return await fetch_struck(store, peers, header)
+        except (StorageError, VerificationError) as error:
+            with _require_damage(error):
+                return await fetch_struck(store, peers, header)
 
     result = RoundResult({commit.result.delta: await obtain_delta(commit.result.delta)}, {})
     for abandoned in store.ledger.list_abandoned_commits(number):

@@ -102,6 +102,8 @@ class DownloadHandler:
 
     async def get_struck_update(self, request: ObjectRead) -> ByteRange:
         store, number, digest = self._store, request.round_number, request.digest
+        if number == 0:
+            raise NotFoundError("round 0 has no updates")
         for needs_barrier in (False, True):
             if needs_barrier:
                 await store.ledger.synchronize()

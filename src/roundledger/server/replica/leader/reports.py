@@ -17,6 +17,7 @@ class _Confirmation(NamedTuple):
     results: dict[int, StripeResult]
     held_seal_indexes: tuple[int, ...]
     has_disk_space: bool
+    is_rebuilding: bool
 
 
 class GroupReports:
@@ -41,6 +42,7 @@ class GroupReports:
                 {item.seal_index: item.result for item in stripe.seal_results},
                 stripe.held_seal_indexes,
                 report.has_disk_space,
+                stripe.is_rebuilding,
             )
         return has_changed
 
@@ -58,7 +60,12 @@ class GroupReports:
         }
 
     def find_quorum_blocker(self) -> Blocker | None:
-        return self._find_blocker("aggregators", "reachable", lambda _: True)
+        """A group that rebuilds its weights serves no challenger, so that is an outage too."""
+        return self._find_blocker("aggregators", "reachable", lambda _: True) or self._find_blocker(
+            "aggregators",
+            "that have rebuilt their weights",
+            lambda item: not item.is_rebuilding,
+        )
 
     def find_disk_blocker(self) -> Blocker | None:
         return self._find_blocker(
