@@ -30,6 +30,13 @@ reader compared a record's round number with its index, and nothing read the sto
 A read error on one file alone still looks like a bad sector. A repair then marks that segment's other
 unreadable records as damaged, and they are copied from peers.
 
+## Read errors during a start
+
+A tester's reading of the code found that recovery also took a read error for damage, and truncated the log there. Three
+replicas on one volume then lost the same committed entries, as the test shows. A start now waits while reads fail. After
+30 attempts it treats one file as damaged, so that a bad sector costs 30 s and no operator. With two unreadable files it keeps
+waiting, because that is an outage or a disk to replace.
+
 ## Tests
 
-`tests/storage/test_record_log_positions.py`, `tests/replica/test_history_positions.py`.
+`tests/consensus/test_read_errors.py`, `tests/storage/test_record_log_positions.py`, `tests/replica/test_history_positions.py`.

@@ -7,7 +7,9 @@ import asyncio
 import logging
 from contextlib import closing
 
+from roundledger.consensus.log import StoredState
 from roundledger.consensus.membership import UNUSED_NONCE
+from roundledger.consensus.messages import LogPosition
 from roundledger.ledger.snapshots import compute_layout_digest
 from roundledger.protocol.api.nodes import SnapshotRequest
 from roundledger.protocol.replies import RequestError, UnavailableError
@@ -15,6 +17,7 @@ from roundledger.protocol.rpc import CheckedTransport
 from roundledger.server.node import NodeContext
 from roundledger.server.replica.log.anchor import read_anchor
 from roundledger.server.replica.log.endpoints import GET_OUTLINE, OutlineReply, OutlineRequest
+from roundledger.server.replica.log.opening import open_log_store
 from roundledger.server.replica.log.store import LogStore
 from roundledger.server.replica.peer_api import COPY_SNAPSHOT
 from roundledger.server.replica.state.history_records import delete_history
@@ -53,8 +56,11 @@ async def copy_peer_snapshot(
                 )
                 for index in (first_index, log_index)
             ]
-            await asyncio.to_thread(_require_same_history, context.disk, whole, known_origin)
-            await asyncio.to_thread(_store_snapshot, context.disk, reply.data, prefix)
+            disk = context.disk
+            with closing(await open_log_store(disk, is_only_copy=False)) as store:
+                anchor = await asyncio.to_thread(read_anchor, disk)
+                _require_same_history(store.initial_state, anchor, whole, known_origin)
+                await asyncio.to_thread(_store_snapshot, disk, store, reply.data, prefix)
         except (RequestError, StorageError) as error:
             logger.debug("cannot start from the snapshot of %s: %s", name, error)
         else:
@@ -63,11 +69,10 @@ async def copy_peer_snapshot(
     return None
 
 
-def _require_same_history(disk: Disk, peer_log: OutlineReply, known_origin: int) -> None:
-    with closing(LogStore(disk, is_only_copy=False)) as store:
-        own = store.initial_state
-    anchor, outline = read_anchor(disk), peer_log.outline
-    shared_index = 0
+def _require_same_history(
+    own: StoredState, anchor: LogPosition, peer_log: OutlineReply, known_origin: int
+) -> None:
+    outline, shared_index = peer_log.outline, 0
     if anchor.log_index <= own.last_index and own.outline.get_term(anchor.log_index) == anchor.term:
         shared_index = min(anchor.log_index, peer_log.last_entry.log_index)
     origins = {known_origin, own.outline.origin, outline.origin} - {UNUSED_NONCE}
@@ -75,13 +80,9 @@ def _require_same_history(disk: Disk, peer_log: OutlineReply, known_origin: int)
         raise UnavailableError("its log has another history")
 
 
-def _store_snapshot(disk: Disk, payload: bytes, prefix: OutlineReply) -> None:
-    store = LogStore(disk, is_only_copy=False)
-    try:
-        if store.initial_state.last_index == 0:
-            store.skip_prefix(prefix.outline, prefix.last_entry)
-    finally:
-        store.close()
+def _store_snapshot(disk: Disk, store: LogStore, payload: bytes, prefix: OutlineReply) -> None:
+    if store.initial_state.last_index == 0:
+        store.skip_prefix(prefix.outline, prefix.last_entry)
     # No majority may have confirmed these records, and they would not be derived again.
     delete_history(disk)
     write_snapshot(disk, SNAPSHOT_NAME, payload)

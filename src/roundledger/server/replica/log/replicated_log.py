@@ -37,6 +37,7 @@ from roundledger.protocol.rpc import CheckedTransport, NodeRole, Service, Transp
 from roundledger.server.replica.log import endpoints
 from roundledger.server.replica.log.anchor import read_anchor, save_anchors
 from roundledger.server.replica.log.endpoints import MessageReply, MessageRequest, ReadIndexReply
+from roundledger.server.replica.log.opening import open_log_store
 from roundledger.server.replica.log.read_barrier import ReadIndexBatcher
 from roundledger.server.replica.log.reader import LogReader
 from roundledger.server.replica.log.routes import MessageRouter
@@ -275,7 +276,7 @@ class ReplicatedLog:
     async def run(self) -> None:
         """Replicate until cancelled, or raise `LogDivergedError` or `CorruptMemoryError`."""
         is_only_copy = self._replica_count == 1
-        store = await asyncio.to_thread(LogStore, self._disk, is_only_copy=is_only_copy)
+        store = await open_log_store(self._disk, is_only_copy=is_only_copy)
         try:
             if is_only_copy:
                 self._require_snapshot_entries(store.initial_state.last_index)

@@ -1,0 +1,73 @@
+"""Opens the stored log without taking a passing read error for damage.
+
+Recovery drops what it cannot read. Replicas that share a volume would all drop the same entries.
+"""
+
+import asyncio
+import logging
+from typing import Any, cast
+
+from roundledger.server.replica.log.store import LogStore
+from roundledger.storage.disk import DamagedRecordError, Disk, File, StorageError
+
+RETRY_DELAY_MS = 1_000
+# A file that has failed this often has a bad sector.
+MAX_READ_ATTEMPTS = 30
+
+logger = logging.getLogger(__name__)
+
+
+class _ReadError(StorageError):
+    def __init__(self, message: str, file_name: str) -> None:
+        super().__init__(message)
+        self.file_name = file_name
+
+
+class _StrictDisk:
+    """While `is_strict`, a read error does not count as damage, except in `damaged_name`."""
+
+    def __init__(self, disk: Disk) -> None:
+        self._disk = disk
+        self.is_strict = True
+        self.damaged_name: str | None = None
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._disk, name)
+
+    def open_file(self, name: str, **options: bool) -> object:
+        file = self._disk.open_file(name, **options)
+        return _StrictFile(file, name) if self.is_strict and name != self.damaged_name else file
+
+
+class _StrictFile:
+    def __init__(self, file: File, name: str) -> None:
+        self._file = file
+        self._name = name
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._file, name)
+
+    def read(self, offset: int, size: int) -> bytes:
+        try:
+            return self._file.read(offset, size)
+        except DamagedRecordError as error:
+            raise _ReadError(str(error), self._name) from error
+
+
+async def open_log_store(disk: Disk, *, is_only_copy: bool) -> LogStore:
+    """Wait while reads fail. After `MAX_READ_ATTEMPTS`, one file may count as damaged."""
+    strict_disk, attempt_count = _StrictDisk(disk), 0
+    while True:
+        try:
+            store = await asyncio.to_thread(
+                LogStore, cast(Disk, strict_disk), is_only_copy=is_only_copy
+            )
+        except _ReadError as error:
+            logger.error("cannot open the replicated log: %s", error)
+            attempt_count += 1
+            if attempt_count == MAX_READ_ATTEMPTS:
+                strict_disk.damaged_name = error.file_name
+            await asyncio.sleep(RETRY_DELAY_MS / 1000)
+        else:
+            strict_disk.is_strict = False
+            return store
