@@ -33,4 +33,8 @@ like a genuine one; it names nobody offline, and now exits with 1 online.
 **Tests.** `tests/verify/test_ledger_notices.py`.
 
 **Cost.** One more endpoint, and one more round of cosignatures per `fetch`, `export` and `verify --url`. Each
-signer reads the log from the latest finalization before the index. `verify --url` needs upgraded replicas.
+signer reads the log from the latest finalization before the index.
+
+**A regression.** The first version made `verify --url` fail without a notice. An independent test of the fix showed
+that this hid a withdrawal on replicas of 0.2.0, which a downstream user cannot upgrade. It now shows the
+attested certificate, and lists the ledger and the keys as not checked.

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from roundledger.protocol.api.attestations import GET_ATTESTATION, GET_LEDGER_NOTICE
+from roundledger.protocol.api.attestations import GET_ATTESTATION
 from roundledger.protocol.api.reads import GET_CERTIFICATE
 from roundledger.protocol.errors import ForkError
 from roundledger.protocol.history import ChainLink
@@ -34,18 +34,14 @@ def late(finished_run):
     return open_export(finished_run.export, None).read_certificate()
 
 
-@pytest.mark.parametrize(
-    ("replayed", "expected"),
-    [(GET_ATTESTATION, "replayed the attestation"), (GET_LEDGER_NOTICE, "of another request")],
-)
-def test_replayed_attestation_is_refused(finished_run, early, replayed, expected):
+def test_replayed_attestation_is_refused(finished_run, early):
     replies = {}
 
     def replay_reply(endpoint, request, reply):
-        return replies.setdefault(endpoint, reply) if endpoint is replayed else reply
+        return replies.setdefault(endpoint, reply)
 
     assert finished_run.query_mirror(replay_reply, refresh_known, early).attestation
-    with pytest.raises(UnavailableError, match=expected):
+    with pytest.raises(UnavailableError, match="replayed the attestation"):
         finished_run.query_mirror(replay_reply, refresh_known, early)
 
 

@@ -18,7 +18,7 @@ from roundledger.verify.downloads import fetch_verified_certificate, refresh_cer
 from roundledger.verify.export import export_run
 from roundledger.verify.export_directory import open_export
 from roundledger.verify.fetch import Selection, fetch_checkpoint
-from roundledger.verify.findings import verify_evidence
+from roundledger.verify.findings import refresh_findings, verify_evidence
 from roundledger.verify.proof_files import CertificateEvidence, write_proof_file
 from tests.client.scenarios import create_cluster, start_auditors
 from tests.support.runs import derive_key
@@ -79,6 +79,26 @@ def test_fork_that_differs_only_in_other_entries_is_found(finished_run, tmp_path
     finished_run.query_cluster(lambda session, _: refresh_certificate(session, early))
     with pytest.raises(ForkError, match="differs up to"):
         finished_run.query_cluster(lambda session, _: refresh_certificate(session, fork))
+
+
+@pytest.mark.parametrize("fault", [None, "absent", "replayed"])
+def test_advisory_is_shown_whether_or_not_a_notice_is_signed(finished_run, fault):
+    early, replies = open_export(finished_run.early_export, None).read_certificate(), {}
+    offline = verify_evidence(CertificateEvidence(early.certificate), finished_run.owner_key)
+
+    def edit_reply(endpoint, request, reply):
+        if endpoint.name != "get_ledger_notice" or not fault:
+            return reply
+        if fault == "absent":
+            raise NotFoundError("release 0.2.0 has no such route")
+        return replies.setdefault(endpoint, reply)
+
+    for _ in range(2):
+        online = finished_run.query_mirror(
+            edit_reply, lambda session, _: refresh_findings(session, offline)
+        )
+    assert online.has_advisory
+    assert ({"ledger", "replica_keys"} <= set(online.checks_not_run)) == bool(fault)
 
 
 def test_certificate_of_replaced_keys_is_refused_online():

@@ -33,6 +33,8 @@ class VerifiedCertificate:
     attestation: Cosigned[Attestation] | None = field(default=None, compare=False)
     # The latest final round was requested, and no majority of the replicas signed which that is.
     may_be_superseded: bool = field(default=False, compare=False)
+    # It refreshes another certificate, and a majority signed that their ledger contains that one's.
+    extends_known: bool = field(default=False, compare=False)
 
     @property
     def finalization(self) -> Finalization:

@@ -2,6 +2,7 @@
 
 import secrets
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import replace
 from typing import TypeVar
 
@@ -32,7 +33,7 @@ from roundledger.protocol.certificates import (
 from roundledger.protocol.checkpoints import Checkpoint
 from roundledger.protocol.encoding import Buffer, decode
 from roundledger.protocol.enrollment import Enrollment
-from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.errors import ForkError, VerificationError
 from roundledger.protocol.history import Conviction
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
@@ -170,11 +171,21 @@ async def check_certified_ledger(session: Session, known: VerifiedCertificate) -
 
 
 async def refresh_certificate(session: Session, known: VerifiedCertificate) -> VerifiedCertificate:
-    """Return the current certificate of the same checkpoint, with any advisory since `known`."""
-    await check_certified_ledger(session, known)
-    current = await fetch_current_certificate(session, known.run, known.finalization.round_number)
-    check_succession(known.finalization, current.finalization)
-    return current
+    """Return the current certificate of the same checkpoint, with any advisory since `known`.
+
+    Replicas of release 0.2.0 sign no ledger notice, and their advisories must still be shown.
+    """
+    old, extends_known = known.finalization, False
+    with suppress(UnavailableError):
+        await check_certified_ledger(session, known)
+        extends_known = True
+    current = await fetch_current_certificate(session, known.run, old.round_number)
+    if current.finalization.as_of.log_index < old.as_of.log_index:
+        raise ForkError(
+            f"the server's ledger is a fork: it lacks the certified log_index={old.as_of.log_index}"
+        )
+    check_succession(old, current.finalization)
+    return replace(current, extends_known=extends_known)
 
 
 async def fetch_inclusion_evidence(

@@ -93,7 +93,7 @@ async def refresh_findings(session: Session, findings: Findings) -> Findings:
     """Add what only the replicas can say. Raise `RequestError` unless a majority signs it."""
     if findings.certificate:
         current = await refresh_certificate(session, findings.certificate)
-        for name in _ONLINE_CHECKS:
+        for name in _ONLINE_CHECKS if current.extends_known else ("newer_advisories",):
             findings = findings.add_check(name)
         return replace(findings, certificate=current)
     if offence := findings.unattributed:
