@@ -12,6 +12,7 @@ from roundledger.client.connection import connect_run
 from roundledger.client.invitation import Invitation
 from roundledger.client.node_urls import list_replica_urls, read_node_urls
 from roundledger.client.polling import DutyPoller
+from roundledger.client.session import WITNESS_COUNT
 from roundledger.client.state_directory import (
     find_latest_invitation,
     get_key_path,
@@ -157,7 +158,11 @@ async def _claim_invite(
             raise VerificationError(f"run {run_id.hex()} at {urls[0]} is not this run's successor")
         claim = key.sign(run_id, InviteClaim(invitation.invite.body.participant_index))
         _, reply = await connection.session.select_replica(
-            CLAIM_INVITE, ClaimRequest(claim), refusal_types=(InvalidRequestError,)
+            CLAIM_INVITE,
+            ClaimRequest(claim),
+            refusal_types=(InvalidRequestError,),
+            # The session may know one replica by two URLs.
+            refusal_count=min(WITNESS_COUNT, len(connection.run.manifest.replica_keys)),
         )
     return replace(
         invitation, replica_urls=urls, run_id=run_id, invite=reply.invite, system_roots=system_roots
