@@ -112,7 +112,22 @@ def test_host_trains_on_the_exclusions_of_the_restored_ledger(before, after, is_
     cluster.loop.run(run_scenario())
 
 
-@pytest.mark.parametrize("arrival", ["at the start", "before the round", "in the round"])
+@pytest.mark.parametrize(
+    "arrival",
+    [
+        "at the start",
+        "before the round",
+        "in the round",
+        pytest.param(
+            "without its digest",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="a header does not name its exclusions, so whoever kept one can submit it",
+            ),
+        ),
+    ],
+)
 def test_upload_in_flight_across_a_restore_is_neither_a_fake_nor_an_equivocation(arrival):
     run, uploads = RestorableRun(build_decoder_recipe()), []
     cluster, dispatch = run.cluster, Service.dispatch
@@ -140,6 +155,8 @@ def test_upload_in_flight_across_a_restore_is_neither_a_fake_nor_an_equivocation
         await asyncio.sleep(0.02)
         with suppress(RequestError):
             request = replace(upload, min_log_index=0)
+            if arrival == "without its digest":
+                request = replace(request, exclusions_digest=None)
             await transport.call("aggregator-0", UPLOAD_STRIPE, request, timeout_ms=ROUND_MS)
         cluster.start_participant(0)
         await run.wait_for_credit(0, 5)

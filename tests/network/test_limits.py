@@ -270,12 +270,27 @@ def test_download_bytes(open_connections, caplog):
     assert not caplog.records
 
 
-def test_slow_readers_at_many_addresses_leave_room_for_a_download(open_connections):
+@pytest.mark.parametrize(
+    "address_count",
+    [
+        32,
+        pytest.param(
+            200,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="each address still holds 256 KiB"
+            ),
+        ),
+    ],
+)
+def test_slow_readers_at_many_addresses_leave_room_for_a_download(open_connections, address_count):
     async def scenario():
         async with start_http(max_download_bytes=16 * SEGMENT_BYTES) as fixture:
-            for index in range(32):
+            for index in range(address_count):
                 open_connections(fixture.port, 1, LARGE_DOWNLOAD, f"127.0.1.{1 + index}")
-            await wait_until(lambda: fixture.get_metric("requests_total") == 32)
+                await wait_until(
+                    lambda count=index + 1: fixture.get_metric("requests_total") == count
+                )
+            assert fixture.get_metric("download_bytes") < 16 * SEGMENT_BYTES
             reply = await fixture.call(GET_DATASET_CHUNK, DatasetRead(DIGEST, 0))
             assert bytes(reply.data) == OBJECTS[0]
 
