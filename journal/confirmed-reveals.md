@@ -19,6 +19,8 @@ confirmation.
 
 - The confirmed state is evaluated at the leader's clock, because an empty entry carries no time.
 - The rest of the plan proceeds meanwhile. The request is repeated, because replicas skip some captures.
+- The first version waited 1 s for its own empty entry and then started over. A review by another model showed that
+  with fsyncs of 1.1 s no round became final. Any confirmation from the first request on now serves.
 - The confirmation wakes the leader, which logs the reveal with its next idle plan. Putting it first in any
   plan would invalidate that plan's draws.
 

@@ -10,6 +10,9 @@ Ledger time now stands once a plan has waited 1 s for its commit, whatever the c
 `quorum`, and names the replicas that lack the entry. Ticks keep a plan in flight whenever a window or deadline is
 pending, so at most one tick interval and that second are counted.
 
+The first version treated that wait as a whole outage, which also restarts the grace period before a seal. A review by
+another model showed that with slow disks no round sealed. Only the clock stops now.
+
 Cost: if every commit takes over a second, rounds take longer than their setting.
 
-Test: `test_outage_of_the_replicas_disks_closes_no_window`.
+Tests: `tests/replica/test_leader_guards.py`.

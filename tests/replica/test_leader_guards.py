@@ -56,3 +56,19 @@ def test_outage_of_the_replicas_disks_closes_no_window(is_full):
         await wait_until(lambda: cluster.state.final_round == 1)
 
     cluster.run_scenario(run_scenario)
+
+
+@pytest.mark.parametrize("delay_ms", [1_100, 2_500])
+def test_slow_disks_only_delay_seals_and_finality(delay_ms):
+    cluster = ReplicaCluster(window_ms=WINDOW_MS, seal_when_complete=False)
+
+    async def run_scenario():
+        for name in cluster.replica_names:
+            cluster.processes[name].thread_delay_ms = (delay_ms, delay_ms)
+        for _ in range(2):
+            await cluster.commit_round()
+            async with asyncio.timeout(60):
+                await cluster.pass_audits()
+        await wait_until(lambda: cluster.state.final_round, timeout_ms=200_000)
+
+    cluster.run_scenario(run_scenario)

@@ -270,7 +270,7 @@ class Leader:
             elif get_monotonic_ms() - start_ms < MAX_COMMIT_DELAY_MS:
                 planner.advance_clock(get_monotonic_ms())
             else:
-                planner.record_outage()
+                planner.clock.stop("no quorum of the replicas stored an entry")
                 planner.round_blocker = Blocker("quorum", self._log.describe_commit_delay())
 
     def _observe_entry(self, outcome: Outcome) -> None:

@@ -71,14 +71,16 @@ class RevealGate:
         """The checker stops this replica if its state differs. A timeout confirms nothing."""
         checker = self._checker
         log_index = self._log.propose([b""], self._log.term)
-        if await checker.changes.wait_until(
+        # Any later confirmation serves too, so slow commits only delay the reveal.
+        while not await checker.changes.wait_until(
             lambda: checker.confirmed_index >= log_index, CHECK_TIMEOUT_MS
         ):
-            stored = decode(checker.get_confirmed_payload(), StoredSnapshot)
-            confirmed = decode_state(stored.encoded_state)
-            # An empty entry carries no time, so the confirmed state's own time may be too early.
-            self._approved = self._find_due_reveal(confirmed, self._request_time_ms)
-            self._wake_leader()
+            self._log.propose([b""], self._log.term)
+        stored = decode(checker.get_confirmed_payload(), StoredSnapshot)
+        confirmed = decode_state(stored.encoded_state)
+        # An empty entry carries no time, so the confirmed state's own time may be too early.
+        self._approved = self._find_due_reveal(confirmed, self._request_time_ms)
+        self._wake_leader()
 
     def _find_due_reveal(self, state: LedgerState, time_ms: int) -> RevealBeacon | None:
         planning = version2 if state.audits.draws_at_acceptance else version1
