@@ -71,9 +71,11 @@ def test_aggregators_apply_an_amended_schedule_from_the_next_round():
     async def run_scenario():
         cluster.start_nodes()
         cluster.start_participant(9, behaviors=[CorruptOperation()])
-        await cluster.wait_for_state(lambda state: state.head_round == 1)
-        await cluster.wait_for_state(lambda state: state.convictions)
+        cluster.processes["referee-0"].pause()
         await cluster.wait_for_state(lambda state: state.last_opened_round == 2)
+        cluster.processes["referee-0"].resume()
+        await cluster.wait_for_state(lambda state: state.convictions and state.open_round)
+        await asyncio.sleep(1)
         cluster.start_participant(0)
         await session.call_replica(participation.SUBMIT_ORDER, participation.OrderRequest(order))
         await wait_for_completion(cluster)
