@@ -4,6 +4,7 @@ It needs only torch, safetensors and NumPy.
 """
 
 import argparse
+import codecs
 import math
 from pathlib import Path
 
@@ -54,7 +55,9 @@ def main() -> None:
     parser.add_argument("text", type=Path, help="the run's text, such as an export's dataset.bin")
     arguments = parser.parse_args()
     weights = load_file(arguments.checkpoint / "model.safetensors")
-    windows = select_held_out_windows(arguments.text.read_bytes(), len(weights["positions"]))
+    # As `roundledger init` does.
+    text = arguments.text.read_bytes().removeprefix(codecs.BOM_UTF8).replace(b"\r\n", b"\n")
+    windows = select_held_out_windows(text, len(weights["positions"]))
     logits = compute_logits(weights, windows[:, :-1])
     loss = functional.cross_entropy(logits.flatten(0, 1), windows[:, 1:].flatten())
     print(f"{loss.item():.6f} nats per byte")

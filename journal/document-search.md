@@ -24,6 +24,13 @@ An erased chunk has only a digest, and hashing 4 KiB at each of 10^9 offsets is 
 erased range are still served, and give the offsets to hash. Erased shards have no digests, so there the test is whether both
 sides still lie at the same distance.
 
+My first version searched the whole dataset once per excluded chunk, and did so again after the old run had ended. An
+independent tester pointed that out. An index of the patterns' blocks now selects the few to search for in each batch, and the
+second search runs only for a new exclusion.
+
+`data remove` used to refuse once retention had deleted a reader's updates. Retention now keeps the round's sum, from which replay
+derives the checkpoint, so the command accepts that.
+
 ## What remains of K15
 
 - A fraud proof that release 0.2.0 logged can hold chunks, and is signed history. `data remove` names the entries.

@@ -168,6 +168,35 @@ def test_a_removal_survives_crashes_a_replaced_aggregator_and_retention(tmp_path
     ]
 
 
+def test_data_can_be_removed_after_retention_has_pruned_its_readers(tmp_path):
+    run_path, nodes = (
+        tmp_path / "run",
+        NodeSettings(aggregator=AggregatorSettings(retention_rounds=1)),
+    )
+
+    async def play_scenario():
+        settings = {"last_round": 4, "nodes": nodes, "replica_count": 1}
+        # The sum is smaller than the updates of more than four hosts.
+        async with start_test_run(run_path, 6, training=DECODER_TRAINING, **settings) as test_run:
+            await test_run.start_hosts(6)
+            await test_run.wait_for_state(lambda state: state.is_run_complete)
+            manifest, url = test_run.run.manifest, test_run.cluster.node_urls["replica-0"]
+
+            def export_pruned_round():
+                shutil.rmtree(tmp_path / "export", ignore_errors=True)
+                export_run(tmp_path, "export", url, manifest)
+                return (tmp_path / "export" / "updates" / "00000001.pruned").exists()
+
+            await wait_until(export_pruned_round)
+            await run_cli("data", "exclude", run_path, "--bytes", "8192-36863")
+            await run_cli("data", "remove", run_path)
+            await wait_until(export_pruned_round)
+
+    asyncio.run(play_scenario())
+    report = run_json("replay", tmp_path / "export", "--reexecute")
+    assert report["final_rounds"] == 4 and report["skipped_slots"][0]["round_number"] == 1
+
+
 def test_removed_data_blocks_no_recheck_of_another_contribution(tmp_path):
     run_path = tmp_path / "run"
 

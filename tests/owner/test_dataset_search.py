@@ -55,6 +55,7 @@ def test_line_ends_and_a_byte_order_mark_do_not_matter(tmp_path):
 def test_every_surviving_chunk_of_a_copy_is_found(monkeypatch, is_decoded):
     generator, decode_chunk = random.Random(1), (lambda _, data: data) if is_decoded else None
     monkeypatch.setattr(dataset_search, "SEARCH_BATCH_CHUNKS", 2)
+    monkeypatch.setattr(dataset_search, "MAX_UNINDEXED_PATTERN_COUNT", int(is_decoded))
     for _ in range(300):
         start = 8 * generator.randrange(60)
         stop, erased = start + 8 * generator.randrange(1, 30), generator.sample(range(0, 45, 2), 3)
@@ -99,3 +100,13 @@ def test_an_excluded_document_is_recognized_among_other_text():
     excluded = ExcludedData(WholeDataset(TEXT), [1], RemovedChunks())
     with pytest.raises(ConfigurationError, match="excluded data"):
         excluded.check_dataset(WholeDataset(b"Other text. " + TEXT[5000:5500]))
+
+
+def test_many_patterns_are_searched_only_in_the_batches_that_can_hold_them(monkeypatch):
+    search = Mock(wraps=dataset_search._iterate_offsets)
+    monkeypatch.setattr(dataset_search, "_iterate_offsets", search)
+    monkeypatch.setattr(dataset_search, "SEARCH_BATCH_CHUNKS", 1)
+    starts = range(0, len(TEXT) - 64, 101)
+    found = find_occurrences(WholeDataset(TEXT), [TEXT[start : start + 64] for start in starts])
+    assert sorted(item.start for _, item in found) == list(starts)
+    assert search.call_count < 3 * len(starts)

@@ -2,6 +2,7 @@
 
 import codecs
 from bisect import bisect_right
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from itertools import accumulate
 
@@ -10,6 +11,9 @@ from roundledger.training.dataset import Dataset, count_chunks
 SEARCH_BATCH_CHUNKS = 1024
 # Fewer bytes of a pattern next to an erased chunk are likely to match by chance.
 MIN_FRAGMENT_BYTES = 8
+# Above this many patterns, an index of their blocks selects those to search for in a batch.
+MAX_UNINDEXED_PATTERN_COUNT = 16
+BLOCK_BYTES = 32
 
 ChunkDecoder = Callable[[int, bytes], bytes]
 
@@ -39,6 +43,29 @@ def _measure_fragment(data: bytes, pattern: bytes, is_cut_twice: bool) -> int:
     return next((len(view[offset:]) for offset in offsets if data.startswith(view[offset:])), 0)
 
 
+class _PatternIndex:
+    """Keeps the time from growing with the product of the dataset and the number of patterns.
+
+    A copy of a pattern holds an aligned block of the data within its first two blocks.
+    """
+
+    def __init__(self, patterns: Sequence[bytes]) -> None:
+        self.patterns = patterns
+        self._unindexed: set[int] = set()
+        self._by_block: defaultdict[bytes, list[int]] = defaultdict(list)
+        for index, pattern in enumerate(patterns):
+            if len(patterns) <= MAX_UNINDEXED_PATTERN_COUNT or len(pattern) < 2 * BLOCK_BYTES:
+                self._unindexed.add(index)
+                continue
+            for offset in range(BLOCK_BYTES):
+                self._by_block[pattern[offset : offset + BLOCK_BYTES]].append(index)
+
+    def select_candidates(self, data: bytes) -> set[int]:
+        offsets = range(0, len(data) if self._by_block else 0, BLOCK_BYTES)
+        blocks = self._by_block.keys() & {data[offset : offset + BLOCK_BYTES] for offset in offsets}
+        return self._unindexed.union(*map(self._by_block.__getitem__, blocks))
+
+
 def _list_intact_ranges(dataset: Dataset) -> list[range]:
     erased = dataset.removed.ranges
     starts = [0, *(item.stop for item in erased)]
@@ -47,23 +74,26 @@ def _list_intact_ranges(dataset: Dataset) -> list[range]:
 
 
 def _search_chunks(
-    dataset: Dataset, indexes: range, patterns: Sequence[bytes], decode_chunk: ChunkDecoder | None
+    dataset: Dataset, indexes: range, index: _PatternIndex, decode_chunk: ChunkDecoder | None
 ) -> Iterator[tuple[int, range]]:
+    patterns = index.patterns
     chunk_bytes, overlap_bytes = dataset.spec.chunk_bytes, max(map(len, patterns))
     is_end_cut = indexes.stop < count_chunks(dataset.spec)
     # The decoded chunks from `first_index` on, of which `searched_bytes` were in the last batch.
     parts, first_index, searched_bytes = list[bytes](), indexes.start, 0
     for batch_start in indexes[::SEARCH_BATCH_CHUNKS]:
         batch = range(batch_start, min(batch_start + SEARCH_BATCH_CHUNKS, indexes.stop))
-        for index in batch:
-            chunk = dataset.get_chunk(index).data
-            parts.append(decode_chunk(index, chunk) if decode_chunk else chunk)
+        for chunk_index in batch:
+            chunk = dataset.get_chunk(chunk_index).data
+            parts.append(decode_chunk(chunk_index, chunk) if decode_chunk else chunk)
         ends, is_last = list(accumulate(map(len, parts))), batch.stop == indexes.stop
         if ends[-1] < searched_bytes + overlap_bytes and not is_last:
             continue
         data = b"".join(parts)
+        candidates = index.select_candidates(data)
         for pattern_index, pattern in enumerate(patterns):
-            offsets = _iterate_offsets(data, pattern, max(0, searched_bytes - len(pattern) + 1))
+            start = max(0, searched_bytes - len(pattern) + 1)
+            offsets = _iterate_offsets(data, pattern, start) if pattern_index in candidates else ()
             spans = [(offset, offset + len(pattern)) for offset in offsets]
             if indexes.start and not searched_bytes:
                 spans.append((0, _measure_fragment(data, pattern, is_last and is_end_cut)))
@@ -88,5 +118,6 @@ def find_occurrences(
 
     With `decode_chunk(index, data)`, its results are searched, and each range is of whole chunks.
     """
+    index = _PatternIndex(patterns)
     for indexes in _list_intact_ranges(dataset):
-        yield from _search_chunks(dataset, indexes, patterns, decode_chunk)
+        yield from _search_chunks(dataset, indexes, index, decode_chunk)

@@ -34,7 +34,7 @@ from roundledger.owner.successor_draft import (
 )
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.identifiers import RoundNumber
-from roundledger.protocol.orders import HandOver, Order
+from roundledger.protocol.orders import ExcludeData, HandOver, Order
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import Signed
 from roundledger.storage.settings_files import read_settings
@@ -98,6 +98,8 @@ class Successor:
     settings: RunSettings
     placement: Placement
     dataset: Dataset
+    # The exclusions that `dataset` is known to be free of.
+    checked_exclusions: set[ExcludeData] = field(default_factory=set)
 
 
 @dataclass(frozen=True)
@@ -150,8 +152,13 @@ class Predecessor:
         run = self.owner.run
         orders = await fetch_orders(session, run)
         check_later_amendments(successor.settings, run.manifest, orders)
-        if excluded_data := await fetch_excluded_data(session, run.manifest):
-            await asyncio.to_thread(excluded_data.check_dataset, successor.dataset)
+        actions = (order.body.action for order in orders)
+        exclusions = {action for action in actions if isinstance(action, ExcludeData)}
+        # Nobody trains during a search after the end, so it runs only for a new exclusion.
+        if exclusions - successor.checked_exclusions:
+            if excluded_data := await fetch_excluded_data(session, run.manifest):
+                await asyncio.to_thread(excluded_data.check_dataset, successor.dataset)
+            successor.checked_exclusions.update(exclusions)
         return orders
 
     async def _check_rounds(self, session: Session, successor: Successor) -> None:

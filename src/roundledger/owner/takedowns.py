@@ -1,6 +1,7 @@
 """Finds a document in the dataset and the rounds that read it, and builds the orders about it."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 
 from roundledger.client.reader import Reader
@@ -9,7 +10,7 @@ from roundledger.client.transfers import Downloader
 from roundledger.owner.dataset_search import find_occurrences, normalize_text
 from roundledger.owner.directory import RunDirectory
 from roundledger.owner.orders import fetch_orders
-from roundledger.protocol.api.stripes import GET_UPDATES, UpdatesRead
+from roundledger.protocol.api.stripes import GET_SUM, GET_UPDATES, ObjectRead, UpdatesRead
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.history import Offence
 from roundledger.protocol.identifiers import RoundNumber
@@ -123,7 +124,7 @@ class TakedownPlanner:
         return readers
 
     async def build_removal(self) -> RemoveData:
-        """Raise unless every round that read an excluded chunk is final and has its updates."""
+        """Raise unless every round that read an excluded chunk is final and can be replayed."""
         takedowns = await self._reader.fetch_takedowns()
         if not (ranges := merge_exclusions(takedowns.exclusions)):
             raise ConfigurationError("nothing is excluded; run `roundledger data exclude` first")
@@ -158,12 +159,15 @@ class TakedownPlanner:
         if commit is None or not commit.contribution_count:
             return
         for stripe_index, result in enumerate(commit.results):
-            request = UpdatesRead(stripe_index, round_number, result.aggregate, max_bytes=1)
+            fields = stripe_index, round_number, result.aggregate
             for name in self._manifest.list_group_names(stripe_index):
+                with suppress(NotFoundError):
+                    await self._session.call([name], GET_UPDATES, UpdatesRead(*fields, max_bytes=1))
+                    continue
                 try:
-                    await self._session.call([name], GET_UPDATES, request)
+                    await self._session.call([name], GET_SUM, ObjectRead(*fields, max_bytes=1))
                 except NotFoundError as error:
                     raise ConfigurationError(
-                        f"{name} lacks the updates of round {round_number}, so replay needs the "
-                        f"excluded data to recompute them: {error}"
+                        f"{name} has neither the updates of round {round_number} nor their sum, so "
+                        f"replay needs the excluded data to recompute them: {error}"
                     ) from error

@@ -2,6 +2,8 @@
 
 import json
 import shutil
+from pathlib import Path
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -171,3 +173,19 @@ def test_a_glob_includes_the_directories_that_it_matches(tmp_path):
     (tmp_path / "validation-a" / "link").symlink_to("absent")
     with pytest.raises(ConfigurationError, match="broken link"):
         list_data_files(tmp_path, ["validation-a"])
+
+
+def test_an_unreadable_directory_is_an_error(tmp_path, monkeypatch):
+    (tmp_path / "a.txt").touch()
+    (tmp_path / "private").mkdir()
+    # Permissions do not bind root, and `glob` finds nothing in the directory either way.
+    monkeypatch.setattr(Path, "iterdir", Mock(side_effect=PermissionError))
+    with pytest.raises(PermissionError):
+        list_data_files(tmp_path, ["*"])
+
+
+def test_another_tokenizer_must_have_the_delimiters_of_the_model(path, model_path):
+    edit_json(path / "config.json", eos_token_id=50)
+    settings = ModelSettings(str(path), ("text.txt",), tokenizer=str(model_path))
+    with pytest.raises(ConfigurationError, match="token 50, which is ordinary text"):
+        ModelPreparation(path, settings, TrainingSettings("llama"))

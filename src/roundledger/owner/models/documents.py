@@ -41,6 +41,8 @@ def list_data_files(directory: Path, patterns: Sequence[str]) -> list[Path]:
         path = directory / expanded
         expression = glob.escape(str(expanded)) if path.exists() else str(expanded)
         paths = [directory / name for name in sorted(_expand_pattern(directory, expression))]
+        for item in filter(Path.is_dir, paths):
+            next(item.iterdir(), None)  # `glob` skips an unreadable directory without an error.
         if not (matches := [item for item in paths if not item.is_dir()]):
             raise ConfigurationError(f"no file matches {str(path)!r}")
         if other_path := next((item for item in matches if not item.is_file()), None):

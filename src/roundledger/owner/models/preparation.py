@@ -93,6 +93,8 @@ class ModelPreparation:
         self._tokenizer = FileTokenizer(
             self._files[TOKENIZER_NAME], configuration, model.text_field
         )
+        if model.tokenizer:
+            self._tokenizer.check_delimiters()
         self._training = _add_model_settings(training, configuration.build_settings())
         self._shards = ShardSpec(url=model.dataset_url)
         self._validation_paths = list_data_files(run_directory, model.validation_data)

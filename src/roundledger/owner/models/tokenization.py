@@ -93,6 +93,18 @@ class FileTokenizer:
             )
         self.token_count = 0
 
+    def check_delimiters(self) -> None:
+        """The configuration numbers the tokens of the model's tokenizer, and not another's."""
+        added = self._tokenizer.get_added_tokens_decoder()
+        special = {index: item.content for index, item in added.items() if item.special}
+        for token in (*self._start_tokens, *self._end_tokens):
+            if token not in special:
+                raise ConfigurationError(
+                    f"config.json delimits documents with token {token}, which is ordinary text "
+                    f"in this tokenizer; set bos_token_id and eos_token_id to its special tokens "
+                    f"{special!r:.200}, or to null"
+                )
+
     def encode_files(self, paths: Sequence[Path], token_bytes: int) -> Iterator[bytes]:
         """Yield little-endian tokens, and add their number to `token_count`."""
         batch: list[_Part] = []
