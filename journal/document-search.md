@@ -24,6 +24,12 @@ An erased chunk has only a digest, and hashing 4 KiB at each of 10^9 offsets is 
 erased range are still served, and give the offsets to hash. Erased shards have no digests, so there the test is whether both
 sides still lie at the same distance.
 
+A tester then removed two adjacent documents of a Llama run, deleted only one from the sources, and `hand-over` took the other.
+`data remove` now saves a fingerprint of each chunk in `owner/`: its digest, and the hashes of 32 overlapping blocks, one of which
+is aligned in any copy. That finds each erased chunk by itself, and keeps no text. The neighbours remain as the test for
+`init --from` and for earlier removals. The same tester found that my note about an existing successor made the offline
+`data exclude --output` ask the cluster; it now follows only a confirmed order, and cannot fail the command.
+
 My first version searched the whole dataset once per excluded chunk, and did so again after the old run had ended. An
 independent tester pointed that out. An index of the patterns' blocks now selects the few to search for in each batch, and the
 second search runs only for a new exclusion.

@@ -35,9 +35,10 @@ def test_up_keeps_the_other_nodes_when_one_cannot_start(tmp_path):
         assert run_json("status", tmp_path)["is_serving"]
 
 
-def test_up_ends_when_no_majority_of_the_replicas_can_start(tmp_path):
+@pytest.mark.parametrize("name", ["replica-0", "aggregator-0"])
+def test_up_ends_when_no_majority_can_start(tmp_path, name):
     create_small_run(tmp_path, replica_count=1)
-    (tmp_path / "nodes" / "replica-0" / "keys" / "peer.pem").unlink()
+    (tmp_path / "nodes" / name / "keys" / "peer.pem").unlink()
     with start_up(tmp_path) as child:
         assert "peer.pem" in json.loads(child.stdout.readline())["error"]
 

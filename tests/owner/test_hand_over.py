@@ -199,3 +199,19 @@ def test_continuation_refuses_a_download_with_a_withdrawn_ancestor(old, new, tmp
         run_command("fetch", url, *key, "--allow-advisory", "--output", tmp_path / "checkpoint")
     options = ("--from", tmp_path / "checkpoint", *key, "--text", tmp_path / "text")
     assert "poisoned" in run_failing("init", tmp_path / "third", *options)
+
+
+def test_erased_data_is_recognized_without_its_neighbours(old, new, tmp_path):
+    run_json("data", "exclude", old, "--bytes", "9000-30000")
+    run_json("data", "remove", old)
+    (tmp_path / "text").write_text(TEXT[:9000] + TEXT[15_001:22_000] + TEXT[30_001:])
+    assert_refused_before_the_end(old, new, "excluded data")
+    (tmp_path / "text").write_text(TEXT[:9000] + TEXT[30_001:])
+    run_json("hand-over", old, new)
+    run_json("data", "exclude", old, "--bytes", "0-9", "--output", tmp_path / "order")
+    assert "exclude the data there too" in run_command("submit", old, tmp_path / "order").stderr
+
+
+def test_an_exclusion_can_be_signed_offline(tmp_path):
+    create_run(tmp_path, RunSettings(training=TrainingSettings("synthetic")), text=TEXT.encode())
+    run_json("data", "exclude", tmp_path, "--bytes", "0-9", "--output", tmp_path / "order")

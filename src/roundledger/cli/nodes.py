@@ -61,12 +61,14 @@ def start_cluster(
 async def _serve_cluster(cluster: LocalCluster, as_json: bool) -> None:
     async with cluster:
         problems = cluster.start_problems
-        summary = "The other nodes are ready" if problems else "All nodes are ready"
+        ready_count = len(cluster.nodes) - len(problems)
+        summary = f"{ready_count} of {len(cluster.nodes)}" if problems else "All"
         print_report(
             {"node_urls": cluster.node_urls, "pids": cluster.get_pids(), "not_ready": problems},
             *(f"{name:<13} {url}" for name, url in cluster.node_urls.items()),
             *(f"{name} is not ready: {problem}" for name, problem in problems.items()),
-            f"{summary}. Logs are in {cluster.directory.logs_path}. Ctrl-C stops them.",
+            f"{summary} nodes are ready. Logs are in {cluster.directory.logs_path}. "
+            "Ctrl-C stops them.",
             as_json=as_json,
         )
         await cluster.supervision

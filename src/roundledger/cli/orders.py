@@ -287,6 +287,7 @@ def _submit_and_report(
 ) -> None:
     from roundledger.owner.orders import describe_order
     from roundledger.owner.referees import record_membership
+    from roundledger.protocol.orders import ExcludeData
 
     async def submit_and_locate(session: Session) -> tuple[Sequence[Signed[Order]], Position]:
         return await submit_orders(session), session.position
@@ -297,4 +298,24 @@ def _submit_and_report(
         *(f"Order {describe_order(order)} is in the ledger." for order in orders),
         as_json=as_json,
     )
-    record_membership(directory, [order.body.action for order in orders])
+    actions = [order.body.action for order in orders]
+    record_membership(directory, actions)
+    if any(isinstance(action, ExcludeData) for action in actions):
+        _report_successor(directory)
+
+
+def _report_successor(directory: RunDirectory) -> None:
+    """Asked after an exclusion, so that either it or a concurrent `hand-over` sees the other."""
+    from roundledger.owner.orders import fetch_orders
+    from roundledger.protocol.orders import HandOver
+    from roundledger.protocol.replies import RequestError
+
+    try:
+        orders = query_cluster(
+            directory, lambda session: fetch_orders(session, directory.read_run())
+        )
+    except RequestError as error:
+        print_notes(f"If the run has a successor, exclude the data there too. Not checked: {error}")
+        return
+    if any(isinstance(order.body.action, HandOver) for order in orders):
+        print_notes("The run was handed over. If its successor exists, exclude the data there too.")

@@ -79,9 +79,6 @@ def exclude_data(
     action = build_exclusion(RunDirectory(directory).read_run().manifest.recipe, ranges)
     confirm_action(f"Exclude {sum(item.stop - item.start for item in ranges)} chunks", is_confirmed)
     issue_order(directory, action, output, as_json)
-    # Asked after the order, so that either this command or a concurrent `hand-over` sees the other.
-    if _query_planner(directory, lambda planner: planner.has_successor()):
-        print_notes("The run was handed over. If its successor exists, exclude the data there too.")
 
 
 @app.command("remove")
@@ -92,6 +89,9 @@ def remove_data(
     as_json: JsonOption = False,
 ) -> None:
     """Make the aggregators erase all excluded data. This cannot be undone."""
+    from roundledger.owner.signing import Owner
+
+    Owner(directory)  # The planner writes to `owner/`, so raise first if that is missing.
     action = _query_planner(directory, lambda planner: planner.build_removal())
     count = sum(len(item.host_indexes) for item in action.readers)
     if indexes := _query_planner(directory, lambda planner: planner.list_proof_indexes(action)):

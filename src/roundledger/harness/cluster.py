@@ -296,8 +296,10 @@ class LocalCluster:
                 raise ClusterError(self._describe_crash(node))
 
     async def _wait_for_healthy_nodes(self) -> dict[str, str]:
-        """Return why each node is not ready. Raise only if no majority of replicas can start."""
-        loop, replica_names = asyncio.get_running_loop(), self.run.manifest.list_replica_names()
+        """Return why each node is not ready. Raise only if no round could commit."""
+        loop, manifest = asyncio.get_running_loop(), self.run.manifest
+        stripe_groups = map(manifest.list_group_names, range(manifest.recipe.stripe_count))
+        quorum_groups = [manifest.list_replica_names(), *stripe_groups]
         deadline = loop.time() + DEFAULT_TIMEOUT_SECONDS
         while True:
             results = await asyncio.gather(*map(self._probe_readiness, self.nodes))
@@ -307,9 +309,10 @@ class LocalCluster:
                 for name in problems
                 if self.nodes[name].crash_count >= MAX_START_CRASH_COUNT
             }
-            failed_names = [name for name in replica_names if name in crashes]
-            if len(replica_names) - len(failed_names) < compute_majority(len(replica_names)):
-                raise ClusterError(crashes[failed_names[0]])
+            for names in quorum_groups:
+                failed_names = [name for name in names if name in crashes]
+                if len(names) - len(failed_names) < compute_majority(len(names)):
+                    raise ClusterError(crashes[failed_names[0]])
             if problems.keys() == crashes.keys() or loop.time() > deadline:
                 return problems | crashes
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)

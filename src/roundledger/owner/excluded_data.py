@@ -1,12 +1,14 @@
 """Looks for a run's excluded chunks, at any offset, in the dataset of a run that continues it."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from itertools import chain
 
 from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
 from roundledger.owner.dataset_search import find_occurrences
+from roundledger.owner.fingerprints import Fingerprint, find_fingerprints
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.takedowns import (
@@ -29,8 +31,9 @@ class ExcludedData:
     served_indexes: list[int]
     removed: RemovedChunks
 
-    def check_dataset(self, dataset: Dataset) -> None:
-        for offset in self._find_copies(dataset):
+    def check_dataset(self, dataset: Dataset, fingerprints: Sequence[Fingerprint] = ()) -> None:
+        """`fingerprints` are those of erased chunks, which only the earlier run's owner has."""
+        for offset in chain(self._find_copies(dataset), find_fingerprints(dataset, fingerprints)):
             raise ConfigurationError(
                 f"the earlier run has excluded data that the new one would publish and train on "
                 f"again, at about byte {offset:,} of its {dataset.spec.byte_count:,}; delete those "

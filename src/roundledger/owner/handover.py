@@ -13,6 +13,7 @@ from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
 from roundledger.client.weights_cache import WeightsCache
 from roundledger.owner.excluded_data import fetch_excluded_data
+from roundledger.owner.fingerprints import read_fingerprints
 from roundledger.owner.inheritance import fetch_inherited_participants
 from roundledger.owner.orders import fetch_orders, issue_actions
 from roundledger.owner.parent import (
@@ -157,7 +158,10 @@ class Predecessor:
         # Nobody trains during a search after the end, so it runs only for a new exclusion.
         if exclusions - successor.checked_exclusions:
             if excluded_data := await fetch_excluded_data(session, run.manifest):
-                await asyncio.to_thread(excluded_data.check_dataset, successor.dataset)
+                fingerprints = read_fingerprints(self.owner.directory.owner_path)
+                await asyncio.to_thread(
+                    excluded_data.check_dataset, successor.dataset, fingerprints
+                )
             successor.checked_exclusions.update(exclusions)
         return orders
 

@@ -9,12 +9,12 @@ from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
 from roundledger.owner.dataset_search import find_occurrences, normalize_text
 from roundledger.owner.directory import RunDirectory
-from roundledger.owner.orders import fetch_orders
+from roundledger.owner.fingerprints import save_fingerprints
 from roundledger.protocol.api.stripes import GET_SUM, GET_UPDATES, ObjectRead, UpdatesRead
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.history import Offence
 from roundledger.protocol.identifiers import RoundNumber
-from roundledger.protocol.orders import ExcludeData, HandOver, RemoveData
+from roundledger.protocol.orders import ExcludeData, RemoveData
 from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.replies import NotFoundError
 from roundledger.protocol.takedowns import (
@@ -104,10 +104,6 @@ class TakedownPlanner:
             )
         return [byte_range for _, byte_range in occurrences]
 
-    async def has_successor(self) -> bool:
-        orders = await fetch_orders(self._session, self._directory.read_run())
-        return any(isinstance(order.body.action, HandOver) for order in orders)
-
     async def list_readers(self, ranges: Sequence[ChunkRange]) -> list[RoundReaders]:
         """Return the contributions to committed rounds, struck ones too, that read `ranges`."""
         last_round = (await self._reader.fetch_status()).head_round
@@ -124,7 +120,10 @@ class TakedownPlanner:
         return readers
 
     async def build_removal(self) -> RemoveData:
-        """Raise unless every round that read an excluded chunk is final and can be replayed."""
+        """Raise unless every round that read an excluded chunk is final and can be replayed.
+
+        It saves the fingerprints of those chunks, for the check of a successor's dataset.
+        """
         takedowns = await self._reader.fetch_takedowns()
         if not (ranges := merge_exclusions(takedowns.exclusions)):
             raise ConfigurationError("nothing is excluded; run `roundledger data exclude` first")
@@ -134,12 +133,15 @@ class TakedownPlanner:
         readers = await self.list_readers(ranges)
         for item in readers:
             await self._require_stored_updates(RoundNumber(item.round_number))
+        previous, dataset = takedowns.removed, PartialDataset(self._spec)
+        new_indexes = sorted(
+            set(list_range_indexes(ranges)) - set(list_range_indexes(previous.ranges))
+        )
+        await self._downloader.fill_chunks(dataset, new_indexes)
+        save_fingerprints(self._directory.owner_path, dataset, new_indexes)
         if self._manifest.recipe.shards:
             return RemoveData(RemovedChunks(ranges), tuple(readers))
-        previous, dataset = takedowns.removed, PartialDataset(self._spec)
         digests = dict(zip(list_range_indexes(previous.ranges), previous.digests, strict=True))
-        new_indexes = [index for index in list_range_indexes(ranges) if index not in digests]
-        await self._downloader.fill_chunks(dataset, new_indexes)
         digests |= {index: hash_chunk(dataset.get_chunk(index).data) for index in new_indexes}
         chunks = RemovedChunks(ranges, tuple(digests[index] for index in sorted(digests)))
         return RemoveData(chunks, tuple(readers))
