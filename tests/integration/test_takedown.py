@@ -133,9 +133,10 @@ def test_a_removal_survives_crashes_a_replaced_aggregator_and_retention(tmp_path
 
     async def play_scenario():
         settings = {"history_bound": 2, "backlog_bound": 2, "last_round": 36, "nodes": nodes}
-        async with start_test_run(run_path, 2, training=DECODER_TRAINING, **settings) as test_run:
+        # Retention deletes the updates only of enough hosts that their sum is smaller.
+        async with start_test_run(run_path, 6, training=DECODER_TRAINING, **settings) as test_run:
             auditor_index = await test_run.start_paused_auditor()
-            await test_run.start_hosts(2)
+            await test_run.start_hosts(6)
             await test_run.wait_for_state(lambda state: state.head_round == 2)
             await run_cli("data", "exclude", run_path, "--document", tmp_path / "document.txt")
             await run_cli("pause", run_path)
