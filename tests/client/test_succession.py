@@ -173,7 +173,17 @@ def test_start_follows_without_the_old_run_s_release(servers):
 def test_key_files_suffice_after_the_old_nodes_have_stopped(servers, content):
     servers.follow_successor()
     (path,) = servers.directory.glob("*.successor")
+    original = path.read_bytes()
     path.write_bytes(content) if content else path.unlink()
+    del servers.runs[URL_A]
+    assert servers.join_run() == FIRST.run_id
+    assert path.read_bytes() == original
+
+
+@pytest.mark.xfail(
+    strict=True, raises=TimeoutError, reason="nothing that it holds names the successor's URLs"
+)
+def test_key_from_before_the_hand_over_suffices_after_the_old_nodes_have_stopped(servers):
     del servers.runs[URL_A]
     assert servers.join_run() == FIRST.run_id
 

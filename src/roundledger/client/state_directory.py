@@ -5,13 +5,14 @@ import secrets
 import shutil
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
+from itertools import pairwise
 from pathlib import Path
 
 from roundledger.client.invitation import Invitation
 from roundledger.client.weights_files import format_directory_name
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Record
-from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.signatures import KEY_SEED_BYTES, SigningKey
 from roundledger.protocol.versions import FormatVersionError
 from roundledger.storage.disk import StorageError, lock_directory
@@ -110,13 +111,12 @@ def create_key(path: Path) -> SigningKey:
 
 def save_successor(state_directory: Path, invitation: Invitation, successor: Invitation) -> None:
     """Make `successor` the run that follows that of `invitation`, instead of any other."""
-    key_path = get_key_path(state_directory, invitation)
+    link_path = _get_link_path(state_directory, invitation)
     replaced = _find_successor(state_directory, invitation)
     seed = _read_seed(get_key_path(state_directory, replaced or invitation))
     record = _SuccessorKey(seed, invitation.run_id, successor)
     successor_path = get_key_path(state_directory, successor)
     write_record_file(successor_path, _SUCCESSOR_KEY_FILE_KIND, record, is_secret=True)
-    link_path = key_path.with_suffix(".successor")
     write_record_file(link_path, _SUCCESSOR_FILE_KIND, successor, is_secret=True)
     if replaced and replaced.run_id != successor.run_id:
         get_key_path(state_directory, replaced).unlink()  # The new file has the same key.
@@ -136,9 +136,21 @@ def find_latest_invitation(state_directory: Path, invitation: Invitation) -> Inv
     return list_invitations(state_directory, invitation)[-1]
 
 
+def repair_links(state_directory: Path, invitations: list[Invitation]) -> None:
+    """Write the missing or damaged `.successor` files of the result of `list_invitations`."""
+    for invitation, successor in pairwise(invitations):
+        if _read_link(path := _get_link_path(state_directory, invitation)) != successor:
+            with suppress(RoundledgerError):  # The directory may be read-only or full.
+                write_record_file(path, _SUCCESSOR_FILE_KIND, successor, is_secret=True)
+
+
+def _get_link_path(state_directory: Path, invitation: Invitation) -> Path:
+    return get_key_path(state_directory, invitation).with_suffix(".successor")
+
+
 def _find_successor(state_directory: Path, invitation: Invitation) -> Invitation | None:
     """The `.successor` file names the present one of several. Without it, any key file does."""
-    link = _read_link(get_key_path(state_directory, invitation).with_suffix(".successor"))
+    link = _read_link(_get_link_path(state_directory, invitation))
     if link and get_key_path(state_directory, link).exists():
         return link
     for path in sorted(state_directory.glob(f"*-{invitation.invite.body.participant_index}.key")):

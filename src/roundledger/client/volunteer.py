@@ -25,6 +25,7 @@ from roundledger.client.state_directory import (
     list_invitations,
     lock_state_directory,
     read_key,
+    repair_links,
 )
 from roundledger.client.succession import (
     SuccessorReplacedError,
@@ -184,6 +185,7 @@ async def _locate_run(
 ) -> _Location:
     while True:
         invitations = await asyncio.to_thread(list_invitations, state_directory, first_invitation)
+        await asyncio.to_thread(repair_links, state_directory, invitations)
         if run_id and not (invitations := [item for item in invitations if item.run_id == run_id]):
             raise ConfigurationError(f"the invite has not led to run_id={run_id.hex()}")
         invitation, watcher = invitations[-1], SuccessorWatcher(state_directory, invitations)

@@ -33,3 +33,25 @@ def test_fault_after_the_first_step_is_found(monkeypatch, faulty_step):
     program.device = "faulty"
     with pytest.raises(VerificationError, match=f"step {faulty_step} differently from the CPU"):
         program.run_self_test()
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="before the first final round, only one layer is compared with the CPU",
+)
+def test_fault_at_the_run_s_full_depth_is_found(monkeypatch):
+    cpu, compute_step = load_backend("cpu"), fused.compute_step
+
+    def miscompute_step(device, dimensions, step_index, values, columns):
+        if device == "faulty" and dimensions.layer_count == 3:
+            columns = columns[::-1]
+        return compute_step(device, dimensions, step_index, values, columns)
+
+    monkeypatch.setattr(fused, "compute_step", miscompute_step)
+    for module in ("fused", "runtime"):
+        monkeypatch.setattr(f"roundledger.training.llama.{module}.load_backend", lambda _: cpu)
+    program = create_program({"layer_count": 3})
+    program.device = "faulty"
+    with pytest.raises(VerificationError, match="differently from the CPU"):
+        program.run_self_test()
