@@ -57,6 +57,12 @@ guard would overwrite the only copies of final rounds.
   must delete `origin.*`. Before, the run silently continued from the surviving copy.
 - Replicas of this release and of 0.2.0 reject each other's messages, so all must be upgraded together.
 
+## A single replica's last batch (G13)
+
+A single replica took damage in its last synced batch for a torn write, and dropped committed entries. It now refuses to
+start if its log lacks the anchor. The 2 s since the latest anchor remain: telling the two cases apart for every batch would
+need a second synced write before each acknowledgement, and one copy could still not repair the damage.
+
 ## What remains (G12)
 
 If *every* node is restored from one backup, or replaced with its node directory, no server has any

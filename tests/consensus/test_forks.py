@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from roundledger.consensus.log import LOG_START, Log, StoredState
+from roundledger.consensus.log import LOG_START, Log, LogDivergedError, StoredState
 from roundledger.consensus.messages import HardState, LogPosition, create_entry
 from roundledger.consensus.settings import LogSettings
 from roundledger.protocol.replies import UnavailableError
@@ -117,3 +117,19 @@ def test_anchor_protects_only_a_log_that_contains_it(anchor, expected_index):
     log = Log(3, StoredState(), LogSettings(), anchor)
     log.append((create_entry(1, 1), create_entry(1, 2)))
     assert log.get_anchored_index() == expected_index
+
+
+def test_single_replica_does_not_take_a_damaged_last_entry_for_a_torn_write():
+    cluster = Cluster(1)
+
+    async def run_scenario():
+        await cluster.commit(b"confirmed")
+        await asyncio.sleep(3)
+        [replica] = cluster.replicas
+        replica.disk.flip_bit(FIRST_SEGMENT, replica.disk.get_size(FIRST_SEGMENT) - 3)
+        cluster.committed.clear()
+        replica.restart()
+        await cluster.wait_for_leader()
+
+    with pytest.raises(LogDivergedError, match="lacks the committed entry 3"):
+        cluster.loop.run(run_scenario())

@@ -35,7 +35,7 @@ from roundledger.protocol.errors import ConfigurationError, CorruptMemoryError, 
 from roundledger.protocol.replies import RequestError, UnavailableError
 from roundledger.protocol.rpc import CheckedTransport, NodeRole, Service, Transport
 from roundledger.server.replica.log import endpoints
-from roundledger.server.replica.log.anchor import read_anchor, save_anchors
+from roundledger.server.replica.log.anchor import ANCHOR_FILE_NAME, read_anchor, save_anchors
 from roundledger.server.replica.log.endpoints import MessageReply, MessageRequest, ReadIndexReply
 from roundledger.server.replica.log.opening import open_log_store
 from roundledger.server.replica.log.read_barrier import ReadIndexBatcher
@@ -291,6 +291,11 @@ class ReplicatedLog:
                 anchor,
                 self._known_origin,
             )
+            if is_only_copy and not self._core.log.contains(anchor):
+                raise LogDivergedError(
+                    f"the log lacks the committed entry {anchor.log_index}: restore the log "
+                    f"directory, or delete {ANCHOR_FILE_NAME} to continue without it"
+                )
             reader = LogReader(
                 self._core,
                 store,
