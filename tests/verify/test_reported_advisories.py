@@ -1,8 +1,10 @@
 """Every report is about one round of one run, and shows each advisory that its command knows."""
 
+import asyncio
 import dataclasses
 import json
 from functools import partial
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -10,9 +12,8 @@ from msgspec.structs import replace
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.losses import RoundLoss, describe_loss
 from roundledger.protocol.manifest import ParentLink, sign_manifest
-from roundledger.verify import export as export_module
 from roundledger.verify import fetch as fetch_module
-from roundledger.verify.ancestry import Ancestry
+from roundledger.verify.ancestry import AncestorSources, Ancestry, fetch_ancestry
 from roundledger.verify.checkpoint_directory import verify_companion_files
 from roundledger.verify.checkpoint_files import load_checkpoint
 from roundledger.verify.downloads import fetch_verified_certificate
@@ -90,21 +91,30 @@ def successor(finished_run, tmp_path_factory):
     cluster.loop.close()
 
 
-def answer_for_ancestors(monkeypatch, ancestry):
-    async def fetch_ancestry(*_):
-        return ancestry
+def answer_for_ancestors(monkeypatch, *certificates):
+    async def fetch_parent(manifest, link, sources):
+        return next((item for item in certificates if item.run.run_id == link.run_id), None)
 
-    for module in (fetch_module, export_module):
-        monkeypatch.setattr(module, "fetch_ancestry", fetch_ancestry, raising=False)
+    monkeypatch.setattr("roundledger.verify.ancestry._fetch_parent", fetch_parent)
+
+
+def test_live_grandparent_is_asked_beyond_a_silent_parent(finished_run, successor, monkeypatch):
+    child, grandparent = successor
+    parent = child.query_cluster(fetch_verified_certificate)
+    link = ParentLink(parent.run.run_id, 1, parent.finalization.checkpoint.compute_digest(), 0)
+    manifest = replace(parent.run.manifest, parent=link)
+    answer_for_ancestors(monkeypatch, grandparent)
+    ancestry = asyncio.run(fetch_ancestry(manifest, AncestorSources(), Ancestry((parent,))))
+    assert (ancestry.has_advisory, ancestry.unchecked) == (True, link)
 
 
 def test_files_of_a_successor_keep_the_advisory_of_its_parent(successor, tmp_path, monkeypatch):
     child, parent = successor
     checkpoint, export = tmp_path / "checkpoint", tmp_path / "export"
-    answer_for_ancestors(monkeypatch, Ancestry((parent,)))
+    answer_for_ancestors(monkeypatch, parent)
     child.query_cluster(fetch_checkpoint, checkpoint, Selection(allow_advisory=True))
     child.query_cluster(export_run, export)
-    answer_for_ancestors(monkeypatch, Ancestry(unchecked=child.cluster.run.manifest.parent))
+    answer_for_ancestors(monkeypatch)
     child.query_cluster(export_run, export)
     assert "proved fake" in (checkpoint / "README.md").read_text()
     key = "--owner-key", child.owner_key.hex()
@@ -126,7 +136,9 @@ def test_stored_certificate_must_be_that_of_the_parent(
     finished_run, successor, tmp_path, monkeypatch
 ):
     earlier = finished_run.query_cluster(fetch_verified_certificate, FAKE_ROUND - 1)
-    answer_for_ancestors(monkeypatch, Ancestry((earlier,)))
+    monkeypatch.setattr(
+        fetch_module, "fetch_ancestry", AsyncMock(return_value=Ancestry((earlier,)))
+    )
     successor[0].query_cluster(fetch_checkpoint, tmp_path, Selection())
     with pytest.raises(VerificationError, match="is not the next ancestor"):
         load_checkpoint(tmp_path, None)

@@ -118,7 +118,8 @@ def _ask_ancestors(
 
     from roundledger.verify.ancestry import fetch_ancestry
 
-    findings = findings.add_ancestry(asyncio.run(fetch_ancestry(findings.run.manifest, sources)))
+    ancestry = asyncio.run(fetch_ancestry(findings.run.manifest, sources, findings.ancestry))
+    findings = findings.add_ancestry(ancestry)
     if link := findings.ancestry.unchecked:
         return findings, RoundledgerError(
             f"no replica of ancestor run {link.run_id.hex()} answered; pass --ancestor-url, or "

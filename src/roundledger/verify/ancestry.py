@@ -40,7 +40,7 @@ class Ancestry:
     @property
     def unaudited_count(self) -> int:
         checked_count = sum(item.finalization.unaudited_count for item in self.certificates)
-        # Not `unchecked`, of which `add_stored` can have kept a certificate.
+        # Not `unchecked`, of which a stored certificate can be known.
         link = self.certificates[-1].run.manifest.parent if self.certificates else self.unchecked
         return checked_count + (link.unaudited_count if link else 0)
 
@@ -54,13 +54,6 @@ class Ancestry:
 
     def list_unanswered_checks(self) -> tuple[str, ...]:
         return ("ancestors",) if self.unchecked else ()
-
-    def add_stored(self, stored: "Ancestry") -> "Ancestry":
-        """Keep a file's certificates of silent ancestors, so that no outage hides an advisory."""
-        for held, current in zip(stored.certificates, self.certificates, strict=False):
-            check_succession(held.finalization, current.finalization)
-        unanswered = stored.certificates[len(self.certificates) :]
-        return Ancestry(self.certificates + unanswered, self.unchecked)
 
     def select_newer(self, other: "Ancestry") -> "Ancestry":
         """Combine what two files say about the ancestors of one run."""
@@ -96,13 +89,24 @@ def _check_parent_checkpoint(link: ParentLink, parent: VerifiedCertificate) -> N
         )
 
 
-async def fetch_ancestry(manifest: Manifest, sources: AncestorSources) -> Ancestry:
+async def fetch_ancestry(
+    manifest: Manifest, sources: AncestorSources, stored: Ancestry | None = None
+) -> Ancestry:
+    """A `stored` certificate stands in for a silent ancestor, and names the next one to ask."""
     certificates: list[VerifiedCertificate] = []
-    while (link := manifest.parent) and (parent := await _fetch_parent(manifest, link, sources)):
+    unchecked, held_certificates = None, iter(stored.certificates if stored else ())
+    while link := manifest.parent:
+        parent, held = await _fetch_parent(manifest, link, sources), next(held_certificates, None)
+        if parent is None:
+            unchecked = unchecked or link
+        elif held:
+            check_succession(held.finalization, parent.finalization)
+        if (parent := parent or held) is None:
+            break
         _check_parent_checkpoint(link, parent)
         certificates.append(parent)
         manifest = parent.run.manifest
-    return Ancestry(tuple(certificates), manifest.parent)
+    return Ancestry(tuple(certificates), unchecked)
 
 
 def _iterate_candidates(

@@ -89,8 +89,9 @@ async def export_run(
         with suppress_damage():
             stored_ancestry = directory.read_ancestry()
         certificate = await _fetch_certificate(session, directory, held, round_number)
-        ancestry = await fetch_ancestry(run.manifest, ancestors or AncestorSources())
-        ancestry = ancestry.add_stored(stored_ancestry or Ancestry())
+        ancestry = await fetch_ancestry(
+            run.manifest, ancestors or AncestorSources(), stored_ancestry
+        )
         if stored_ancestry is None or ancestry.certificates != stored_ancestry.certificates:
             await asyncio.to_thread(directory.write_ancestry, ancestry)
         await _update_directory(session, directory, held, certificate, report_progress)

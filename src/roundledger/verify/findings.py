@@ -83,10 +83,7 @@ class Findings:
 
     def add_ancestry(self, ancestry: Ancestry) -> "Findings":
         is_checked = ancestry.certificates and not ancestry.unchecked
-        return replace(
-            self.add_check("ancestors") if is_checked else self,
-            ancestry=ancestry.add_stored(self.ancestry),
-        )
+        return replace(self.add_check("ancestors") if is_checked else self, ancestry=ancestry)
 
 
 async def refresh_findings(session: Session, findings: Findings) -> Findings:
