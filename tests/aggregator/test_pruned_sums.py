@@ -124,8 +124,8 @@ async def test_retention_counts_no_lost_object(delay_ms):
     await asyncio.sleep(delay_ms / 1000)
     await run_verified_rounds(cluster, 1)
     await asyncio.sleep(60)
-    await check_pruned_round(cluster, 1)
     assert not sum_metric(cluster, "archive_lost_objects_total")
+    await check_pruned_round(cluster, 1)
 
 
 @run_simulated

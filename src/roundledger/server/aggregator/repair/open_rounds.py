@@ -151,10 +151,12 @@ class OpenRoundRepairer:
     async def _repair_abandoned_deltas(self, round_: Round, _log_index: int) -> None:
         stripe_index, number = self._store.stripe.index, round_.round_number
         for abandoned in self._store.ledger.list_abandoned_commits(number):
+            digest = abandoned.results[stripe_index].delta
             try:
-                await self._copy_delta(number, abandoned.results[stripe_index].delta)
+                if digest not in self._store.irreproducible_digests:
+                    await self._copy_delta(number, digest)
             except NotFoundError:
-                self._store.record_lost_part(number, abandoned.results[stripe_index].delta)
+                self._store.record_lost_part(number, digest)
 
     async def _copy_delta(self, number: int, digest: Digest) -> None:
         store = self._store
