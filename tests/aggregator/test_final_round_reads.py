@@ -1,5 +1,7 @@
 """One replica's wrong history must not reach an aggregator's cache."""
 
+import asyncio
+
 import pytest
 from msgspec.structs import replace
 
@@ -36,5 +38,25 @@ def test_an_earlier_final_round_needs_two_replicas(reply_type):
             await ledger.fetch_round(1)
         assert await ledger.fetch_commit(1) == expected
         assert not cluster.network.message_editors
+
+    cluster.loop.run(run_scenario())
+
+
+@pytest.mark.parametrize("silent_index", range(3))
+def test_a_silent_replica_does_not_delay_each_read(silent_index):
+    cluster = create_cluster(start_host_count=1, last_round=3)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        cluster.start_participant(0)
+        await wait_for_completion(cluster)
+        ledger = cluster.nodes["aggregator-0"].ledger
+        cluster.processes[f"replica-{silent_index}"].pause()
+        await asyncio.sleep(10)
+        start_seconds = cluster.loop.time()
+        for _ in range(10):
+            ledger.forget_round(1)
+            await ledger.fetch_round(1)
+        assert cluster.loop.time() - start_seconds < 1
 
     cluster.loop.run(run_scenario())

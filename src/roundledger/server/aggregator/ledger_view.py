@@ -4,9 +4,11 @@ import math
 from bisect import bisect_left
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
+from itertools import combinations
 from typing import NamedTuple, Protocol, TypeVar
 
-from roundledger.concurrency import get_monotonic_ms
+from roundledger.concurrency import TaskScope, get_monotonic_ms
 from roundledger.ledger.admission import Admission
 from roundledger.ledger.duties import build_assignment
 from roundledger.ledger.state import Round
@@ -35,6 +37,7 @@ from roundledger.protocol.signatures import verify_signature
 from roundledger.server.caching import LruCache, SingleFlight
 from roundledger.server.follower import CALL_TIMEOUT_MS, LedgerFollower
 from roundledger.server.node import NodeContext
+from roundledger.server.waiting import ChangeNotifier
 
 ValueT = TypeVar("ValueT")
 
@@ -42,6 +45,8 @@ MAX_CACHED_FINAL_ROUNDS = 8
 MAX_CONCURRENT_ROUND_READS = 128
 # How long a request waits for an entry that its sender has already seen.
 CATCH_UP_WAIT_MS = 1_000
+# How long a read of the final history waits for two replicas before it asks a further one.
+HEDGE_DELAY_MS = 250
 
 
 class SealIdentity(Protocol):
@@ -95,6 +100,7 @@ class LedgerView(LedgerFollower):
         self._round_reads: SingleFlight[int, RoundContent] = SingleFlight(
             MAX_CONCURRENT_ROUND_READS
         )
+        self._agreeing_names: tuple[str, ...] = ()
         # The monotonic time of the latest seal or commit.
         self.round_closed_ms = -math.inf
         self.entry_listeners.append(self._observe_entry)
@@ -177,16 +183,38 @@ class LedgerView(LedgerFollower):
         """
         if len(self._replica_names) == 1 or not self._is_anchored:
             return extract_value(await self.call_replica(endpoint, request))
-        values: list[ValueT] = []
-        failures = []
-        for name in dict.fromkeys([*self._rank_replicas(), *self._replica_names]):
+        values: dict[str, ValueT] = {}
+        failures: list[str] = []
+        replies = ChangeNotifier()
+
+        async def ask_replica(name: str) -> None:
             try:
                 reply = await self._calls.call(name, endpoint, request, timeout_ms=CALL_TIMEOUT_MS)
-                if (value := extract_value(reply)) in values:
-                    return value
-                values.append(value)
+                values[name] = extract_value(reply)
             except RequestError as error:
                 failures.append(str(error))
+            replies.notify()
+
+        def find_agreement() -> tuple[str, str] | None:
+            pairs = combinations(values, 2)
+            return next(
+                ((one, other) for one, other in pairs if values[one] == values[other]), None
+            )
+
+        def is_decided(asked_count: int) -> bool:
+            return bool(find_agreement()) or len(values) + len(failures) == asked_count
+
+        # A silent replica delays only the first read, and only until the next one is asked.
+        names = dict.fromkeys([*self._agreeing_names, *self._rank_replicas(), *self._replica_names])
+        async with TaskScope() as scope:
+            for count, name in enumerate(names, 1):
+                scope.create_task(ask_replica(name))
+                timeout_ms = None if count == len(names) else HEDGE_DELAY_MS
+                if count > 1:
+                    await replies.wait_until(partial(is_decided, count), timeout_ms)
+                if agreeing_names := find_agreement():
+                    self._agreeing_names = agreeing_names
+                    return values[agreeing_names[0]]
         raise UnavailableError(f"no two replicas agree on {endpoint.name}: {'; '.join(failures)}")
 
     async def fetch_struck_headers(self, round_number: int) -> tuple[SignedHeader, ...]:
