@@ -17,7 +17,9 @@ kept the fakes under the final round's URL in the same way.
 A member cannot check a compacted payload against its header: the update digest is a Merkle root over all stripes, and those
 files have no proofs. Only `export`, which has all stripes, finds wrong copies that an earlier release stored.
 
-**Not chosen.** Refusing non-final updates without `seal_index` would make one URL one content, but breaks clients of the documented API.
+**Open.** Without `seal_index`, a non-final round's URL can still serve two contents, though no cache keeps either. When the first is served, the final
+bytes do not exist yet, so the only fix is to refuse it. That breaks every client of the documented API that reads a committed round's updates.
+`tests/aggregator/test_known_issues.py` shows it.
 
 **Tests.** `tests/aggregator/test_stale_views.py`, `tests/network/test_temporary_objects.py`, and the conflict in
 `tests/aggregator/test_archive_losses.py`. **Cost.** Caches that an earlier release filled must be emptied once.

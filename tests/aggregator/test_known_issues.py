@@ -1,0 +1,127 @@
+"""Losses and gaps for which no fix is known. The README lists them."""
+
+import asyncio
+from contextlib import suppress
+
+import pytest
+
+from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
+from roundledger.protocol.api.stripes import GET_SUM, GET_UPDATES, ObjectRead, UpdatesRead
+from roundledger.protocol.contributions import Slot
+from roundledger.protocol.manifest import PolicyV2
+from roundledger.protocol.orders import ExcludeData, Order, RemoveData
+from roundledger.protocol.replies import RequestError, UnavailableError
+from roundledger.protocol.takedowns import ChunkRange, RemovedChunks, RoundReaders
+from roundledger.server.aggregator.ingest.equivocation import MAX_HEADERS_PER_EXECUTOR
+from roundledger.training.dataset import count_chunks, hash_chunk
+from tests.aggregator.cluster import Cluster, create_archive, run_simulated
+from tests.aggregator.test_archive_losses import refuse_reexecutions
+from tests.aggregator.test_equivocation import CHEATER, send_future_headers
+from tests.client.scenarios import (
+    build_decoder_recipe,
+    create_cluster,
+    start_auditors,
+    wait_for_completion,
+)
+from tests.simulation.loop import wait_until
+
+
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="nothing reproduces a lost fake")
+@run_simulated
+async def test_a_round_stays_replayable_after_the_archive_loses_a_missed_fake():
+    cluster = await Cluster(archive=create_archive()).start()
+    refuse_reexecutions(cluster, {0})
+    await cluster.run_rounds(1, is_finalized=True)
+    await cluster.wait_until_archived()
+    [key] = [key for key in cluster.archive.objects if key.endswith("/000000")]
+    del cluster.archive.objects[key]
+    await asyncio.sleep(60)
+    with suppress(RequestError):
+        digest = cluster.state.final_commit.results[0].aggregate
+        await cluster.call(0, GET_SUM, ObjectRead(0, 1, digest))
+        return
+    await cluster.check_updates(0, 1)
+
+
+async def lose_isolated_member(cluster, upload):
+    cluster.isolate_node(0)
+    with suppress(RequestError):
+        await cluster.send_upload(0, upload)
+    cluster.crash_node(0)
+    cluster.disks[0].wipe()
+
+
+async def displace_header(cluster, upload):
+    with suppress(RequestError):
+        await cluster.send_upload(0, upload)
+    await send_future_headers(cluster, 2 * MAX_HEADERS_PER_EXECUTOR)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first header is forgotten")
+@pytest.mark.parametrize("send_and_forget", [lose_isolated_member, displace_header])
+@run_simulated
+async def test_every_equivocation_that_the_group_has_seen_convicts(send_and_forget):
+    cluster, slot = await Cluster().start(), Slot(50, bytes(32), CHEATER)
+    [first], [second] = (cluster.build_uploads(CHEATER, variant, slot) for variant in "ab")
+    await send_and_forget(cluster, first)
+    await asyncio.sleep(5)
+    with suppress(RequestError):
+        await cluster.send_upload(1, second)
+    await asyncio.sleep(5)
+    assert CHEATER in cluster.state.convictions
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two commits can have one sum")
+@run_simulated
+async def test_non_final_updates_never_change_under_a_path_without_a_seal_index():
+    cluster, contents = await Cluster().start(), []
+    await cluster.run_rounds(1)
+    payloads = list(cluster.payloads.values())[:3]
+    for ordered in payloads, payloads[::-1]:
+        if contents:
+            cluster.replica.convict_participant(0)
+            await cluster.run_rounds(1)
+        round_ = cluster.state.open_round or cluster.replica.open_round()
+        for host_index, item in enumerate(ordered, 1):
+            await cluster.submit_uploads(cluster.build_uploads(host_index, payloads=item))
+        await wait_until(lambda round_=round_: len(round_.contributions) == len(payloads))
+        await cluster.close_round(vote_count=3)
+        await cluster.nodes[0].ledger.synchronize()
+        request = UpdatesRead(0, 2, cluster.state.head_commit.results[0].aggregate)
+        contents.append((request, bytes((await cluster.call(0, GET_UPDATES, request)).data)))
+    assert len(dict(contents)) == len(set(contents))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="re-execution needs the removed data")
+def test_a_lost_group_rebuilds_a_round_that_read_removed_data():
+    cluster = create_cluster(
+        recipe=build_decoder_recipe(), policy_type=PolicyV2, start_host_count=1, last_round=1
+    )
+    keyed_run, spec = cluster.keyed_run, cluster.run.manifest.recipe.dataset
+    names, kept_index = cluster.run.manifest.list_group_names(0), count_chunks(spec) - 2
+    ranges = (ChunkRange(0, kept_index),)
+    offsets = range(0, kept_index * spec.chunk_bytes, spec.chunk_bytes)
+    digests = tuple(hash_chunk(keyed_run.text[start:][: spec.chunk_bytes]) for start in offsets)
+    actions = (
+        ExcludeData(ranges, kept_index + 1),
+        RemoveData(RemovedChunks(ranges, digests), (RoundReaders(1, (0,)),)),
+    )
+
+    async def run_scenario():
+        cluster.start_nodes()
+        start_auditors(cluster)
+        cluster.start_participant(0)
+        await wait_for_completion(cluster)
+        for number, action in enumerate(actions, 1):
+            order = keyed_run.owner_key.sign(cluster.run.run_id, Order(number, action))
+            await cluster.create_session("owner").call_replica(SUBMIT_ORDER, OrderRequest(order))
+        for name in *names, "referee-0":
+            cluster.kill_process(name)
+            cluster.disks[name].wipe()
+            cluster.start_node(name)
+        await asyncio.sleep(20)
+        assert all(
+            cluster.nodes[name].members[0].deriver.get_derived_round() == 1 for name in names
+        )
+
+    cluster.loop.run(run_scenario())
