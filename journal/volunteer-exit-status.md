@@ -14,6 +14,10 @@
 | A silent server was given up after 30 s, not 15 | The timeout started at the first failure | It counts from the last progress, unless the process itself was paused |
 | `/v1/openapi.json` had no `Cache-Control` | Omitted | `no-store` |
 
+The first version of the verdict took any fraud proof at the slot for proof of a fake, also one against the
+auditor itself. An independent review by a model showed that on real processes. Only the executor's own
+conviction or advisory counts now.
+
 A signal during the interpreter's own start, before the entry point runs, still ends the process.
 
 **Tests.** `tests/cli/test_volunteer_results.py`, `test_participant_view.py`,

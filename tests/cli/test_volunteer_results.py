@@ -75,6 +75,9 @@ def replace_participant(monkeypatch, incidents=None):
         ([(5, Offence.FALSE_HEADER, OTHER_SLOT)], [HEADER.slot], (0, False, "complete")),
         ([(0, Offence.FALSE_CHALLENGE, HEADER.slot)], [], (1, True, "convicted")),
         ([(0, Offence.FALSE_PASS, OTHER_SLOT)], [], (1, None, "convicted")),
+        ([(0, Offence.FALSE_OPERATION, HEADER.slot)], [], (1, None, "convicted")),
+        ([(7, Offence.FALSE_HEADER, HEADER.slot)], [], (0, None, "complete")),
+        ([(7, Offence.FALSE_CHALLENGE, HEADER.slot)], [], (0, None, "complete")),
         ([], [OTHER_SLOT], (0, None, "complete")),
     ],
 )

@@ -53,7 +53,7 @@ ANSWER_INTERVAL_ROUND_FRACTION = 1 / 20
 MAX_SUSPENDED_AUDITS = 3
 # A capped auditor makes up for this much lateness, so that late timers do not lower its rate.
 PACING_SLACK_MS = 50
-_FAKE_OFFENCES = {Offence.FALSE_HEADER, Offence.FALSE_OPERATION, Offence.FALSE_PASS}
+_FAKE_OFFENCES = {Offence.FALSE_HEADER, Offence.FALSE_OPERATION}
 
 
 async def reexecute_header(
@@ -131,7 +131,7 @@ async def _fetch_contribution(
 
 
 class ChallengeOutcome(NamedTuple):
-    # None if the ledger has no verdict on the header: its result varies, or a rollback took it.
+    # None if the ledger has proved neither, as for a result that varies.
     is_correct: bool | None
     is_challenger_convicted: bool
 
@@ -139,12 +139,14 @@ class ChallengeOutcome(NamedTuple):
 async def fetch_challenge_outcome(context: ParticipantContext, header: Header) -> ChallengeOutcome:
     incidents = await Reader(context.session).fetch_incidents()
     convictions = [*incidents.convictions, *(item.conviction for item in incidents.pardons)]
-    offences = {item.offence for item in convictions if item.slot == header.slot}
-    is_correct = None
-    if offences & _FAKE_OFFENCES or any(item.slot == header.slot for item in incidents.advisories):
+    # A slot can have had other executors, and a fraud proof can be against either party.
+    offences = {i.participant_index: i.offence for i in convictions if i.slot == header.slot}
+    advised = {(item.slot, item.executor_index) for item in incidents.advisories}
+    executor_index, is_correct = header.executor_index, None
+    if offences.get(executor_index) in _FAKE_OFFENCES or (header.slot, executor_index) in advised:
         is_correct = False
-    elif Offence.FALSE_CHALLENGE in offences:
-        is_correct = True
+    elif offences.get(context.participant_index) is Offence.FALSE_CHALLENGE:
+        is_correct = True  # Only this offence proves that the referee re-executed the slot.
     convicted_indexes = {item.participant_index for item in incidents.convictions}
     return ChallengeOutcome(is_correct, context.participant_index in convicted_indexes)
 
