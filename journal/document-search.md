@@ -15,6 +15,9 @@ neither problem. Spaces are left out on both sides, because tokenizers add a pre
 passage (N33). So a text that differs only in spaces is excluded too. At an erased edge, fewer than 8 matching bytes are taken
 for chance, since an exclusion cannot be undone; such a remnant stays.
 
+A tester found that repeating an exclusion, as the upgrade asks, stopped at the first document that was wholly erased, and left
+the other documents' copies. In a run with erased chunks, the command now names such a document and excludes the rest.
+
 ## Successors
 
 `hand-over` refused only a dataset with the same root, and `init --from` checked nothing. Both now search the new dataset for

@@ -229,3 +229,18 @@ def test_every_node_learns_the_new_address_of_an_added_referee(tmp_path):
     run_json("amend", "certificate", path, "referee-1")
     addresses = RunDirectory(path).get_node_directory("replica-0").read_config().addresses
     assert all("127.0.0.2" in table["referee-1"] for table in (addresses.peers, addresses.urls))
+
+
+def test_rotation_that_restored_counters_numbered_is_still_the_newest(path, tmp_path):
+    shutil.copytree(path / "owner", tmp_path / "backup")
+    for command in ("pause", "resume", "pause"):
+        run_json(command, path)
+    first_path, first = create_rotation(path, "first")
+    run_json("submit", path, first_path)
+    shutil.rmtree(path / "owner")
+    shutil.copytree(tmp_path / "backup", path / "owner")
+    with patch("roundledger.owner.requests.refresh_counters", side_effect=UnavailableError("down")):
+        (older_path, _), (newer_path, newer) = (create_rotation(path, name) for name in "ab")
+    run_json("submit", path, newer_path, "--sign-again")
+    assert "for good" in run_failing("submit", path, older_path, "--sign-again")
+    assert list_keys(path) == [first, newer] and len(list_actions(path, orders.ReplaceBeacon)) == 2

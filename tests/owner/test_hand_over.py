@@ -215,3 +215,13 @@ def test_erased_data_is_recognized_without_its_neighbours(old, new, tmp_path):
 def test_an_exclusion_can_be_signed_offline(tmp_path):
     create_run(tmp_path, RunSettings(training=TrainingSettings("synthetic")), text=TEXT.encode())
     run_json("data", "exclude", tmp_path, "--bytes", "0-9", "--output", tmp_path / "order")
+
+
+def test_an_erased_document_does_not_stop_the_exclusion_of_others(old, tmp_path):
+    (tmp_path / "erased").write_text(DOCUMENT)
+    (tmp_path / "other").write_text(TEXT[30_000:30_100])
+    documents = ("--document", tmp_path / "erased", "--document", tmp_path / "other")
+    run_json("data", "exclude", old, *documents[:2])
+    run_json("data", "remove", old)
+    result = run_command("data", "exclude", old, *documents)
+    assert result.returncode == 0 and f"Not found: document 1 of {documents[1]}" in result.stderr

@@ -22,6 +22,7 @@ from roundledger.cli.output import print_report
 from roundledger.protocol.errors import ConfigurationError
 
 if TYPE_CHECKING:
+    from roundledger.client.session import Session
     from roundledger.owner.takedowns import TakedownPlanner
     from roundledger.protocol.takedowns import ChunkRange
 
@@ -126,6 +127,10 @@ def _query_planner(directory: Path, query: Callable[[TakedownPlanner], Awaitable
     from roundledger.owner.takedowns import TakedownPlanner
 
     run_directory = RunDirectory(directory)
-    return query_cluster(
-        run_directory, lambda session: query(TakedownPlanner(run_directory, session))
-    )
+
+    async def run_query(session: Session) -> T:
+        planner = TakedownPlanner(run_directory, session)
+        planner.report_note = print_notes
+        return await query(planner)
+
+    return query_cluster(run_directory, run_query)

@@ -48,6 +48,11 @@ async def fetch_last_number(session: Session) -> int:
     return (await session.call_replica(GET_USED_NUMBERS, Empty())).order_count
 
 
+async def skip_used_numbers(session: Session, owner: Owner) -> None:
+    used = await session.call_replica(GET_USED_NUMBERS, Empty())
+    owner.skip_used_numbers(used.invite_count, used.order_count)
+
+
 async def fetch_orders(session: Session, run: Run) -> list[Signed[Order]]:
     """Return every order that the ledger applied before this call."""
     orders: list[Signed[Order]] = []
@@ -163,8 +168,7 @@ async def issue_actions(
     sign_order: Callable[[Action], Signed[Order]] | None = None,
 ) -> list[Signed[Order]]:
     """Number `actions` after the ledger's last order, because `owner/` may be an old backup."""
-    used = await session.call_replica(GET_USED_NUMBERS, Empty())
-    owner.skip_used_numbers(used.invite_count, used.order_count)
+    await skip_used_numbers(session, owner)
     orders: list[Signed[Order]] = []
     for action in actions:
         with _report_applied_orders(orders):

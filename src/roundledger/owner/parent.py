@@ -148,7 +148,7 @@ async def check_undisputed(session: Session, last_round: int) -> None:
 
 
 async def _ask_parent(
-    known: VerifiedCertificate, urls: Sequence[str]
+    known: VerifiedCertificate, stored: Ancestry, urls: Sequence[str]
 ) -> tuple[VerifiedCertificate, Ancestry, ExcludedData | None]:
     manifest = known.run.manifest
     async with connect_run(urls, manifest.owner_key, system_roots=True) as connection:
@@ -156,7 +156,7 @@ async def _ask_parent(
         excluded_data = await fetch_excluded_data(session, manifest)
         await check_undisputed(session, known.finalization.round_number)
         current = await refresh_certificate(session, known)
-    return current, await fetch_ancestry(manifest, AncestorSources()), excluded_data
+    return current, await fetch_ancestry(manifest, AncestorSources(), stored), excluded_data
 
 
 def build_parent_link(certificate: VerifiedCertificate, ancestry: Ancestry) -> ParentLink:
@@ -184,10 +184,9 @@ def load_parent_checkpoint(
     """Verify a fetched, final checkpoint, and ask the replicas at `urls` for newer advisories."""
     loaded, urls = load_checkpoint(path, owner_key), tuple(map(normalize_url, urls))
     certificate, manifest = loaded.get_certificate(), loaded.run.manifest
-    build_parent_link(certificate, loaded.ancestry)  # No outage may hide what `fetch` knew.
-    ancestry, excluded_data = Ancestry(unchecked=manifest.parent), None
+    ancestry, excluded_data = loaded.ancestry, None
     if urls:
-        certificate, ancestry, excluded_data = asyncio.run(_ask_parent(certificate, urls))
+        certificate, ancestry, excluded_data = asyncio.run(_ask_parent(certificate, ancestry, urls))
     weights = np.concatenate(list(loaded.weights.get_stripes()))
     link = build_parent_link(certificate, ancestry)
     return ParentCheckpoint(manifest, link, weights, urls, excluded_data)

@@ -5,7 +5,13 @@ from dataclasses import dataclass, field
 
 from roundledger.client.session import Session
 from roundledger.owner.credentials import read_peer_certificates
-from roundledger.owner.orders import confirm_order, describe_order, fetch_orders, issue_actions
+from roundledger.owner.orders import (
+    confirm_order,
+    describe_order,
+    fetch_orders,
+    issue_actions,
+    skip_used_numbers,
+)
 from roundledger.owner.signing import Owner
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.orders import (
@@ -43,9 +49,10 @@ def _find_replacement(
 ) -> Signed[Order] | None:
     """Return an order that has replaced the secret of `order`, or activated a newer secret."""
     original_numbers, is_applied = owner.read_original_numbers(), False
+    own_number = original_numbers.get(order.action, order.sequence_number)
     for item in applied:
-        number = original_numbers.get(item.body.sequence_number, item.body.sequence_number)
-        is_later = is_applied or number > order.sequence_number
+        number = original_numbers.get(item.body.action, item.body.sequence_number)
+        is_later = is_applied or number > own_number
         if is_later and _replaces_secret(item.body.action, order.action):
             return item
         is_applied |= item.body.action == order.action
@@ -65,6 +72,7 @@ async def sign_orders_again(
     session: Session, owner: Owner, orders: Sequence[Signed[Order]]
 ) -> Renumbering:
     """Apply those of `orders` whose effect is missing. All are checked before the first is sent."""
+    await skip_used_numbers(session, owner)
     applied, result, numbers = await fetch_orders(session, owner.run), Renumbering(), {}
     for order in orders:
         action = order.body.action

@@ -21,7 +21,15 @@ from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
 from roundledger.protocol.manifest import Run
-from roundledger.protocol.orders import Action, Order, Pardon, Reinstate, Revoke
+from roundledger.protocol.orders import (
+    Action,
+    Order,
+    Pardon,
+    Reinstate,
+    ReplaceBeacon,
+    ReplaceReplicaKey,
+    Revoke,
+)
 from roundledger.protocol.signatures import (
     KEY_SEED_BYTES,
     KeySeed,
@@ -40,6 +48,7 @@ MAX_PARTICIPANTS_PER_ORDER = 10_000
 _KEY_FILE = "owner.key"
 _COUNTERS_FILE = "counters.bin"
 _ORIGINAL_NUMBERS_FILE = "original-numbers.bin"
+_SecretAction = ReplaceReplicaKey | ReplaceBeacon
 
 
 class _Counters(Record, frozen=True):
@@ -142,19 +151,23 @@ class Owner:
                     f"the order's {field.name} is not valid: {error}"
                 ) from error
         sequence_number = self._advance_counters(order_count=1).order_count + 1
-        if original_number:
+        if isinstance(action, _SecretAction) and (original_number or self.may_be_restored()):
             with lock_directory(self.directory.owner_path, is_blocking=True):
-                numbers = self.read_original_numbers() | {sequence_number: original_number}
-                path = self.directory.owner_path / _ORIGINAL_NUMBERS_FILE
-                write_record_file(path, "original-numbers", list(numbers.items()))
+                numbers = self.read_original_numbers()
+                self._write_original_numbers(
+                    numbers | {action: numbers.get(action, original_number or 0)}
+                )
         return self.key.sign(self.run.run_id, Order(sequence_number, action))
 
-    def read_original_numbers(self) -> dict[int, int]:
-        """Return the first number of each renumbered order, which tells the age of its secret."""
+    def read_original_numbers(self) -> dict[Action, int]:
+        """Return the numbers that tell the age of secrets whose orders have misleading ones.
+
+        They are 0 for those signed with restored counters, until the ledger has been asked.
+        """
         path = self.directory.owner_path / _ORIGINAL_NUMBERS_FILE
         if not path.exists():
             return {}
-        return dict(read_record_file(path, "original-numbers", list[tuple[int, int]]))
+        return dict(read_record_file(path, "original-numbers", list[tuple[Action, int]]))
 
     def save_unconfirmed_order(self, order: Signed[Order]) -> None:
         """Keep `order` until its outcome is known, so that a repeated command sends it again."""
@@ -181,6 +194,11 @@ class Owner:
             order_count=max(0, order_count - old.order_count),
             has_asked_ledger=True,
         )
+        # A secret that was signed since the restore is newer than every order of the ledger.
+        for action in [item for item, number in self.read_original_numbers().items() if not number]:
+            number = self._advance_counters(order_count=1).order_count + 1
+            with lock_directory(self.directory.owner_path, is_blocking=True):
+                self._write_original_numbers(self.read_original_numbers() | {action: number})
 
     def check_counters(self) -> None:
         """Raise unless the counters can be read and written."""
@@ -198,6 +216,10 @@ class Owner:
 
     def create_authority(self) -> RunAuthority:
         return RunAuthority(self.run.run_id, self._seed)
+
+    def _write_original_numbers(self, numbers: dict[Action, int]) -> None:
+        path = self.directory.owner_path / _ORIGINAL_NUMBERS_FILE
+        write_record_file(path, "original-numbers", list(numbers.items()))
 
     def _get_unconfirmed_path(self, action: Action) -> Path:
         name = hash_values("unconfirmed", action).hex()[:16]

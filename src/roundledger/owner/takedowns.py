@@ -1,6 +1,6 @@
 """Finds a document in the dataset and the rounds that read it, and builds the orders about it."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -48,6 +48,7 @@ def build_exclusion(recipe: Recipe, ranges: tuple[ChunkRange, ...]) -> ExcludeDa
 
 class TakedownPlanner:
     def __init__(self, directory: RunDirectory, session: Session) -> None:
+        self.report_note: Callable[[str], None] = lambda note: None
         self._directory = directory
         self._session = session
         self._reader = Reader(session)
@@ -97,11 +98,15 @@ class TakedownPlanner:
             names += [f"document {index} of {path}" for index, item in enumerate(group, 1) if item]
             patterns += filter(None, group)
         occurrences = set(find_occurrences(dataset, patterns, decode_chunk))
-        if absent := set(range(len(patterns))) - {index for index, _ in occurrences}:
+        absent = sorted(set(range(len(patterns))) - {index for index, _ in occurrences})
+        # A wholly erased document cannot be told from one that does not match.
+        if absent and not (removed.ranges and occurrences):
             raise ConfigurationError(
-                f"{names[min(absent)]} is not in the dataset; it must match exactly, "
+                f"{names[absent[0]]} is not in the dataset; it must match exactly, "
                 "and not be wholly removed yet"
             )
+        for index in absent:
+            self.report_note(f"Not found: {names[index]} is erased already, or does not match.")
         return [byte_range for _, byte_range in occurrences]
 
     async def list_readers(self, ranges: Sequence[ChunkRange]) -> list[RoundReaders]:
