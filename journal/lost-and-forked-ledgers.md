@@ -39,6 +39,9 @@ guard would overwrite the only copies of final rounds.
   return is elected by the empty ones, although it may lag by many rounds. A candidate now loses while
   a majority of the replicas reports a lost log: a committed entry is on a majority, so that is exactly
   when every copy of it may be missing.
+- That version forgot the loss as soon as the log had an entry. A review by another model had two emptied replicas copy a
+  lagging peer's snapshot and elect it, which lost seven final rounds. `log/lost` now records the loss before anything is
+  stored, until the replica has rejoined.
 - The followers' anchor (an index and a nonce) cannot protect a log. A replica may apply an entry from
   memory while its disk still holds a replaced suffix, which must be truncated after a crash. The
   anchor is therefore a durable position with its term. It must also have committed in that term,

@@ -104,6 +104,37 @@ async def test_lagging_replica_that_returns_first_is_not_elected_by_empty_ones(c
     await cluster.finalize_rounds(1)
 
 
+def test_copy_of_a_lagging_replicas_snapshot_does_not_hide_a_lost_log():
+    cluster = ReplicaCluster()
+    cluster.replica_settings = ReplicaSettings(snapshot_interval_entries=2)
+
+    async def run_scenario():
+        await cluster.wait_for_state_check()
+        lagging_name = cluster.list_follower_names()[0]
+        cluster.isolate_nodes([lagging_name])
+        await cluster.finalize_rounds(2)
+        images = copy_images(cluster)
+        del images[lagging_name]
+        for name in images:
+            cluster.kill_process(name)
+        cluster.network.heal()
+        restart_replicas(cluster, {name: {} for name in images})
+        for _ in range(2):
+            await asyncio.sleep(5)
+            assert all(cluster.nodes[name].log.last_index for name in images)
+            assert not any(node.log.is_available() for node in cluster.nodes.values())
+            restart_replicas(cluster, {name: copy_images(cluster)[name] for name in images})
+
+        for name in images:
+            cluster.node_disks[name].wipe()
+        wipe_aggregators(cluster)
+        restart_replicas(cluster, {name: copy_images(cluster)[name] for name in images})
+        await wait_until(lambda: all(map(cluster.is_ready, cluster.replica_names)))
+        assert not any("lost" in cluster.disks[name].list_files("log") for name in images)
+
+    cluster.run_scenario(run_scenario)
+
+
 @pytest.mark.parametrize("anchored_count", [1, 2])
 def test_restored_replicas_refuse_clients_while_a_majority_of_a_group_is_ahead(anchored_count):
     cluster = ReplicaCluster()

@@ -70,16 +70,19 @@ class Consensus:
         random: RandomSource,
         anchor: LogPosition = LOG_START,
         known_origin: int = UNUSED_NONCE,
+        has_lost_log: bool = False,
     ) -> None:
         """`random` draws the nonce, so it must not repeat the values of an earlier start.
 
         `known_origin` is that of a log which this replica has held, recorded apart from its disk.
+        `has_lost_log` is as in `Incarnation`.
         """
         self._settings = settings
         self._random = random
         self.timer = ElectionTimer(settings, random)
         self.log = Log(replica_count, stored, settings, anchor)
         self._known_origin = known_origin
+        self._has_lost_log = has_lost_log
         # None while this replica neither knows a leader nor campaigns.
         self.role: Leadership | Following | Candidacy | None = None
         self._outbox: list[Envelope] = []
@@ -263,12 +266,11 @@ class Consensus:
         return ReplicaState.ACTIVE if incarnation.is_active else ReplicaState.REJOINING
 
     def _start_incarnation(self, replica_index: int) -> None:
-        origin = self.log.outline.origin
         self.own = Incarnation(
             replica_index,
             self._random.randint(UNUSED_NONCE + 1, MAX_INTEGER),
-            origin=origin or self._known_origin,
-            has_lost_log=bool(self._known_origin) and not origin,
+            origin=self.log.outline.origin or self._known_origin,
+            has_lost_log=self._has_lost_log,
         )
         self.role = None
         self.rejoin_index = 0
@@ -314,7 +316,7 @@ class Consensus:
                 continue
             if change.kind is MembershipKind.REJOIN and change.nonce == self.own.nonce:
                 self.own = replace(self.own, is_active=True, has_lost_log=False)
-                self.rejoin_index = log_index
+                self.rejoin_index, self._has_lost_log = log_index, False
             elif self.own.is_active:
                 self._start_incarnation(self.own.replica_index)
 

@@ -71,7 +71,7 @@ class Incarnation(Record, frozen=True):
     is_disk_failing: bool = False
     # The `Outline.origin` of its log, or of the log that it has lost. 0 if there is neither.
     origin: Unsigned = 0
-    # It has held the ledger before, started without it, and has not rejoined yet.
+    # It has held the ledger before, started without it, and has not rejoined in any start since.
     has_lost_log: bool = False
 
 

@@ -17,6 +17,7 @@ from roundledger.protocol.rpc import CheckedTransport
 from roundledger.server.node import NodeContext
 from roundledger.server.replica.log.anchor import read_anchor
 from roundledger.server.replica.log.endpoints import GET_OUTLINE, OutlineReply, OutlineRequest
+from roundledger.server.replica.log.loss_marker import record_loss
 from roundledger.server.replica.log.opening import open_log_store
 from roundledger.server.replica.log.store import LogStore
 from roundledger.server.replica.peer_api import COPY_SNAPSHOT
@@ -58,6 +59,7 @@ async def copy_peer_snapshot(
             ]
             disk = context.disk
             with closing(await open_log_store(disk, is_only_copy=False)) as store:
+                await record_loss(disk, store, known_origin)
                 anchor = await asyncio.to_thread(read_anchor, disk)
                 _require_same_history(store.initial_state, anchor, whole, known_origin)
                 await asyncio.to_thread(_store_snapshot, disk, store, reply.data, prefix)

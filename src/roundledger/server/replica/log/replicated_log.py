@@ -37,6 +37,7 @@ from roundledger.protocol.rpc import CheckedTransport, NodeRole, Service, Transp
 from roundledger.server.replica.log import endpoints
 from roundledger.server.replica.log.anchor import ANCHOR_FILE_NAME, read_anchor, save_anchors
 from roundledger.server.replica.log.endpoints import MessageReply, MessageRequest, ReadIndexReply
+from roundledger.server.replica.log.loss_marker import clear_loss, record_loss
 from roundledger.server.replica.log.opening import open_log_store
 from roundledger.server.replica.log.read_barrier import ReadIndexBatcher
 from roundledger.server.replica.log.reader import LogReader
@@ -75,6 +76,7 @@ class ReplicatedLog:
         self._random = random
         self._settings = settings
         self._known_origin = known_origin
+        self._has_loss_marker = False
         self.applied_index = applied_index
         self._snapshot_index = max(applied_index, known_commit_index)
         # An idle core answers for the properties until `run` has read the disk.
@@ -130,7 +132,8 @@ class ReplicatedLog:
     def has_rejoined(self) -> bool:
         """Whether this process has stored and applied the log up to its own `REJOIN` entry."""
         core = self._core
-        return core.own.is_active and self.applied_index >= core.rejoin_index > self._snapshot_index
+        is_active = core.own.is_active and not self._has_loss_marker
+        return is_active and self.applied_index >= core.rejoin_index > self._snapshot_index
 
     @property
     def origin(self) -> int:
@@ -282,6 +285,7 @@ class ReplicatedLog:
                 self._require_snapshot_entries(store.initial_state.last_index)
             self._require_known_origin(store.initial_state.outline.origin)
             anchor = await asyncio.to_thread(read_anchor, self._disk)
+            self._has_loss_marker = await record_loss(self._disk, store, self._known_origin)
             self._core = Consensus(
                 self._replica_index,
                 self._replica_count,
@@ -290,6 +294,8 @@ class ReplicatedLog:
                 self._random,
                 anchor,
                 self._known_origin,
+                # An operator accepts the loss by deleting the record of the origin.
+                has_lost_log=self._has_loss_marker and bool(self._known_origin),
             )
             if is_only_copy and not self._core.log.contains(anchor):
                 raise LogDivergedError(
@@ -309,6 +315,7 @@ class ReplicatedLog:
                 self._tasks.create_task(self._send_requests())
                 self._tasks.create_task(self._read_indexes.run())
                 self._tasks.create_task(self._router.run())
+                self._tasks.create_task(self._clear_loss_marker())
                 self._tasks.create_task(reader.scrub_entries())
                 self._tasks.create_task(save_anchors(self._disk, self._core.log.find_next_anchor))
                 self._reader = reader
@@ -320,6 +327,14 @@ class ReplicatedLog:
             raise errors.exceptions[0] from None
         finally:
             store.close()
+
+    async def _clear_loss_marker(self) -> None:
+        if self._has_loss_marker:
+            while not self._core.own.is_active:
+                await self._wait_for_flush()
+            await clear_loss(self._disk)
+            self._has_loss_marker = False
+            self._publish_changes()
 
     def _require_known_origin(self, origin: int) -> None:
         if origin and self._known_origin not in (UNUSED_NONCE, origin):
