@@ -42,6 +42,8 @@ guard would overwrite the only copies of final rounds.
 - That version forgot the loss as soon as the log had an entry. A review by another model had two emptied replicas copy a
   lagging peer's snapshot and elect it, which lost seven final rounds. `log/lost` now records the loss before anything is
   stored, until the replica has rejoined.
+- The rule was first part of the election. The same review thawed a frozen leader, which needs no election, and it committed
+  through the emptied replicas. The rule is now part of the cold quorum itself.
 - The followers' anchor (an index and a nonce) cannot protect a log. A replica may apply an entry from
   memory while its disk still holds a replaced suffix, which must be truncated after a crash. The
   anchor is therefore a durable position with its term. It must also have committed in that term,

@@ -1,7 +1,7 @@
 # One failing machine stopped the run (N56, N45, and K27)
 
 Found by independent tests of consensus and of recovery, by models that had not written the code. No data was lost.
-No fix changes `compute_quorum_value`, so the safety of old and empty disks is as before.
+None of these fixes changes `compute_quorum_value`, so the safety of old and empty disks is as before.
 
 | How it showed | Cause | Fix |
 |---|---|---|

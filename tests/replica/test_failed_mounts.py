@@ -104,7 +104,8 @@ async def test_lagging_replica_that_returns_first_is_not_elected_by_empty_ones(c
     await cluster.finalize_rounds(1)
 
 
-def test_copy_of_a_lagging_replicas_snapshot_does_not_hide_a_lost_log():
+def test_copy_of_a_lagging_replicas_snapshot_does_not_hide_a_lost_log(monkeypatch):
+    monkeypatch.setattr("roundledger.storage.record_log.RECORDS_PER_SEGMENT", 4)
     cluster = ReplicaCluster()
     cluster.replica_settings = ReplicaSettings(snapshot_interval_entries=2)
 
@@ -133,6 +134,25 @@ def test_copy_of_a_lagging_replicas_snapshot_does_not_hide_a_lost_log():
         assert not any("lost" in cluster.disks[name].list_files("log") for name in images)
 
     cluster.run_scenario(run_scenario)
+
+
+@simulate()
+async def test_paused_leader_commits_nothing_through_replicas_that_lost_their_logs(cluster):
+    leader_name, names = cluster.get_leader_name(), cluster.list_follower_names()
+    cluster.processes[leader_name].pause()
+    cluster.isolate_nodes([leader_name])
+    await cluster.finalize_rounds(2)
+    images = copy_images(cluster)
+    restart_replicas(cluster, {name: {} for name in names})
+    await asyncio.sleep(5)
+    cluster.network.heal()
+    cluster.processes[leader_name].resume()
+    await asyncio.sleep(5)
+    assert not any(node.log.is_available() for node in cluster.nodes.values())
+
+    restart_replicas(cluster, {name: images[name] for name in names})
+    await wait_until(lambda: cluster.state.final_round == 2)
+    await cluster.finalize_rounds(1)
 
 
 @pytest.mark.parametrize("anchored_count", [1, 2])

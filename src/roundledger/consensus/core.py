@@ -355,12 +355,10 @@ class Consensus:
         ]
 
     def _count_votes(self, candidacy: Candidacy) -> None:
-        voters, membership = [self.own, *candidacy.voters.values()], self.log.membership
-        # A committed entry is on a majority, so fewer lost logs leave a copy of each. A candidate
-        # without a log would start a second history.
-        max_lost_count = membership.majority - 1 if self.log.outline.origin else 0
-        lost_count = sum(voter.has_lost_log for voter in voters)
-        if lost_count > max_lost_count or not membership.is_quorum(voters):
+        voters = [self.own, *candidacy.voters.values()]
+        if not self.log.outline.origin and any(voter.has_lost_log for voter in voters):
+            return  # This replica would start a second history.
+        if not self.log.membership.is_quorum(voters):
             return
         if candidacy.is_pre_vote:
             self._start_campaign(is_pre_vote=False)

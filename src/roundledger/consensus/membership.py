@@ -54,6 +54,9 @@ class Membership:
         """
         values = {sender.replica_index: value for sender, value in reports}
         cold_value = min([values.get(index, NO_QUORUM) for index in self.cold_quorum])
+        # A committed entry is on a majority, so only fewer lost logs leave a copy of each.
+        if sum(sender.has_lost_log for sender, _ in reports) >= self.majority:
+            cold_value = NO_QUORUM
         active_values = sorted(
             [value for sender, value in reports if sender.is_active and self.is_member(sender)]
         )
