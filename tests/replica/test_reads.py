@@ -1,6 +1,7 @@
 """Reads of rounds, entries and certificates, and the history and snapshots behind them."""
 
 import asyncio
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
@@ -112,7 +113,9 @@ def test_served_entries_reproduce_the_state():
 def test_public_reads_of_the_log_take_turns(monkeypatch):
     cluster, active_counts = ReplicaCluster(), [0]
 
-    async def read_slowly(*_):
+    async def read_slowly(read_entries, first_index, max_bytes):
+        if first_index > 1:  # The replica and its followers read new entries meanwhile.
+            return await read_entries(first_index, max_bytes)
         active_counts.append(active_counts[-1] + 1)
         await asyncio.sleep(0.01)
         active_counts.append(active_counts[-1] - 1)
@@ -121,7 +124,8 @@ def test_public_reads_of_the_log_take_turns(monkeypatch):
     async def run_scenario():
         await cluster.finalize_rounds(1)
         name, request = cluster.get_leader_name(), reads.EntriesRead(1)
-        monkeypatch.setattr(cluster.nodes[name].log, "read_entries", read_slowly)
+        log = cluster.nodes[name].log
+        monkeypatch.setattr(log, "read_entries", partial(read_slowly, log.read_entries))
         await asyncio.gather(
             *(cluster.session.call([name], reads.READ_ENTRIES, request) for _ in range(40))
         )
