@@ -292,7 +292,8 @@ def test_worker_exits_quietly_when_its_parent_dies(tmp_path, install_plugin):
     data = b"".join(len(frame).to_bytes(LENGTH_BYTES) + frame for frame in frames)
     for sent_data in (b"", data[:-1], data):
         pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
-        with subprocess.Popen([sys.executable, "-m", Setup.__module__], **pipes) as worker:
+        command = [sys.executable, "-m", Setup.__module__, str(os.getpid())]
+        with subprocess.Popen(command, **pipes) as worker:
             worker.stdout.close()
             worker.stdin.write(sent_data)
             worker.stdin.close()
