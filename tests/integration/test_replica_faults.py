@@ -72,8 +72,8 @@ def test_replicas_on_empty_directories_run_no_round(tmp_path):
             cluster.start_nodes(*cluster.nodes)
             for name in REPLICA_NAMES:
                 await wait_for_log_text(test_run, name, "problem ledger_missing")
-            status = await test_run.fetch_status("replica-0")
-            assert (status.head_round, status.open_round) == (0, None)
+                status = await test_run.retry_call(name, GET_STATUS, Read())
+                assert not status.is_serving and status.position.log_index == 0
             for name in REPLICA_NAMES:
                 await cluster.restore_node_data(name, tmp_path / name)
             cluster.start_nodes(*REPLICA_NAMES)
