@@ -18,6 +18,7 @@ from roundledger.protocol.manifest import AuditPolicy, Coverage, Policy
 from roundledger.protocol.replies import RequestError
 from roundledger.training.dataset import WholeDataset
 from roundledger.training.sequential import compute_checkpoints
+from tests.simulation.cluster import format_participant_name
 from tests.simulation.configuration import Configuration, ParticipantPlan
 from tests.simulation.simulation import Simulation
 
@@ -106,7 +107,13 @@ class CrashRun:
             simulation.processes["referee-0"].pause()
             for host_index, condition in enumerate(operation.conviction_conditions, 1):
                 await simulation.wait_for_ledger(partial(condition, self.state), "the next offence")
+                # Otherwise the re-derivation could end before a second conviction is logged.
+                honest_process = simulation.processes[f"{format_participant_name(0)}.0"]
+                honest_process.pause()
                 await self._send_second_header(host_index)
+                has_conviction = partial(self.state.convictions.__contains__, host_index)
+                await simulation.wait_for_ledger(has_conviction, "the conviction")
+                honest_process.resume()
             await simulation.wait_for_ledger(partial(operation.has_ended, self.state), "the head")
             simulation.processes["referee-0"].resume()
         await simulation.check_completion()
