@@ -20,9 +20,10 @@ plug-in run, one host and two auditors kept every honest volunteer from starting
 - That does not extend to plug-ins: one challenger with the referee's wrong dependency would convict every host.
 - A check that finds no reference no longer ends a mismatch.
 
-**Cost.** A wrong installation executes up to four slots before it refuses, and a referee up to eight, instead of three. One that
-differs on only some slots passes eventually, which [widens an existing limit](plugin-convictions.md). A volunteer whose draw holds
-only fakes exits, and draws again at its next start.
+**Cost.** A volunteer with a wrong installation executes up to 25 slots in eight draws before it refuses, and a referee up to eight
+per attempt, instead of three. One that
+differs on only some slots passes eventually, which [widens an existing limit](plugin-convictions.md). A volunteer that drew
+without end would never report a wrong installation; one whose 25 references are all fakes exits, and draws again at its next start.
 
 **What remains.** If every audited contribution of a plug-in run is a fake, its ledger is the same as that of an honest run
 seen by a wrong installation. Whatever passes one passes the other, so both are refused, and the message names both causes.

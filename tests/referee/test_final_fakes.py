@@ -140,3 +140,7 @@ def test_any_honest_final_contribution_can_be_drawn(round_number, host_index):
 )
 def test_correct_installation_passes_although_every_audited_contribution_is_fake():
     assert verify_with_honest_slots(0, lambda _: False)
+
+
+def test_volunteer_draws_again_after_a_draw_of_fakes():
+    assert all(verify_with_honest_slots(seed, lambda i: i.host_index == 3) for seed in range(50))

@@ -19,7 +19,9 @@ from roundledger.training.execution import Execution
 
 # The size of a draw, which follows a mismatch in the latest final round.
 MAX_REFERENCE_COUNT = 3
-# The final rounds from which one check draws.
+# A volunteer must learn of a wrong installation, so its check ends. It repeats no reference.
+MAX_DRAW_COUNT = 8
+# The final rounds from which one draw takes further candidates.
 MAX_SEARCHED_ROUNDS = 8
 
 
@@ -60,7 +62,7 @@ def _list_audited_headers(reply: RoundReply) -> list[Header]:
 
 
 async def _iterate_references(
-    run: Run, reader: Reader, final_round: int
+    run: Run, reader: Reader, final_round: int, draw_count: int
 ) -> AsyncIterator[Reference]:
     first_round, random = 1, reader.session.random
     if final_round and run.manifest.format_version > 1:
@@ -76,15 +78,18 @@ async def _iterate_references(
         return Reference(header.slot, weights, get_claimed_result(header))
 
     # The weights of the latest round are the cheapest to obtain.
-    latest_headers = draw_headers(_list_audited_headers(replies[final_round]), random)[:1]
-    for header in latest_headers:
+    drawn = draw_headers(_list_audited_headers(replies[final_round]), random)[:1]
+    for header in drawn:
         yield await build_reference(header)
     earlier_rounds = range(first_round, final_round)
-    for number in random.sample(earlier_rounds, min(len(earlier_rounds), MAX_SEARCHED_ROUNDS - 1)):
-        replies[number] = await reader.fetch_round(number)
-    headers = (header for reply in replies.values() for header in _list_audited_headers(reply))
-    for header in draw_headers((item for item in headers if item not in latest_headers), random):
-        yield await build_reference(header)
+    sample_size = min(len(earlier_rounds), MAX_SEARCHED_ROUNDS - 1)
+    for _ in range(draw_count):
+        for number in set(random.sample(earlier_rounds, sample_size)) - replies.keys():
+            replies[number] = await reader.fetch_round(number)
+        headers = [header for reply in replies.values() for header in _list_audited_headers(reply)]
+        for header in draw_headers((item for item in headers if item not in drawn), random):
+            drawn.append(header)
+            yield await build_reference(header)
 
 
 async def verify_against_references(
@@ -93,6 +98,7 @@ async def verify_against_references(
     final_round: int,
     execute_slot: Callable[[Slot, tuple[Digest, ...]], Awaitable[Execution]],
     fallbacks: Sequence[Reference] = (),
+    draw_count: int = MAX_DRAW_COUNT,
 ) -> bool:
     """Return whether an audited final contribution exists, or raise `ReferenceMismatchError`.
 
@@ -104,7 +110,7 @@ async def verify_against_references(
         return execution.compute_result(run.run_id, reference.slot) == reference.result
 
     mismatches = []
-    async for reference in _iterate_references(run, reader, final_round):
+    async for reference in _iterate_references(run, reader, final_round, draw_count):
         if await is_reproduced(reference):
             return True
         slot = reference.slot
@@ -115,7 +121,8 @@ async def verify_against_references(
         if await is_reproduced(reference):
             return True
     raise ReferenceMismatchError(
-        f"this machine does not reproduce the audited contributions of {', '.join(mismatches)}; "
+        f"this machine does not reproduce any of {len(mismatches)} audited contributions, such as "
+        f"that of {mismatches[0]}; "
         f"install the release of program {run.manifest.recipe.program.name!r} with which the run "
         "started. If it is installed, those are fakes, and another attempt draws others"
     )

@@ -85,7 +85,7 @@ class ConvictionGuard:
         failure = self._check_failure  # The lack of a reference does not end a mismatch.
         try:
             if await verify_against_references(
-                run, reader, state.final_round, evaluator.execute_slot, fallbacks
+                run, reader, state.final_round, evaluator.execute_slot, fallbacks, draw_count=1
             ):
                 self._is_release_known, failure = True, None
         except ReferenceMismatchError as error:
