@@ -14,6 +14,11 @@ because pardons need them. Under [revision 1](ledger-revisions.md), such a convi
 the verdict advances `as_of`. A voided pass stays liable, also after finality. Replicas recount when a pass is disproved;
 they used to compare only the list of convicted keys, which does not change here.
 
+**Version 1** has no revision, and needs none for this: with no pardons and no rechecks, the rule changes only a certificate's counts
+and `as_of`. It always applies, and replay also accepts the counts that release 0.2.0 certified. Earlier releases refuse the corrected
+certificate of such a run. One gap stays: a version 1 `FinalSlot` must list what release 0.1.0 derives, so a pass that was voided before its
+fake became final on another colluder's pass is not held against its signer.
+
 **Cost.** A fake with a voided pass needs the referee's re-execution, even if a fraud proof comes first.
 
 **Also changed.** One unreadable round no longer blocks the leader's requests to re-execute other rounds, and a wrong record

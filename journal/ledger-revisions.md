@@ -15,7 +15,7 @@ released code. `tests/compatibility/test_released_version2_transition.py` compar
 | Question | Answer | Reason |
 |---|---|---|
 | When is it logged? | In any term that finds it inactive, once every unsuspended replica reports the leader's layout of the state | Release 0.2.0 exits at an unknown command, at every start |
-| In version 1? | Never | Release 0.1.0 must still replay such a run. An earlier conviction still hides a false pass there, and `replay --reexecute` finds the fake |
+| In version 1? | Never | Release 0.1.0 must still replay such a run. The one rule that matters there [changes only certificates](hidden-false-passes.md) |
 | Certificates | It advances `as_of` | One `as_of` must not have two certificates |
 | New facts about final contributions | Only for rounds that become final under the revision | `FinalSlot` then follows from the round's record alone. Replay would otherwise need the revision at each entry that names one |
 | A later revision | A decoding error | Rejecting it would silently apply other rules than the run |

@@ -211,3 +211,17 @@ def test_checker_derives_the_same_convictions_and_certificates_of_a_random_ledge
     checker = ReadChecker(build_timeline(script))
     for finalization in finalizations:
         checker._check_lineage_claims(finalization)
+
+
+def test_earlier_conviction_hides_no_false_pass_in_version_1():
+    script = AuditScript(2, 1, version=1)
+    script.run_rounds(hosts=[0])
+    script.run_rounds(hosts=[1], fakes=[1])
+    fake = script.get_header(2, 1)
+    script.settle_rounds()
+    script.convict_participant(1000)
+    assert build_finalization(script, 1).reexecuted_count == 1
+    reexecute_final_header(script, fake)
+    finalization = build_finalization(script, 1)
+    assert (finalization.reexecuted_count, finalization.as_of) == (0, script.state.link)
+    ReadChecker(build_timeline(script))._check_lineage_claims(finalization)

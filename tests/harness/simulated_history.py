@@ -13,9 +13,13 @@ from roundledger.harness.loadtest.plan import PLAN_FILE, LoadPlan
 from roundledger.harness.loadtest.recording import CallLog, RecordingTransport, find_highest_index
 from roundledger.harness.loadtest.runner import EXPORT_DIRECTORY
 from roundledger.harness.loadtest.scenario import ParticipantGroup, Scenario
+from roundledger.ledger.disputes import is_confirmation
 from roundledger.owner.settings import RoundSettings, RunSettings
 from roundledger.protocol.api import browsing
+from roundledger.protocol.api.nodes import ProposeRequest
+from roundledger.protocol.entries import ConfirmChallenge, OpenDispute
 from roundledger.protocol.manifest import AuditPolicy, Policy
+from roundledger.server.replica.leader.driver import Leader
 from roundledger.verify.export import export_run
 from tests.simulation.cluster import SimulatedCluster, format_participant_name
 from tests.simulation.loop import SimulatedLoop
@@ -127,9 +131,20 @@ async def run_clients(cluster, directory):
     return [entry async for entry in entries]
 
 
+async def propose_like_released_leader(leader, request, propose=Leader.propose):
+    """Stored ledgers have `confirm` entries, so the checker must still judge them."""
+    command, state = request.command, leader._applier.state
+    if isinstance(command, OpenDispute) and is_confirmation(state, command.challenge.body):
+        request = ProposeRequest(ConfirmChallenge(command.challenge))
+    return await propose(leader, request)
+
+
 def record_history(directory, policy):
     cluster = RecordedCluster(directory, policy)
-    with patch("roundledger.harness.loadtest.recording.time") as clock:
+    with (
+        patch("roundledger.harness.loadtest.recording.time") as clock,
+        patch.object(Leader, "propose", propose_like_released_leader),
+    ):
         clock.monotonic = cluster.loop.get_true_time
         entries = cluster.loop.run(run_clients(cluster, directory))
     history.write_records(directory / history.LEDGER_FILE, entries)

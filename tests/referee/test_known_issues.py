@@ -11,9 +11,8 @@ from roundledger.protocol.evidence import EquivocationProof
 from roundledger.protocol.manifest import Policy
 from roundledger.protocol.orders import Pardon
 from tests.audits.script import AuditScript
-from tests.audits.test_revision import REVISION, build_finalization, reexecute_final_header
+from tests.audits.test_revision import REVISION
 from tests.client.scenarios import ROUND_MS
-from tests.ledger.script import AUDITORS, LedgerScript
 from tests.referee.test_mistakes import create_audited_cluster, edit_slot, run_cluster
 
 
@@ -60,29 +59,3 @@ def test_version_1_run_continues_after_a_varying_slot(monkeypatch):
 
     state, _ = run_cluster(create_audited_cluster(Policy), wait_for_rounds)
     assert state.is_run_complete
-
-
-@expect_failure("a second auditor can copy the challenger's result")
-def test_version_1_run_convicts_a_lying_challenger_whose_partner_confirms_it():
-    script, (challenger, partner, _) = LedgerScript(1), AUDITORS
-    script.run_rounds(fakes=[0])
-    header = script.get_header(1, 0)
-    script.apply(script.build_challenge(challenger, header, "lie"))
-    script.apply(script.build_proved_verdict(header))
-    script.assign_audits([partner])
-    script.append(
-        entries.ConfirmChallenge(script.build_challenge(partner, header, "lie").challenge)
-    )
-    assert challenger in script.state.convictions or script.state.audits.pending
-
-
-@expect_failure("a version 1 run keeps the rules of release 0.1.0")
-def test_earlier_conviction_hides_no_false_pass_in_version_1():
-    script = AuditScript(2, 1, version=1)
-    script.run_rounds(hosts=[0])
-    script.run_rounds(hosts=[1], fakes=[1])
-    fake = script.get_header(2, 1)
-    script.settle_rounds()
-    script.convict_participant(1000)
-    reexecute_final_header(script, fake)
-    assert build_finalization(script, 1).reexecuted_count == 0

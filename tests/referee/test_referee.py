@@ -143,7 +143,7 @@ def test_silence_or_a_lying_challenger_leads_to_reexecution(
 @pytest.mark.parametrize(
     ("challenger_lies", "second_behaviors", "other_offences", "reexecution_count"),
     [
-        (False, [], {}, 0),
+        (False, [], {}, 1),
         (True, [], {CHALLENGER: Offence.FALSE_CHALLENGE}, 1),
         (False, [PassFakes(step_index=2)], {SECOND_AUDITOR: Offence.FALSE_PASS}, 1),
     ],

@@ -1,7 +1,6 @@
 """What a replica or follower refuses while it is behind, cut off or no longer the leader."""
 
 import asyncio
-from contextlib import suppress
 from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
@@ -224,19 +223,7 @@ async def test_leader_checks_an_auditors_challenges_one_at_a_time(cluster):
         request_checks, check_assigned_limit=allow_one_dispute, check_challenge=Mock()
     ):
         await asyncio.gather(*map(leader.propose, requests))
-    with (
-        patch("roundledger.ledger.disputes.is_confirmation", return_value=True),
-        suppress(UnavailableError),
-    ):
-        await cluster.call_node(
-            "replica-0",
-            participation.SUBMIT_CHALLENGE,
-            participation.ChallengeRequest(challenges[1]),
-        )
-    command_types = list(map(type, commands))
-    assert (
-        command_types.count(entries.OpenDispute) == 1 and entries.ConfirmChallenge in command_types
-    )
+    assert list(map(type, commands)).count(entries.OpenDispute) == 1
 
 
 @simulate()

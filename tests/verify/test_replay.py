@@ -53,7 +53,7 @@ def test_replay_reproduces_the_run(finished_run, thread_count):
         "stored_updates": state.lineage_contribution_count,
         "fraud_proofs": 1,
         "equivocation_proofs": 1,
-        "referee_reexecutions": 2,
+        "referee_reexecutions": 3,
     }
     assert expected_counts.items() <= report.checked_counts.items()
 

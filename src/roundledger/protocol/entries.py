@@ -119,7 +119,10 @@ class RecordVerdict(Record, frozen=True, tag="verdict"):
 
 
 class ConfirmChallenge(Record, frozen=True, tag="confirm"):
-    """A second auditor obtained the result of a challenge that won without a re-execution."""
+    """A second auditor signed the result of a challenge that won without a re-execution.
+
+    Only releases up to 0.2.0 log it: the auditor may have copied that result.
+    """
 
     challenge: Signed[Challenge]
 

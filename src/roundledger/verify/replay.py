@@ -11,6 +11,8 @@ from itertools import pairwise
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
+from msgspec.structs import replace
+
 from roundledger.client.lineage import Lineage
 from roundledger.dispute.proofs import verify_fraud_proof
 from roundledger.ledger.audits.pardons import list_pardons
@@ -353,17 +355,13 @@ class _Replay:
     def verify_finalization(self, state: LedgerState) -> Finalization:
         if self._certified_round is None:
             raise VerificationError(f"the ledger has no final round {self._certified.round_number}")
-        voided = {
-            number: list_voided_contributions(
-                state, number, decode(zlib.decompress(data), list[FinalContribution])
-            )
-            for number, data in self._compressed_contributions.items()
-            if list_voiding_convictions(state)
-        }
         derive = partial(build_finalization, state, *self._certified_round, self._unaudited_counts)
-        derived = derive(voided)
-        if state.manifest.format_version == 1 and derive({}) == self._certified:
-            return derived  # Release 0.1.0 counted every pass for good.
+        derived = derive(self._group_voided(state))
+        if state.manifest.format_version == 1 and derived != self._certified:
+            # Release 0.1.0 counted every pass for good, and 0.2.0 knew only a key's first offence.
+            released = replace(state, audits=replace(state.audits, disproved_passes={}))
+            if self._certified in (derive({}), derive(self._group_voided(released))):
+                return derived
         wrong_fields = [
             name
             for name in derived.__struct_fields__
@@ -372,6 +370,15 @@ class _Replay:
         if wrong_fields:
             raise VerificationError(f"the ledger contradicts the fields {', '.join(wrong_fields)}")
         return derived
+
+    def _group_voided(self, state: LedgerState) -> dict[RoundNumber, list[FinalContribution]]:
+        return {
+            number: list_voided_contributions(
+                state, number, decode(zlib.decompress(data), list[FinalContribution])
+            )
+            for number, data in self._compressed_contributions.items()
+            if list_voiding_convictions(state)
+        }
 
     def _check_verdict(self, log_index: int, verdict: Verdict, party_keys: list[PublicKey]) -> None:
         for proof, key in zip(verdict.fraud_proofs, party_keys, strict=True):

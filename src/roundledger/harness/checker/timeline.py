@@ -163,7 +163,7 @@ class Timeline:
         false_passers = {
             key for key, index in self.false_pass_convictions if open_index < index <= log_index
         }
-        if log_index >= self.revision_index:
+        if log_index >= self.revision_index or not self.draws_at_acceptance:
             false_passers.update(
                 key
                 for (key, _), (verdict_index, index) in self.disproved_passes.items()

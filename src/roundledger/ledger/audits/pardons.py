@@ -55,8 +55,13 @@ def record_disproved_pass(state: LedgerState, index: ParticipantIndex, slot: Slo
         conviction = state.convictions.get(index) or state.audits.pardons[index][-1].conviction
         disproved = DisprovedPass(slot, conviction.log_index)
         state.audits.disproved_passes.setdefault(index, []).append(disproved)
-        if state.revision:
+        if counts_disproved_passes(state) and conviction.offence is not Offence.FALSE_PASS:
             state.certificate_link = state.link
+
+
+def counts_disproved_passes(state: LedgerState) -> bool:
+    """Version 1 needs no revision for this, because there it changes only certificates."""
+    return state.revision > 0 or state.manifest.format_version == 1
 
 
 def _has_disproved_pass(state: LedgerState, index: ParticipantIndex, slot: Slot) -> bool:
@@ -86,10 +91,10 @@ def find_conviction(
 
 
 def includes_false_pass(state: LedgerState, conviction: Conviction) -> bool:
-    """Under revision 1, a conviction includes the passes that were disproved since."""
+    """A conviction for another offence includes the passes that were disproved since."""
     disproved = state.audits.disproved_passes.get(conviction.participant_index, ())
     return conviction.offence is Offence.FALSE_PASS or (
-        state.revision > 0
+        counts_disproved_passes(state)
         and any(item.conviction_index == conviction.log_index for item in disproved)
     )
 

@@ -118,8 +118,6 @@ class WriteService:
 
         async def build_command() -> Command | None:
             await self._verify_signatures(entries.OpenDispute(challenge, None))
-            if disputes.is_confirmation(self._state, challenge.body):
-                return entries.ConfirmChallenge(challenge)
             final_slot = None
             try:
                 final_slot = await self.load_final_slot(header)

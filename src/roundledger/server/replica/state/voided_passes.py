@@ -66,8 +66,8 @@ class VoidedPasses:
         """Return a value that changes whenever a further pass may have become void."""
         if not (convictions := list_voiding_convictions(self._state)):
             return ()
-        disproved = self._state.audits.disproved_passes.values() if self._state.revision else ()
-        return sum(map(len, disproved)), *convictions
+        disproved = self._state.audits.disproved_passes.values()
+        return self._state.revision, sum(map(len, disproved)), *convictions
 
     async def _load_contributions(self, round_number: int) -> Sequence[FinalContribution]:
         while True:
