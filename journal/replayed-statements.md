@@ -16,6 +16,9 @@ leader both call it: with only the leader's check, the client would get `unavail
 - A challenge of a slot whose result varied is answered as settled. No advisory closes such a slot, so each replay cost the
   referee two trials.
 - An equivocation that would convict nobody is not logged, and displaces no other proof.
+- Aggregators and the leader refuse a header that the referee has proved false. An independent review of this fix found that a reader could
+  upload a pardoned substitute's struck fake again, once that key was appointed for the same slot: the key was convicted again. Only
+  a host's own slot had been barred. Not appointing the key would stall a small run.
 
 These are not rules of the transition, because stored ledgers contain such entries. Remembering each settled challenge
 instead would miss one that was logged but rejected.

@@ -5,6 +5,8 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from roundledger.ledger.admission import Admission, judge_header
+from roundledger.ledger.duties import list_struck_checks
 from roundledger.ledger.state import RejectedCommandError
 from roundledger.network.certificates import build_peer_certificate
 from roundledger.protocol import entries, orders
@@ -146,3 +148,26 @@ def test_pardoned_equivocation_does_not_hide_a_new_one_from_the_leader():
     for header in (*new_headers, *old_headers):
         pending.add_durable_stripe(header, 0)
     assert pending.take_equivocations() == [EquivocationProof(*new_headers)]
+
+
+def test_replayed_fake_of_a_pardoned_substitute_neither_fills_nor_blocks_its_slot():
+    script = AuditScript(3, 1)
+    script.run_rounds(fakes=[0])
+    script.run_rounds()
+    script.reexecute_header(script.get_header(1, 0))
+    script.close_round()
+    appointment = entries.Appointment(host_index=1, substitute_index=2)
+    appoint = entries.AppointSubstitutes(script.open_round().open_index, (appointment,))
+    fake, correct = (script.build_header(1, variant, 2) for variant in ("fake", "honest"))
+    script.apply(appoint)
+    script.apply(entries.Accept((fake,)))
+    script.reexecute_header(fake)
+    for item in list_struck_checks(script.state):
+        script.reexecute_header(item.header)
+    script.apply_order(orders.Pardon((2,)))
+    script.apply(appoint)
+    assert judge_header(script.state, fake.body) is Admission.ADMISSIBLE
+    pending = PendingHeaders(script.state)
+    for header in (fake, correct):
+        pending.add_durable_stripe(header, 0)
+    assert pending.take_admissible() == (correct,)

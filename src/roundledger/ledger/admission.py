@@ -5,6 +5,7 @@ from enum import Enum, auto
 from roundledger.ledger.state import LedgerState, Round
 from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.contributions import Header
+from roundledger.protocol.history import Finding
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
@@ -23,6 +24,8 @@ class Admission(Enum):
     ROUND_FINAL = auto()
     ROUND_CLOSED = auto()
     CONVICTED = auto()
+    # The referee has proved it false. Only `judge_upload` returns this.
+    DISPROVED = auto()
     # A node that is behind the ledger can reach the remaining four wrongly.
     ROUND_NOT_OPEN = auto()
     STALE_BASE = auto()
@@ -72,3 +75,16 @@ def judge_header(state: LedgerState, header: Header) -> Admission:
     if not is_eligible(state, round_, slot.host_index, header.executor_index):
         return Admission.NOT_ELIGIBLE
     return Admission.ADMISSIBLE
+
+
+def judge_upload(state: LedgerState, header: Header) -> Admission:
+    """Also refuse a known fake, which anybody could upload again once its executor is pardoned.
+
+    The transition must still accept one from a stored ledger.
+    """
+    admission = judge_header(state, header)
+    if admission is Admission.ADMISSIBLE and header.executor_index in state.audits.pardons:
+        records = state.rounds[header.slot.round_number].list_records(header.slot.host_index)
+        if any(item.header == header and item.finding is Finding.FALSE for item in records):
+            return Admission.DISPROVED
+    return admission

@@ -4,7 +4,7 @@ import math
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
-from roundledger.ledger.admission import Admission, judge_header
+from roundledger.ledger.admission import Admission, judge_upload
 from roundledger.ledger.transition import Outcome
 from roundledger.protocol import entries as commands
 from roundledger.protocol.contributions import SignedHeader, Slot
@@ -112,7 +112,7 @@ class PendingUpdates:
         unaccepted = []
         for key, pending in list(self._unjudged.items()):
             if pending.log_index <= state.log_index or key[0].round_number <= state.final_round:
-                admission = judge_header(state, pending.header.body)
+                admission = judge_upload(state, pending.header.body)
                 del self._unjudged[key]
                 if admission is not Admission.ADMISSIBLE:
                     self._resolve_update(key)

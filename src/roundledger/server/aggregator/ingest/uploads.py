@@ -5,7 +5,7 @@ from functools import partial
 from typing import NoReturn
 
 from roundledger.concurrency import compute_by_size
-from roundledger.ledger.admission import Admission, judge_header
+from roundledger.ledger.admission import Admission, judge_upload
 from roundledger.protocol.api.common import MAX_WAIT_MS
 from roundledger.protocol.api.stripes import ContributionStatus, StripeUpload, UploadReply
 from roundledger.protocol.contributions import Header, SignedHeader
@@ -38,6 +38,7 @@ _PROVISIONAL_ADMISSIONS = (
 _REFUSALS: dict[Admission, tuple[type[RequestError], str]] = {
     Admission.EQUIVOCATION: (InvalidRequestError, "the executor signed another header for it"),
     Admission.CONVICTED: (InvalidRequestError, "the executor is convicted"),
+    Admission.DISPROVED: (InvalidRequestError, "the referee has proved it false"),
     Admission.NOT_ENROLLED: (InvalidRequestError, "the executor is not enrolled"),
     Admission.NOT_ELIGIBLE: (InvalidRequestError, "the executor may not fill it"),
     Admission.ROUND_CLOSED: (RoundClosedError, "the round was sealed without it"),
@@ -146,10 +147,10 @@ class UploadHandler:
         return self._get_status(header, admission)
 
     async def _judge_header(self, header: Header) -> Admission:
-        if (admission := judge_header(self._ledger.state, header)) not in _PROVISIONAL_ADMISSIONS:
+        if (admission := judge_upload(self._ledger.state, header)) not in _PROVISIONAL_ADMISSIONS:
             return admission
         await self._ledger.synchronize()
-        return judge_header(self._ledger.state, header)
+        return judge_upload(self._ledger.state, header)
 
     def _request_payload(self, header: Header) -> NoReturn:
         """Ask for the bytes only if they would fit, because they may take the host minutes."""

@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from roundledger.ledger.admission import Admission, judge_header
+from roundledger.ledger.admission import Admission, judge_upload
 from roundledger.ledger.audits.pardons import can_convict_equivocator
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.contributions import SignedHeader, Slot
@@ -36,7 +36,7 @@ class PendingHeaders:
         key = (header.slot, header.executor_index)
         pending = self._headers.get(key)
         if pending is None:
-            if self._judge_header(signed_header) is Admission.ACCEPTED:
+            if self._judge_header(signed_header) in (Admission.ACCEPTED, Admission.DISPROVED):
                 return
             pending = self._headers[key] = _PendingHeader(signed_header, self._all_stripes)
         if pending.signed_header.body != header:
@@ -67,7 +67,12 @@ class PendingHeaders:
 
     def reconsider_headers(self) -> None:
         """Forget the settled headers, and judge the others again at the next `take_admissible`."""
-        settled = (Admission.ACCEPTED, Admission.ROUND_FINAL, Admission.CONVICTED)
+        settled = (
+            Admission.ACCEPTED,
+            Admission.ROUND_FINAL,
+            Admission.CONVICTED,
+            Admission.DISPROVED,
+        )
         for key, pending in list(self._headers.items()):
             if self._judge_header(pending.signed_header) in settled:
                 del self._headers[key]
@@ -81,7 +86,7 @@ class PendingHeaders:
                 self._headers.pop((header.slot, header.executor_index), None)
 
     def _judge_header(self, signed_header: SignedHeader) -> Admission:
-        admission = judge_header(self._state, signed_header.body)
+        admission = judge_upload(self._state, signed_header.body)
         if admission is Admission.EQUIVOCATION:
             slot = signed_header.body.slot
             accepted = self._state.rounds[slot.round_number].contributions[slot.host_index]
