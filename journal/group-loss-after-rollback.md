@@ -10,6 +10,7 @@ nothing derived an abandoned delta again, and the group stopped at that round.
 `AbandonedCommitRepairer` now has the correct struck updates re-executed, adds them to the round's updates that were accepted before
 the abandoned seal, and steps the optimizer from that commit's parent. The ledger's digests verify the result. A commit that summed a lost
 fake, or an update that the ledger has dropped, is logged once. Requiring every abandoned delta would deadlock on those.
+The first version still waited for a correct struck update whose own base was such a commit, which stopped 2 of 36 random simulated runs.
 
 With an archive, a second cause had the same effect. The keeper preferred the rounds after the derived one. About 16 of them always
 failed and were due again, so it never completed an earlier round, which alone fetches the abandoned deltas. It now takes the next round to
@@ -27,7 +28,8 @@ restart. They look for a returned copy once per scrub interval. **Test.** `test_
 
 `group-loss.toml` had timed out with referees at the hosts' pace, and was given instant ones. That was no hang: ten rounds of 550
 executions at 0.3 s are 1,650 s of work, against a stall timeout of 90 s. The scenario has its paced referees again, and a timeout
-that follows from that work. Members also spread their requests over all referees, by host index.
+that follows from that work. Members also spread their requests over all referees, by host index. In one run on a busy machine,
+commits resumed after 516 s, with eleven lost rounds and no violation.
 
 ## Windows during the rebuild
 

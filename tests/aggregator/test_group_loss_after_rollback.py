@@ -107,3 +107,36 @@ def test_no_window_closes_while_a_group_rebuilds():
         assert state.time_ms < 2 * window_ms
 
     cluster.loop.run(run_scenario())
+
+
+def test_a_struck_update_on_an_irreproducible_base_does_not_stop_finality():
+    cluster = create_cluster(
+        recipe=build_decoder_recipe(),
+        policy_type=PolicyV2,
+        rederivation=Rederivation.FULL,
+        start_host_count=HOST_COUNT + 1,
+        last_round=4,
+        window_ms=10 * ROUND_MS,
+    )
+
+    def has_checked_last_strike(state):
+        struck = state.rounds[3].struck.values() if state.epoch and state.head_round == 4 else ()
+        return struck and all(item.finding for item in struck)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        start_auditors(cluster)
+        for index in range(HOST_COUNT):
+            cluster.start_participant(index)
+        fault = Equivocate(first_round=3, last_round=3, phase="committed")
+        cluster.start_participant(HOST_COUNT, behaviors=[fault])
+        await cluster.wait_for_state(has_checked_last_strike)
+        for name in (*cluster.run.manifest.list_group_names(0), "referee-0"):
+            cluster.kill_process(name)
+            cluster.disks[name].wipe()
+            cluster.start_node(name)
+        async with asyncio.timeout(90):
+            await wait_for_completion(cluster)
+        assert cluster.nodes["aggregator-0"].members[0].store.irreproducible_digests
+
+    cluster.loop.run(run_scenario())

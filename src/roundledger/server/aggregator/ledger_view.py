@@ -149,6 +149,23 @@ class LedgerView(LedgerFollower):
             if commit.round_number == round_number
         ]
 
+    def list_abandoned_branch(self, seal: SealIdentity) -> list[CommittedRound]:
+        """Return the abandoned commits that lead from the current lineage to that of `seal`."""
+        branch: list[CommittedRound] = []
+        candidates = self.list_abandoned_commits(seal.round_number)
+        commit = next((item for item in candidates if item.seal_index == seal.seal_index), None)
+        while commit:
+            branch.insert(0, commit)
+            commit = self.find_abandoned_parent(commit.round_number, commit.parent_digest)
+        return branch
+
+    def find_abandoned_parent(self, round_number: int, digest: Digest) -> CommittedRound | None:
+        """Return an abandoned commit of the round before `round_number` with those weights."""
+        for commit in self.list_abandoned_commits(round_number - 1):
+            if self.state.build_checkpoint(commit).compute_weights_digest() == digest:
+                return commit
+        return None
+
     def find_commit(self, round_number: int) -> CommittedRound | None:
         """Return a round's commit if the state holds it: from the latest final round on."""
         if round_number == self.state.final_round:

@@ -92,7 +92,10 @@ class AbandonedCommitRepairer:
             return
         if item.finding is None:
             raise UnavailableError(f"the referee has yet to check update {digest.hex()}")
-        if item.finding is Finding.CORRECT and (weights := await self._find_base_weights(header)):
+        is_reproducible = item.finding is Finding.CORRECT and not store.has_lost_base(
+            header.body.slot
+        )
+        if is_reproducible and (weights := await self._find_base_weights(header)):
             await self._restorer.reexecute_share([header], weights)
         else:
             self._abandon_part(number, digest)

@@ -132,7 +132,7 @@ class OpenRoundRepairer:
             is_lost = await self._restorer.copy_batch(round_.round_number, [header])
             if not (is_lost and finding and round_.round_number in store.ledger.state.rounds):
                 continue
-            if finding is Finding.CORRECT:
+            if finding is Finding.CORRECT and not store.has_lost_base(header.body.slot):
                 await self._reexecute_updates([header])
             else:
                 store.irreproducible_digests.add(header.body.update_digest)

@@ -9,9 +9,7 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 
 from roundledger.concurrency import get_monotonic_ms
-from roundledger.protocol.checkpoints import build_checkpoint
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.aggregator.derive.deriver import Deriver
 from roundledger.server.aggregator.store.space import SpaceUse
@@ -148,7 +146,7 @@ class WeightsBuilder:
         return values
 
     async def _rebuild_weights(self, commit: StripeCommit) -> Int32Array:
-        store, branch = self._store, self._list_abandoned_branch(commit)
+        store, branch = self._store, self._store.ledger.list_abandoned_branch(commit)
         epoch = store.ledger.state.epoch
         # A rollback may remove a round of the walk, although `commit` still exists.
         with suppress(NotFoundError):
@@ -161,21 +159,6 @@ class WeightsBuilder:
             await self._states.verify_cached_states()
             await self._weights.verify_cached_weights()
         raise UnavailableError(f"the lineage changed while round {commit.round_number} was rebuilt")
-
-    def _list_abandoned_branch(self, commit: StripeCommit) -> list[CommittedRound]:
-        """Return the abandoned commits that lead from the current lineage to `commit`."""
-        ledger = self._store.ledger
-        branch: list[CommittedRound] = []
-        candidates = ledger.list_abandoned_commits(commit.round_number)
-        matches = [item for item in candidates if item.seal_index == commit.seal_index]
-        while matches:
-            branch.insert(0, child := matches[0])
-            matches = [
-                parent
-                for parent in ledger.list_abandoned_commits(child.round_number - 1)
-                if build_checkpoint(parent.results).compute_weights_digest() == child.parent_digest
-            ]
-        return branch
 
     async def _walk_lineage(self, round_number: int) -> Int32Array:
         """Return a new array with the weights of a round of the current lineage."""

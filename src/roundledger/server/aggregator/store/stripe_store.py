@@ -6,6 +6,7 @@ from contextlib import suppress
 from typing import TypeVar
 
 from roundledger.ledger.state import Round
+from roundledger.protocol.contributions import Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.errors import VerificationError
@@ -106,6 +107,14 @@ class StripeStore:
         if is_new and digest not in self.irreproducible_digests:
             self.rounds_with_lost_parts.add(round_number)
             self.changes.notify()
+
+    def has_lost_base(self, slot: Slot) -> bool:
+        """Return whether `slot` rests on abandoned weights that nothing can reproduce."""
+        base = self.ledger.find_abandoned_parent(slot.round_number, slot.base_digest)
+        return any(
+            commit.results[self.stripe.index].delta in self.irreproducible_digests
+            for commit in (self.ledger.list_abandoned_branch(base) if base else ())
+        )
 
     def split_cached_first(
         self, items: Sequence[ItemT], get_digest: Callable[[ItemT], Digest]
