@@ -21,6 +21,8 @@
 - A missing block is counted only if the archive's index does not say that it was pruned.
 
 **Limit.** A store that serves new objects but not old ones for over 20 s causes needless re-executions, and deletes nothing.
+A review by a model that had not written the fix found that a lost group then never asked the archive again, so a round with a fake stopped the run
+although its objects had returned. Each attempt now tries the archive's own index as its last source, without deleting anything.
 
 **Tests.** `tests/aggregator/test_archive_losses.py`, and `test_retention_counts_no_lost_object`.
 **Cost.** At the start of an outage, a read waits for about 2 s before it fails.

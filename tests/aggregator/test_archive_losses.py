@@ -4,6 +4,7 @@ import asyncio
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from roundledger.protocol.api.nodes import REEXECUTE_STRIPE
 from roundledger.protocol.replies import InvalidRequestError, UnavailableError
@@ -224,3 +225,23 @@ async def test_many_short_clock_steps_do_not_shorten_the_wait_for_durability(ste
         for process in cluster.processes.values():
             loop.step_monotonic_clock(process, step_seconds)
     assert loop.get_true_time() - written_seconds >= durability_ms / 1000
+
+
+@pytest.mark.parametrize("retention_rounds", [None, 1])
+@run_simulated
+async def test_a_round_that_the_archive_returns_again_is_restored(retention_rounds):
+    archive = create_archive()
+    cluster = await Cluster(8, archive=archive, retention_rounds=retention_rounds).start()
+    refuse_reexecutions(cluster, {0})
+    await cluster.run_rounds(1)
+    summary, *rest = cluster.replica.round_replies[1]
+    cluster.replica.round_replies[1] = replace(summary, reexecuted_count=8), *rest
+    await cluster.run_rounds(1, is_finalized=True)
+    await asyncio.sleep(20)
+    fail_reads(archive, keys := {key for key in archive.objects if "/0000000001/" in key})
+    cluster.restart_nodes(wiped_indexes=cluster.indexes)
+    await asyncio.sleep(90)
+    assert sum_metric(cluster, "reexecuted_updates_total")
+    keys.clear()
+    await asyncio.sleep(30)
+    assert all(node.is_ready() for node in cluster.nodes.values())

@@ -70,6 +70,8 @@ class _Compaction:
         self._sum = StripeSum(store.stripe.recipe, store.stripe.index)
         # An outage of the archive does not mean that updates are lost.
         self._outage: UnavailableError | None = None
+        self._has_asked_archive = False
+        self._unadopted_index: FinalIndex | None = None
 
     async def write_file(self, name: str) -> tuple[Extent, ...]:
         disk, stripe = self._store.disk, self._store.stripe
@@ -110,6 +112,9 @@ class _Compaction:
         for is_held, group in groupby(indexes, set(payloads).__contains__):
             if not is_held:
                 payloads |= await self._fetch_payloads(list(group))
+        if len(payloads) < len(indexes) and (index := await self._find_unadopted_index()):
+            with suppress(UnavailableError):
+                await self._read_missing(index, indexes, payloads)
         if outage and len(payloads) < len(indexes):
             if isinstance(outage, BackoffError):
                 raise outage
@@ -133,9 +138,24 @@ class _Compaction:
                     break
         index = await store.history.find_index(number)
         if index and index.commit == commit and index.location not in PRUNED_LOCATIONS:
-            for is_held, group in groupby(indexes, set(payloads).__contains__):
-                if not is_held:
-                    await self._read_history(index, list(group), payloads)
+            await self._read_missing(index, indexes, payloads)
+
+    async def _find_unadopted_index(self) -> FinalIndex | None:
+        """The archive's index may have been unreadable when this member began to re-execute."""
+        store = self._store
+        if not self._has_asked_archive:
+            self._has_asked_archive = True
+            index = await store.find_archived_index(self._commit, Location.ARCHIVED)
+            if index != await store.history.find_index(self._commit.round_number):
+                self._unadopted_index = index
+        return self._unadopted_index
+
+    async def _read_missing(
+        self, index: FinalIndex, indexes: Sequence[int], payloads: dict[int, memoryview]
+    ) -> None:
+        for is_held, group in groupby(indexes, set(payloads).__contains__):
+            if not is_held:
+                await self._read_history(index, list(group), payloads)
 
     async def _read_history(
         self, index: FinalIndex, indexes: list[int], payloads: dict[int, memoryview]

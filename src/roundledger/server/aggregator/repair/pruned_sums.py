@@ -42,6 +42,10 @@ async def find_sum(store: StripeStore, peers: PeerGroup, commit: StripeCommit) -
         return await peers.try_members(peers.rotate_peers(commit.round_number), download_sum)
     if outage:
         raise outage
+    archived = await store.find_archived_index(commit, Location.ARCHIVED_SUM)
+    if archived and archived != index:
+        with suppress(DamagedRecordError, UnavailableError):
+            return await store.read_sum(archived)
     return None
 
 

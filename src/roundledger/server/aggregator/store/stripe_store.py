@@ -14,7 +14,7 @@ from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.aggregator.ledger_view import LedgerView
 from roundledger.server.aggregator.store.archive import ArchiveClient
 from roundledger.server.aggregator.store.archived_rounds import ArchivedRounds
-from roundledger.server.aggregator.store.final_index import SUM_LOCATIONS, FinalIndex
+from roundledger.server.aggregator.store.final_index import SUM_LOCATIONS, FinalIndex, Location
 from roundledger.server.aggregator.store.history_store import HistoryStore
 from roundledger.server.aggregator.store.records import StoredObject, build_object
 from roundledger.server.aggregator.store.round_store import RoundStore
@@ -240,6 +240,16 @@ class StripeStore:
         index = await self.history.find_index(commit.round_number)
         is_sum = index and index.commit == commit and index.location in SUM_LOCATIONS
         return index if is_sum else None
+
+    async def find_archived_index(
+        self, commit: StripeCommit, location: Location
+    ) -> FinalIndex | None:
+        """Return the archive's own index of a final round. An outage counts as its absence."""
+        with suppress(UnavailableError):
+            index = await self.archive.find_index(commit.round_number) if self.archive else None
+            if index and (index.commit, index.location) == (commit, location):
+                return index
+        return None
 
     async def read_sum(self, index: FinalIndex) -> StripeSum:
         """Return the verified sum of a pruned round, or raise `DamagedRecordError`."""
