@@ -10,8 +10,8 @@ plug-in run, one host and two auditors kept every honest volunteer from starting
 
 **Fix.** One match still passes, but the attacker no longer chooses the candidates.
 
-- After a mismatch in the latest final round, three references are drawn from up to eight random final rounds. Distinct
-  executors come first. Requiring them would fail for good on a single key that was honest only earlier.
+- The referee draws three executors of the latest final round, anew for each attempt.
+- A volunteer tries up to 24 executors, each with its latest audited final contribution, also from earlier rounds.
 - The referee then tries non-final contributions, because a dispute keeps honest work from becoming final. For a plug-in,
   they need a pass. Requiring a standing one failed in a later test: a challenge of a header that both auditors had passed
   left none.
@@ -20,12 +20,15 @@ plug-in run, one host and two auditors kept every honest volunteer from starting
 - That does not extend to plug-ins: one challenger with the referee's wrong dependency would convict every host.
 - A check that finds no reference no longer ends a mismatch.
 
-**Cost.** A volunteer with a wrong installation executes up to 25 slots in eight draws before it refuses, and a referee up to eight
-per attempt, instead of three. One that
-differs on only some slots passes eventually, which [widens an existing limit](plugin-convictions.md). A volunteer that drew
-without end would never report a wrong installation; one whose 25 references are all fakes exits, and draws again at its next start.
+**Failed attempt.** The first fix drew from all final rounds. An existing test on real processes then convicted an honest host: its
+referee has a release that differs from round 2 on, and matched round 1. So nobody uses an executor's older work once its newer work
+differs. The referee, whose mistake convicts others, does not use the work of departed hosts either.
 
-**What remains.** If every audited contribution of a plug-in run is a fake, its ledger is the same as that of an honest run
+**Cost.** A volunteer with a wrong installation executes up to 24 slots before it refuses, and a referee up to seven per attempt, instead of
+three. One that differs on only some current slots is likelier to pass, which [widens an existing limit](plugin-convictions.md). A volunteer
+that drew without end would never report a wrong installation.
+
+**What remains.** If all those references of a plug-in run are fakes, its ledger is the same as that of an honest run
 seen by a wrong installation. Whatever passes one passes the other, so both are refused, and the message names both causes.
 
 **Tests.** `tests/referee/test_final_fakes.py`.

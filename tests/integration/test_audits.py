@@ -97,7 +97,9 @@ def test_the_referee_verifies_again_what_a_convicted_colluder_had_passed(tmp_pat
             await test_run.wait_for_state(lambda state: set(state.convictions) == {0, 3})
             rounds = list(test_run.observer.final_rounds)
             count = sum(
-                slot.auditor_indexes == (0,) for item in rounds for slot in item.contributions
+                slot.auditor_indexes == (0,) and not slot.is_passed_by_referee
+                for item in rounds
+                for slot in item.contributions
             )
             assert count >= 6
             await test_run.wait_for_state(

@@ -109,30 +109,44 @@ def test_challenger_with_the_referees_wrong_plugin_release_convicts_nobody():
     assert not cluster.observer.state.convictions
 
 
-def verify_with_honest_slots(seed, is_honest):
-    """Check against 12 final rounds of 4 hosts."""
+def verify_with_honest_slots(seed, is_honest, is_referee=False):
+    """Check against 12 final rounds of hosts 0 to 3. Host 4 takes part in round 1."""
 
     async def fetch_round(number):
-        slots = (Slot(number, bytes(32), host_index) for host_index in range(4))
+        slots = (Slot(number, bytes(32), host_index) for host_index in range(4 + (number == 1)))
         headers = [build_header(i, i.host_index, "honest" if is_honest(i) else "x") for i in slots]
-        return Mock(headers=headers, reexecuted_hosts=range(4), base_commit=Mock(results=()))
+        return Mock(headers=headers, reexecuted_hosts=range(5), base_commit=Mock(results=()))
 
     run = build_cached_run(POLICY).run
     reader = Mock(fetch_round=fetch_round, session=Mock(random=Random(seed)))
     execute_slot = AsyncMock(return_value=Mock(compute_result=lambda _, slot: compute_result(slot)))
+    check = verify_against_references(run, reader, 12, execute_slot, is_referee=is_referee)
     try:
-        return asyncio.run(verify_against_references(run, reader, 12, execute_slot))
+        return asyncio.run(check)
     except ReferenceMismatchError:
         return False
 
 
-@pytest.mark.parametrize(("round_number", "host_index"), [(1, 0), (12, 3)])
-def test_any_honest_final_contribution_can_be_drawn(round_number, host_index):
-    def is_honest(slot):
-        return (slot.round_number, slot.host_index) == (round_number, host_index)
+@pytest.mark.parametrize("is_referee", [False, True])
+def test_release_that_matches_only_in_early_rounds_is_refused(is_referee):
+    def is_matching(slot):
+        return slot.round_number < 12 and slot.host_index < 4
 
-    assert any(verify_with_honest_slots(seed, is_honest) for seed in range(100))
-    assert not any(verify_with_honest_slots(seed, lambda _: False) for seed in range(9))
+    assert not any(verify_with_honest_slots(seed, is_matching, is_referee) for seed in range(20))
+
+
+def test_honest_host_that_has_left_is_a_reference_for_volunteers_only():
+    def is_matching(slot):
+        return slot.host_index == 4
+
+    assert verify_with_honest_slots(0, is_matching)
+    assert not verify_with_honest_slots(0, is_matching, is_referee=True)
+
+
+def test_referee_draws_any_host_of_the_latest_round():
+    assert any(
+        verify_with_honest_slots(i, lambda slot: slot.host_index == 3, True) for i in range(9)
+    )
 
 
 @pytest.mark.xfail(

@@ -17,12 +17,14 @@ from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import Manifest, Run
 from roundledger.training.execution import Execution
 
-# The size of a draw, which follows a mismatch in the latest final round.
+# The references of one attempt of a referee, which repeats its check until it passes.
 MAX_REFERENCE_COUNT = 3
-# A volunteer must learn of a wrong installation, so its check ends. It repeats no reference.
-MAX_DRAW_COUNT = 8
-# The final rounds from which one draw takes further candidates.
+# A volunteer must learn of a wrong installation, so its check ends after this many.
+MAX_VOLUNTEER_REFERENCE_COUNT = 24
+# A rollback can leave a final round without an audited contribution.
 MAX_SEARCHED_ROUNDS = 8
+# A volunteer also looks for further executors in this many random earlier rounds.
+MAX_SAMPLED_ROUNDS = 56
 
 
 class ReferenceMismatchError(ConfigurationError):
@@ -47,49 +49,43 @@ async def fetch_base_weights(
     return (await reader.fetch_checkpoint(manifest, parent_round, epoch)).stripe_weights
 
 
-def draw_headers(headers: Iterable[Header], random: Random) -> list[Header]:
-    """Return up to `MAX_REFERENCE_COUNT` of `headers`, from distinct executors where possible."""
+def shuffle_by_executor(headers: Iterable[Header], random: Random) -> list[Header]:
+    """Return one random header of each executor, in a random order."""
     shuffled = list(headers)
     random.shuffle(shuffled)
     distinct = list({header.executor_index: header for header in shuffled}.values())
     random.shuffle(distinct)
-    return list(dict.fromkeys((*distinct, *shuffled)))[:MAX_REFERENCE_COUNT]
-
-
-def _list_audited_headers(reply: RoundReply) -> list[Header]:
-    host_indexes = set(reply.reexecuted_hosts)
-    return [item.body for item in reply.headers if item.body.slot.host_index in host_indexes]
+    return distinct
 
 
 async def _iterate_references(
-    run: Run, reader: Reader, final_round: int, draw_count: int
+    run: Run, reader: Reader, final_round: int, is_referee: bool
 ) -> AsyncIterator[Reference]:
+    """Yield each executor's latest audited work: a wrong release may match in early rounds only.
+
+    A referee's mistake convicts others, so it uses only the latest round that has any.
+    """
     first_round, random = 1, reader.session.random
     if final_round and run.manifest.format_version > 1:
         takedowns = await reader.fetch_takedowns()
         if takedowns.removed.ranges:  # Earlier rounds may have read them.
             first_round = takedowns.exclusions[-1].first_round
-    if final_round < first_round:
-        return
-    replies = {final_round: await reader.fetch_round(final_round)}
-
-    async def build_reference(header: Header) -> Reference:
-        weights = await fetch_base_weights(reader, run.manifest, replies[header.slot.round_number])
-        return Reference(header.slot, weights, get_claimed_result(header))
-
-    # The weights of the latest round are the cheapest to obtain.
-    drawn = draw_headers(_list_audited_headers(replies[final_round]), random)[:1]
-    for header in drawn:
-        yield await build_reference(header)
-    earlier_rounds = range(first_round, final_round)
-    sample_size = min(len(earlier_rounds), MAX_SEARCHED_ROUNDS - 1)
-    for _ in range(draw_count):
-        for number in set(random.sample(earlier_rounds, sample_size)) - replies.keys():
-            replies[number] = await reader.fetch_round(number)
-        headers = [header for reply in replies.values() for header in _list_audited_headers(reply)]
-        for header in draw_headers((item for item in headers if item not in drawn), random):
-            drawn.append(header)
-            yield await build_reference(header)
+    numbers = range(final_round, first_round - 1, -1)
+    recent, earlier = numbers[:MAX_SEARCHED_ROUNDS], numbers[MAX_SEARCHED_ROUNDS:]
+    sample = [] if is_referee else random.sample(earlier, min(len(earlier), MAX_SAMPLED_ROUNDS))
+    max_count = MAX_REFERENCE_COUNT if is_referee else MAX_VOLUNTEER_REFERENCE_COUNT
+    tried_indexes: set[int] = set()
+    for round_number in (*recent, *sorted(sample, reverse=True)):
+        reply = await reader.fetch_round(round_number)
+        host_indexes = set(reply.reexecuted_hosts)
+        audited = (item.body for item in reply.headers if item.body.slot.host_index in host_indexes)
+        untried = (header for header in audited if header.executor_index not in tried_indexes)
+        for header in shuffle_by_executor(untried, random)[: max_count - len(tried_indexes)]:
+            tried_indexes.add(header.executor_index)
+            stripe_weights = await fetch_base_weights(reader, run.manifest, reply)
+            yield Reference(header.slot, stripe_weights, get_claimed_result(header))
+        if len(tried_indexes) == max_count or (is_referee and tried_indexes):
+            return
 
 
 async def verify_against_references(
@@ -98,7 +94,8 @@ async def verify_against_references(
     final_round: int,
     execute_slot: Callable[[Slot, tuple[Digest, ...]], Awaitable[Execution]],
     fallbacks: Sequence[Reference] = (),
-    draw_count: int = MAX_DRAW_COUNT,
+    *,
+    is_referee: bool = False,
 ) -> bool:
     """Return whether an audited final contribution exists, or raise `ReferenceMismatchError`.
 
@@ -110,7 +107,7 @@ async def verify_against_references(
         return execution.compute_result(run.run_id, reference.slot) == reference.result
 
     mismatches = []
-    async for reference in _iterate_references(run, reader, final_round, draw_count):
+    async for reference in _iterate_references(run, reader, final_round, is_referee):
         if await is_reproduced(reference):
             return True
         slot = reference.slot
@@ -124,5 +121,5 @@ async def verify_against_references(
         f"this machine does not reproduce any of {len(mismatches)} audited contributions, such as "
         f"that of {mismatches[0]}; "
         f"install the release of program {run.manifest.recipe.program.name!r} with which the run "
-        "started. If it is installed, those are fakes, and another attempt draws others"
+        "started. If it is installed, colluders have finalized those as fakes"
     )

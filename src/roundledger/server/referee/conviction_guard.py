@@ -5,9 +5,10 @@ import math
 
 from roundledger.client.reader import Reader
 from roundledger.client.reference import (
+    MAX_REFERENCE_COUNT,
     Reference,
     ReferenceMismatchError,
-    draw_headers,
+    shuffle_by_executor,
     verify_against_references,
 )
 from roundledger.concurrency import get_monotonic_ms
@@ -85,7 +86,7 @@ class ConvictionGuard:
         failure = self._check_failure  # The lack of a reference does not end a mismatch.
         try:
             if await verify_against_references(
-                run, reader, state.final_round, evaluator.execute_slot, fallbacks, draw_count=1
+                run, reader, state.final_round, evaluator.execute_slot, fallbacks, is_referee=True
             ):
                 self._is_release_known, failure = True, None
         except ReferenceMismatchError as error:
@@ -104,7 +105,7 @@ class ConvictionGuard:
         )
         references = [
             Reference(header.slot, state.get_stripe_weights(header), get_claimed_result(header))
-            for header in draw_headers(headers, self._random)
+            for header in shuffle_by_executor(headers, self._random)[:MAX_REFERENCE_COUNT]
         ]
         # The weights of an abandoned base are deleted once its round is final.
         if self._reproduced and self._reproduced.slot.round_number > state.final_round:
