@@ -71,8 +71,12 @@ def test_auditor_runs_required_audits_first_and_batches_passes(
     assert passes[0].reason is AuditReason.SAMPLE
     assert sum(batch_sizes) == host_count
     assert len(batch_sizes) <= max_batch_count
-    # The queue starts with the sample and grows with the passes.
-    assert batch_sizes[0] == sample_count < max(batch_sizes)
+    # The queue starts with the sample and grows with the passes. Screens join it at the commit,
+    # which may precede the first batch.
+    first_reasons = [event.reason for event in passes[: batch_sizes[0]]]
+    screen_reasons = [AuditReason.SCREEN] * (len(first_reasons) - sample_count)
+    assert first_reasons == [AuditReason.SAMPLE] * sample_count + screen_reasons
+    assert sample_count < max(batch_sizes[1:])
 
 
 def test_capped_auditor_keeps_its_pace():
