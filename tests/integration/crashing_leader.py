@@ -11,6 +11,7 @@ from roundledger.protocol import entries
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.encoding import decode, encode
 from roundledger.server import process
+from roundledger.server.replica.log.replicated_log import ReplicatedLog
 from roundledger.server.replica.log.store import LogStore
 from roundledger.server.roles import build_node
 
@@ -40,7 +41,7 @@ def format_marker_name(command):
 
 def build_crashing_replica(*arguments):
     replica, armed_event = build_node(*arguments), threading.Event()
-    propose, write_log = replica.log.propose, LogStore.write
+    propose, write_log = ReplicatedLog.propose, LogStore.write
     crashes_path = Path(sys.argv[1]).parents[1] / CRASHES_DIRECTORY
 
     def exit_after_step(outcome):
@@ -50,13 +51,13 @@ def build_crashing_replica(*arguments):
             marker_path.touch()
             os._exit(1)
 
-    def propose_and_arm(payloads, term):
-        for payload in payloads:
+    def propose_and_arm(log, payloads, term):
+        for payload in filter(None, payloads):  # The entry of a state check has no command.
             marker_path = crashes_path / format_marker_name(decode(payload, entries.Entry).command)
             if not marker_path.exists():
                 marker_path.touch()
                 armed_event.set()
-        return propose(payloads, term)
+        return propose(log, payloads, term)
 
     def exit_at_write(store, write):
         if not armed_event.is_set():
@@ -68,7 +69,7 @@ def build_crashing_replica(*arguments):
     if os.environ[MODE_VARIABLE] == CrashMode.STEP:
         replica.applier.entry_listeners.append(exit_after_step)
     else:
-        replica.log.propose, LogStore.write = propose_and_arm, exit_at_write
+        ReplicatedLog.propose, LogStore.write = propose_and_arm, exit_at_write
     return replica
 
 

@@ -25,6 +25,7 @@ from roundledger.harness.scripted import ParticipantSpec
 from roundledger.owner.creation import create_run
 from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings
 from roundledger.protocol.checkpoints import build_checkpoint
+from roundledger.protocol.entries import ActivateRevision
 from roundledger.protocol.manifest import Rederivation
 from roundledger.training.dataset import WholeDataset
 from roundledger.training.sequential import SequentialRun
@@ -145,6 +146,8 @@ def test_runs_with_different_fakes_end_in_one_lineage(tmp_path, monkeypatch, cra
         assert len(list(crashes_path.iterdir())) >= 36 * crashes_leader
         if crash_mode is CrashMode.WRITE:
             marker_names = {path.name for path in crashes_path.iterdir()}
+            # The first leader logs the revision before the replicas restart with crash points.
+            commands = [item for item in commands if not isinstance(item, ActivateRevision)]
             assert set(map(crashing_leader.format_marker_name, commands)) <= marker_names
         faked_results.add(results)
     assert len(faked_results) == 2
