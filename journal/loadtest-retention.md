@@ -6,7 +6,7 @@ ended with "No such file or directory" after the whole load, and checked no hist
 **Cause.** The inspection of recovered nodes, the single-process comparison, the check of `not_found` and the count of
 replayed updates all assumed that the servers have every round's updates.
 
-**Fix.** For a pruned round, a node must serve the sum or the updates, and the comparison executes the slots.
+**Fix.** For a pruned round, a node must serve bytes that give the committed sum, and the comparison executes the slots.
 `not_found` is accepted only for a fully audited round that the scenario's `retention_rounds` covers. The comparison
 stops at a pruned round with a final fake, which nothing restores; replay still derives that round from its sum.
 

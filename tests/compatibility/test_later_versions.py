@@ -25,7 +25,8 @@ from tests.compatibility.generate import RELEASES_DIRECTORY
 from tests.compatibility.test_released_data import restore_weights
 from tests.support.commands import TIMEOUT_SECONDS, run_failing, start_cluster
 
-EXPECTED_MESSAGE = r"has format version '?(2|99)'?; this release reads version [123]"
+EXPECTED_MESSAGE = r"has format version '?(2|3|99)'?; this release reads version [123]"
+NEXT_EXPORT_VERSIONS = {"manifest.bin": b" 3\n"}
 
 
 @pytest.fixture
@@ -113,7 +114,7 @@ def test_volunteer_refuses_its_weights(root, raise_version):
 
 @pytest.mark.parametrize("name", ["manifest.bin", "certificate.proof", "ledger/000000000001.bin"])
 def test_replay_refuses_an_export(root, name):
-    replace_bytes(root / "export" / name, b" 1\n", b" 99\n")
+    replace_bytes(root / "export" / name, b" 1\n", NEXT_EXPORT_VERSIONS.get(name, b" 2\n"))
     assert re.search(f"{name} {EXPECTED_MESSAGE}", run_failing("replay", root / "export"))
 
 
@@ -121,14 +122,14 @@ def test_export_does_not_repair_a_later_export(root, key_option):
     with start_cluster(root / "run") as cluster:
         arguments = ("export", root / "export", "--url", cluster["node_urls"]["replica-0"])
         for name in ("ledger/000000000001.bin", "manifest.bin"):
-            replace_bytes(root / "export" / name, b" 1\n", b" 99\n")
+            replace_bytes(root / "export" / name, b" 1\n", NEXT_EXPORT_VERSIONS.get(name, b" 2\n"))
             expected_files = read_files(root / "export")
             assert re.search(f"{name} {EXPECTED_MESSAGE}", run_failing(*arguments, *key_option))
             assert read_files(root / "export") == expected_files
 
 
 def test_verify_refuses_a_checkpoint(root, key_option):
-    replace_bytes(root / "checkpoint/model.safetensors", b'"9201', b'"9263')
+    replace_bytes(root / "checkpoint/model.safetensors", b'"9201', b'"9203')
     assert re.search(EXPECTED_MESSAGE, run_failing("verify", root / "checkpoint", *key_option))
 
 

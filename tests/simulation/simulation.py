@@ -243,7 +243,7 @@ class Simulation(SimulatedCluster):
             has_lost_data = monitor.durability.has_lost_data
             if sum(not all(map(has_lost_data, names)) for names in header_holders.values()) > 1:
                 await self.wait_for_ledger(
-                    lambda index=index: index in monitor.timeline.conviction_indexes,
+                    lambda key=(index, slot): monitor.timeline.covers_equivocation(*key),
                     f"the conviction of {index} for two headers of {slot}",
                 )
         await self.wait_for_repair()

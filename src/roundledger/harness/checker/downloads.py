@@ -71,7 +71,8 @@ class DownloadChecker:
         return (
             self._retention_rounds is not None
             and attempt.round_number <= final_round - self._retention_rounds
-            and all(item.passes or item.is_cleared for item in attempt.slots.values())
+            and all(item.is_reexecuted for item in attempt.slots.values())
+            and not any(item.commit for item in self._timeline.attempts[attempt.round_number][:-1])
         )
 
     def _check_updates(self, request: UpdatesRead, total_bytes: int) -> None:

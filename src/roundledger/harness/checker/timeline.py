@@ -174,6 +174,14 @@ class Timeline:
     def is_final_under_revision(self, round_number: int) -> bool:
         return self.revision_index < self.attempts[round_number][-1].final_index < NEVER
 
+    def covers_equivocation(self, index: int, slot: Slot) -> bool:
+        """Return whether the key is convicted by the last entry, or its pardon covers `slot`."""
+        if len(self.conviction_indexes.get(index, ())) % 2:
+            return True
+        pardon_index = self.find_pardon_index(index)
+        is_old_round = self.find_attempt(slot.round_number, pardon_index) is not None
+        return bool(pardon_index) and (is_old_round or (index, slot) in self.convicted_slots)
+
     def find_pardon_index(self, participant_index: int) -> int:
         """Return the log index of the key's latest pardon, or 0."""
         return max(self.conviction_indexes.get(participant_index, [])[1::2], default=0)

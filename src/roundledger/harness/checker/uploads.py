@@ -98,7 +98,9 @@ class UploadChecker:
     def _check_equivocation(self, header: Header, log_index: int) -> None:
         timeline, key = self._timeline, (header.slot, header.executor_index)
         first_header, first_index = self._answered.setdefault(key, (header, log_index))
-        if first_header == header or header.executor_index in timeline.conviction_indexes:
+        if first_header == header or timeline.covers_equivocation(
+            header.executor_index, header.slot
+        ):
             return
         # The nodes get one whole round, from its opening to its finality, to forward the headers.
         if max(first_index, log_index) < timeline.states[-1].final.open_index:

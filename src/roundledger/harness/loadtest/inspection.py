@@ -12,8 +12,11 @@ from roundledger.harness.loadtest.scenario import FaultKind
 from roundledger.protocol.api.stripes import GET_SUM, GET_UPDATES, ObjectRead, UpdatesRead
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.history import CommittedRound
+from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.replies import NotFoundError, RequestError
 from roundledger.protocol.rpc import Transport
+from roundledger.training.aggregation import StripeSum
+from roundledger.training.layout import get_update_bytes
 from roundledger.verify.export_directory import ExportDirectory
 from roundledger.verify.export_updates import UPDATES_RANGE_BYTES
 
@@ -44,9 +47,20 @@ async def find_unrepaired_copies(
     entries: Sequence[bytes],
     commits: Sequence[CommittedRound],
     export: ExportDirectory,
+    retention_rounds: int | None,
 ) -> list[str]:
     """Return one message for each node that does not serve `entries` or the exported updates."""
     manifest = export.run.manifest
+
+    async def inspect_stripe(
+        session: Session, name: str, commit: CommittedRound, index: int
+    ) -> None:
+        try:
+            await _compare_updates(session, name, export, commit, index)
+        except NotFoundError:
+            if retention_rounds is None or commit.round_number > len(commits) - retention_rounds:
+                raise
+            await _compare_sum(session, name, manifest.recipe, commit, index)
 
     async def inspect_node(name: str) -> str | None:
         session = Session(transport, [name], Random(), retry_timeout_ms=REPAIR_TIMEOUT_MS)
@@ -58,7 +72,7 @@ async def find_unrepaired_copies(
             for stripe_index in range(manifest.recipe.stripe_count):
                 if name in manifest.list_group_names(stripe_index):
                     for commit in commits:
-                        await _compare_updates(session, name, export, commit, stripe_index)
+                        await inspect_stripe(session, name, commit, stripe_index)
         except (RequestError, VerificationError) as error:
             return f"{name} has not recovered: {error}"
         return None
@@ -70,18 +84,38 @@ async def _compare_updates(
     session: Session, name: str, export: ExportDirectory, commit: CommittedRound, stripe_index: int
 ) -> None:
     if not commit.contribution_count:
-        return  # Convictions emptied the round, so the export has no file for it.
+        return None  # Convictions emptied the round, so the export has no file for it.
     target = (stripe_index, commit.round_number, commit.results[stripe_index].aggregate)
-    try:
-        if export.get_pruned_path(commit.round_number).exists():
-            await session.call([name], GET_UPDATES, UpdatesRead(*target, max_bytes=1))
-            return
-        with export.get_updates_path(commit.round_number, stripe_index).open("rb") as file:
-            while expected := await asyncio.to_thread(file.read, UPDATES_RANGE_BYTES):
-                offset = file.tell() - len(expected)
-                request = UpdatesRead(*target, offset=offset, max_bytes=len(expected))
-                if bytes((await session.call([name], GET_UPDATES, request)).data) != expected:
-                    raise VerificationError(f"its updates of round {commit.round_number} differ")
-    except NotFoundError:
-        # Retention replaces the updates by their sum, perhaps after the export.
-        await session.call([name], GET_SUM, ObjectRead(*target, max_bytes=1))
+    if export.get_pruned_path(commit.round_number).exists():
+        # This member has not pruned the round yet, unless it answers not_found.
+        stripe_sum = StripeSum(export.run.manifest.recipe, stripe_index)
+        size = get_update_bytes(export.run.manifest.recipe, stripe_index)
+        for offset in range(0, commit.contribution_count * size, size):
+            request = UpdatesRead(*target, offset=offset, max_bytes=size)
+            stripe_sum.add_payloads([(await session.call([name], GET_UPDATES, request)).data])
+        return _check_sum(stripe_sum, commit, stripe_index)
+    with export.get_updates_path(commit.round_number, stripe_index).open("rb") as file:
+        while expected := await asyncio.to_thread(file.read, UPDATES_RANGE_BYTES):
+            offset = file.tell() - len(expected)
+            request = UpdatesRead(*target, offset=offset, max_bytes=len(expected))
+            if bytes((await session.call([name], GET_UPDATES, request)).data) != expected:
+                raise VerificationError(f"its updates of round {commit.round_number} differ")
+    return None
+
+
+async def _compare_sum(
+    session: Session, name: str, recipe: Recipe, commit: CommittedRound, stripe_index: int
+) -> None:
+    target = (stripe_index, commit.round_number, commit.results[stripe_index].aggregate)
+    data, total_bytes = bytearray(), 1
+    while len(data) < total_bytes:
+        request = ObjectRead(*target, offset=len(data), max_bytes=UPDATES_RANGE_BYTES)
+        reply = await session.call([name], GET_SUM, request)
+        data, total_bytes = data + reply.data, reply.total_bytes
+    stripe_sum = StripeSum.from_buffer(recipe, stripe_index, data, commit.contribution_count)
+    _check_sum(stripe_sum, commit, stripe_index)
+
+
+def _check_sum(stripe_sum: StripeSum, commit: CommittedRound, stripe_index: int) -> None:
+    if stripe_sum.compute_digest() != commit.results[stripe_index].aggregate:
+        raise VerificationError(f"its sum of round {commit.round_number} differs")

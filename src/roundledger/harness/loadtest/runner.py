@@ -256,6 +256,7 @@ class _LoadTest:
             entries,
             [final_round.commit for final_round in self._observer.final_rounds],
             ExportDirectory(export_path, self._run),
+            self._plan.scenario.run.nodes.aggregator.retention_rounds,
         )
         nodes = self._node_faults.cluster.nodes.values() if self._node_faults else ()
         return problems + [
