@@ -16,8 +16,9 @@
 | A ready key answers other audits, and nobody else may take this one | That audit, 40 round lengths after its last draw |
 | Version 1 | The same, by the audit's deadline and the logged capacities |
 
-The transition uses none of these rules. The leader logs one tick when such a time has passed, because the referee reads only
-ledger time. Ticking all the way there made a paused run's ledger grow, which an existing test caught.
+The transition uses none of these rules. The leader logs ticks up to each of those times, as for any deadline. The first fix logged only one,
+when the time had passed. An independent review then measured 115 round lengths instead of 40 under changes of the leader, because a new
+leader continues from the last logged time.
 
 **Cost.** Such a run still waits 40 round lengths once, and then goes at the referee's pace. Audits are the last of the referee's
 required jobs, so disputes wait no longer.

@@ -88,3 +88,19 @@ def test_referee_takes_over_an_audit_that_a_ready_auditor_skips():
     script.time_ms = max(script.planner.iterate_takeovers_ms())
     script.apply(Tick())
     assert [task.header for task in list_referee_audits(script.state)] == [script.get_header(1, 0)]
+
+
+def test_restarts_of_the_leader_do_not_restart_the_wait_for_auditors():
+    cluster = create_cluster(policy_type=PolicyV2, replica_count=1, last_round=1)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        await ManualAuditor(cluster, 7).enroll()
+        cluster.start_participant(0)
+        for _ in range(5):
+            await asyncio.sleep(10 * cluster.run.manifest.policy.round_ms / 1000)
+            cluster.kill_process("replica-0")
+            cluster.start_node("replica-0")
+        assert cluster.observer.state.is_run_complete
+
+    cluster.loop.run(run_scenario())

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from roundledger.ledger.audits.pool import compute_takeover_ms
 from roundledger.protocol import entries
 from roundledger.protocol.api.nodes import AggregatorReport, SealResult, StripeReport
 from roundledger.protocol.api.participation import Presence
@@ -272,8 +273,10 @@ def test_ticks_stop_when_no_deadline_is_ahead():
     script.apply_order(Pause())
     leader, window_ms = ScriptedLeader(script), script.state.policy.window_ms
     leader.add_reports()
-    tick_count = window_ms // SETTINGS.tick_interval_ms
-    assert leader.advance_time(window_ms) == [entries.Tick] * tick_count
+    # The last deadline is that at which the referee takes over the pending audit.
+    remaining_ms = compute_takeover_ms(script.state) - script.state.time_ms
+    tick_count = remaining_ms // SETTINGS.tick_interval_ms
+    assert leader.advance_time(remaining_ms) == [entries.Tick] * tick_count
     assert leader.advance_time(window_ms) == []
 
 

@@ -98,7 +98,7 @@ class AuditPlanner(ABC):
 
     @abstractmethod
     def iterate_takeovers_ms(self) -> Iterator[int]:
-        """Yield times from which the referee runs audits. It learns of each by one entry."""
+        """Yield times from which the referee runs audits. The clock is logged until then too."""
 
     @abstractmethod
     def _iterate_commands(self, time_ms: int, is_reconnecting: bool) -> Iterator[Command]: ...

@@ -280,11 +280,12 @@ class Planner:
         interval_ms = self._settings.compute_tick_interval_ms(state.policy.round_ms)
         if self.clock.time_ms - state.time_ms < interval_ms:
             return False
-        due_takeovers_ms = (
-            i for i in self._audits.iterate_takeovers_ms() if i <= self.clock.time_ms
+        deadlines_ms = chain(
+            _iterate_deadlines_ms(state),
+            self._audits.iterate_deadlines_ms(),
+            self._audits.iterate_takeovers_ms(),
         )
-        deadlines_ms = chain(_iterate_deadlines_ms(state), self._audits.iterate_deadlines_ms())
-        return any(time_ms > state.time_ms for time_ms in chain(deadlines_ms, due_takeovers_ms))
+        return any(deadline_ms > state.time_ms for deadline_ms in deadlines_ms)
 
 
 def _predict_round(round_: Round, accepted: Sequence[SignedHeader]) -> Round:
