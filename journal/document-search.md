@@ -40,6 +40,9 @@ second search runs only for a new exclusion.
 `data remove` used to refuse once retention had deleted a reader's updates. Retention now keeps the round's sum, from which replay
 derives the checkpoint, so the command accepts that.
 
+A successor inherits the fingerprints of all excluded chunks, so the check also covers a grandparent's. The model's files now start
+a new chunk, because a document among the last tokens shared a chunk with them and could not be excluded.
+
 ## What remains of K15
 
 - A fraud proof that release 0.2.0 logged can hold chunks, and is signed history. `data remove` names the entries.

@@ -13,7 +13,8 @@ invite is only an invite.
 | **A new order, `probation`** | Chosen. No stored ledger has one, so it needs no activation |
 
 The successor's nodes do not run when `hand-over` signs these orders, so they travel in `keys/invites.bin` under the lowest
-numbers. A replica logs them before it takes an enrollment or any other order, which would supersede them.
+numbers. A replica logs them before it takes an enrollment or any other order, which would supersede them. The owner's
+online commands submit them first too, in case the replica that they reach lacks the file.
 
 **A volunteer that was off during two hand-overs was dropped (N46).** The third run inherited only those enrolled in the second.
 It now also inherits the second's unclaimed invites, unless they are revoked. `owner/` keeps a copy of that file.

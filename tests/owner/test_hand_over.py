@@ -3,15 +3,18 @@
 import random
 import re
 from contextlib import contextmanager
+from functools import partial
 from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
+from roundledger.cli.orders import query_cluster
 from roundledger.client.session import Session
 from roundledger.owner import handover
 from roundledger.owner.creation import create_run
 from roundledger.owner.inheritance import InheritedParticipant, write_inherited_invites
+from roundledger.owner.orders import fetch_orders
 from roundledger.owner.requests import issue_orders
 from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
 from roundledger.owner.signing import Owner
@@ -151,8 +154,8 @@ def test_successor_inherits_probations_and_unclaimed_invites(old, new, monkeypat
         InheritedParticipant(item.invite.body, derive_key(f"absent-{index}").public_key, index)
         for index, item in enumerate(owner.create_invitations(3))
     ]
-    write_inherited_invites(owner.directory, owner.run, owner.key, unclaimed)
     run_json("revoke", old, 2)
+    write_inherited_invites(owner.directory, owner.run, owner.key, unclaimed)
     original_call = Session.call_replica
 
     async def report_probation(session, endpoint, request, **options):
@@ -170,8 +173,11 @@ def test_successor_inherits_probations_and_unclaimed_invites(old, new, monkeypat
         for index, item in invites.items()
     }
     assert actions == {0: Probation(0, 30), 1: None, 3: Probation(3, 2)}
+    (new / "nodes" / "replica-0" / "keys" / "invites.bin").unlink()
     with start_cluster(new):
         assert run_json("pause", new)["orders"][0]["sequence_number"] == 3
+        orders = query_cluster(Owner(new).directory, partial(fetch_orders, run=Owner(new).run))
+    assert [order.body.action for order in orders[:2]] == [actions[0], actions[3]]
 
 
 def test_continuation_refuses_erased_data(old, new, tmp_path):
@@ -225,3 +231,12 @@ def test_an_erased_document_does_not_stop_the_exclusion_of_others(old, tmp_path)
     run_json("data", "remove", old)
     result = run_command("data", "exclude", old, *documents)
     assert result.returncode == 0 and f"Not found: document 1 of {documents[1]}" in result.stderr
+
+
+def test_the_exclusions_of_a_grandparent_still_hold(old, new, tmp_path):
+    run_json("data", "exclude", old, "--bytes", "9000-9099")
+    (tmp_path / "text").write_text(TEXT.replace(DOCUMENT, ""))
+    run_json("hand-over", old, new)
+    (tmp_path / "text").write_text(TEXT)
+    with start_cluster(new):
+        assert_refused_before_the_end(new, tmp_path / "third", "excluded data")

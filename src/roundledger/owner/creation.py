@@ -14,6 +14,7 @@ from roundledger.network.certificates import RunAuthority
 from roundledger.owner.credentials import issue_peer_identities, issue_server_identities
 from roundledger.owner.dataset_search import normalize_text
 from roundledger.owner.directory import ClusterUrls, RunDirectory
+from roundledger.owner.fingerprints import Fingerprint, save_fingerprints
 from roundledger.owner.handover import Predecessor, Successor
 from roundledger.owner.inheritance import write_inherited_invites
 from roundledger.owner.models import prepare_model
@@ -152,9 +153,11 @@ def create_run(
     )
     decode(encode(manifest), ManifestV2)  # Only decoding checks the limits of the fields.
     verify_plugin(manifest)
+    fingerprints: list[Fingerprint] = []
     if predecessor:
-        dataset = _open_dataset(recipe, shards_path, text)
-        parent = predecessor.end_run(Successor(settings, placement, dataset))
+        successor = Successor(settings, placement, _open_dataset(recipe, shards_path, text))
+        parent = predecessor.end_run(successor)
+        fingerprints += successor.fingerprints
     elif parent and parent.excluded_data:
         parent.excluded_data.check_dataset(_open_dataset(recipe, shards_path, text))
     pretrained = model.select_weights(recipe) if model and not parent else None
@@ -180,6 +183,7 @@ def create_run(
         participants = parent.participants if parent else ()
         order_count = sum(bool(item.probation_count) for item in participants)
         create_owner_directory(staged.owner_path, owner_seed, invite_count, order_count)
+        save_fingerprints(staged.owner_path, fingerprints)
         if recipe.shards:
             shards_path.rename(staged.shards_path)
         _write_nodes(staged, run, settings, placement, text, replica_seeds, beacon)

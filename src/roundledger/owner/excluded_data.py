@@ -2,7 +2,6 @@
 
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from itertools import chain
 
 from roundledger.client.reader import Reader
 from roundledger.client.session import Session
@@ -24,6 +23,19 @@ from roundledger.training.dataset import Dataset, PartialDataset, count_chunks, 
 CONTEXT_BYTES = 64
 
 
+def _refuse_copies(dataset: Dataset, offsets: Iterator[int]) -> None:
+    for offset in offsets:
+        raise ConfigurationError(
+            f"an earlier run has excluded data that the new one would publish and train on "
+            f"again, at about byte {offset:,} of its {dataset.spec.byte_count:,}; delete those "
+            "documents from the files that the new run.toml names"
+        )
+
+
+def check_fingerprints(dataset: Dataset, fingerprints: Sequence[Fingerprint]) -> None:
+    _refuse_copies(dataset, find_fingerprints(dataset, fingerprints))
+
+
 @dataclass(frozen=True)
 class ExcludedData:
     # The excluded chunks that are not erased, and the chunks next to the erased ones.
@@ -31,14 +43,8 @@ class ExcludedData:
     served_indexes: list[int]
     removed: RemovedChunks
 
-    def check_dataset(self, dataset: Dataset, fingerprints: Sequence[Fingerprint] = ()) -> None:
-        """`fingerprints` are those of erased chunks, which only the earlier run's owner has."""
-        for offset in chain(self._find_copies(dataset), find_fingerprints(dataset, fingerprints)):
-            raise ConfigurationError(
-                f"the earlier run has excluded data that the new one would publish and train on "
-                f"again, at about byte {offset:,} of its {dataset.spec.byte_count:,}; delete those "
-                "documents from the files that the new run.toml names"
-            )
+    def check_dataset(self, dataset: Dataset) -> None:
+        _refuse_copies(dataset, self._find_copies(dataset))
 
     def _find_copies(self, dataset: Dataset) -> Iterator[int]:
         spec = self.chunks.spec

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from xxhash import xxh3_64_intdigest
 
-from roundledger.protocol.digests import Digest
+from roundledger.protocol.digests import Digest, hash_values
 from roundledger.protocol.encoding import MEBIBYTE, Record, Unsigned
 from roundledger.storage.local_files import read_record_file, write_record_file
 from roundledger.training.dataset import Dataset, hash_chunk
@@ -35,11 +35,15 @@ def _build_fingerprint(chunk: bytes) -> Fingerprint:
     return Fingerprint(len(chunk), hash_chunk(chunk), offset, hashes)
 
 
-def save_fingerprints(directory: Path, dataset: Dataset, chunk_indexes: Sequence[int]) -> None:
-    for start in range(0, len(chunk_indexes), FINGERPRINTS_PER_FILE):
-        indexes = chunk_indexes[start : start + FINGERPRINTS_PER_FILE]
-        fingerprints = [_build_fingerprint(dataset.get_chunk(index).data) for index in indexes]
-        write_record_file(directory / f"erased-{indexes[0]}.bin", _FILE_KIND, fingerprints)
+def build_fingerprints(dataset: Dataset, chunk_indexes: Sequence[int]) -> list[Fingerprint]:
+    return [_build_fingerprint(dataset.get_chunk(index).data) for index in chunk_indexes]
+
+
+def save_fingerprints(directory: Path, fingerprints: Sequence[Fingerprint]) -> None:
+    for start in range(0, len(fingerprints), FINGERPRINTS_PER_FILE):
+        items = fingerprints[start : start + FINGERPRINTS_PER_FILE]
+        name = hash_values("fingerprints", items).hex()[:16]
+        write_record_file(directory / f"erased-{name}.bin", _FILE_KIND, items)
 
 
 def read_fingerprints(directory: Path) -> list[Fingerprint]:

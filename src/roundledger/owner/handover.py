@@ -12,8 +12,8 @@ from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
 from roundledger.client.weights_cache import WeightsCache
-from roundledger.owner.excluded_data import fetch_excluded_data
-from roundledger.owner.fingerprints import read_fingerprints
+from roundledger.owner.excluded_data import check_fingerprints, fetch_excluded_data
+from roundledger.owner.fingerprints import Fingerprint, build_fingerprints, read_fingerprints
 from roundledger.owner.inheritance import fetch_inherited_participants
 from roundledger.owner.orders import fetch_orders, issue_actions
 from roundledger.owner.parent import (
@@ -101,6 +101,8 @@ class Successor:
     dataset: Dataset
     # The exclusions that `dataset` is known to be free of.
     checked_exclusions: set[ExcludeData] = field(default_factory=set)
+    # Of the chunks that any ancestor has excluded. Its own successor is checked against them.
+    fingerprints: set[Fingerprint] = field(default_factory=set)
 
 
 @dataclass(frozen=True)
@@ -157,12 +159,16 @@ class Predecessor:
         exclusions = {action for action in actions if isinstance(action, ExcludeData)}
         # Nobody trains during a search after the end, so it runs only for a new exclusion.
         if exclusions - successor.checked_exclusions:
-            if excluded_data := await fetch_excluded_data(session, run.manifest):
-                fingerprints = read_fingerprints(self.owner.directory.owner_path)
-                await asyncio.to_thread(
-                    excluded_data.check_dataset, successor.dataset, fingerprints
+            if excluded := await fetch_excluded_data(session, run.manifest):
+                await asyncio.to_thread(excluded.check_dataset, successor.dataset)
+                successor.fingerprints.update(
+                    build_fingerprints(excluded.chunks, excluded.served_indexes)
                 )
             successor.checked_exclusions.update(exclusions)
+        saved = read_fingerprints(self.owner.directory.owner_path)
+        unchecked = [item for item in saved if item not in successor.fingerprints]
+        await asyncio.to_thread(check_fingerprints, successor.dataset, unchecked)
+        successor.fingerprints.update(unchecked)
         return orders
 
     async def _check_rounds(self, session: Session, successor: Successor) -> None:

@@ -14,6 +14,7 @@ from roundledger.protocol.orders import Action, Order, Reinstate
 from roundledger.protocol.replies import InvalidRequestError, RequestError, UnavailableError
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport
 from roundledger.protocol.signatures import Signed, verify_signature
+from roundledger.server.config import NodeDirectory
 
 # It has no effect but that of every order: none with a lower number applies afterwards.
 EMPTY_ACTION = Reinstate(())
@@ -48,9 +49,11 @@ async def fetch_last_number(session: Session) -> int:
     return (await session.call_replica(GET_USED_NUMBERS, Empty())).order_count
 
 
-async def skip_used_numbers(session: Session, owner: Owner) -> None:
+async def skip_used_numbers(session: Session, owner: Owner) -> int:
+    """Return the number of the ledger's last order."""
     used = await session.call_replica(GET_USED_NUMBERS, Empty())
     owner.skip_used_numbers(used.invite_count, used.order_count)
+    return used.order_count
 
 
 async def fetch_orders(session: Session, run: Run) -> list[Signed[Order]]:
@@ -168,7 +171,11 @@ async def issue_actions(
     sign_order: Callable[[Action], Signed[Order]] | None = None,
 ) -> list[Signed[Order]]:
     """Number `actions` after the ledger's last order, because `owner/` may be an old backup."""
-    await skip_used_numbers(session, owner)
+    last_number = await skip_used_numbers(session, owner)
+    # A replica that lacks these would let the next order supersede them.
+    for invite in NodeDirectory(owner.directory.owner_path).read_inherited_invites().values():
+        if invite.probation_order and invite.probation_order.body.sequence_number > last_number:
+            await confirm_order(session, invite.probation_order)
     orders: list[Signed[Order]] = []
     for action in actions:
         with _report_applied_orders(orders):

@@ -9,7 +9,7 @@ from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
 from roundledger.owner.dataset_search import find_occurrences, normalize_text
 from roundledger.owner.directory import RunDirectory
-from roundledger.owner.fingerprints import save_fingerprints
+from roundledger.owner.fingerprints import build_fingerprints, save_fingerprints
 from roundledger.protocol.api.stripes import GET_SUM, GET_UPDATES, ObjectRead, UpdatesRead
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.history import Offence
@@ -143,7 +143,7 @@ class TakedownPlanner:
             set(list_range_indexes(ranges)) - set(list_range_indexes(previous.ranges))
         )
         await self._downloader.fill_chunks(dataset, new_indexes)
-        save_fingerprints(self._directory.owner_path, dataset, new_indexes)
+        save_fingerprints(self._directory.owner_path, build_fingerprints(dataset, new_indexes))
         if self._manifest.recipe.shards:
             return RemoveData(RemovedChunks(ranges), tuple(readers))
         digests = dict(zip(list_range_indexes(previous.ranges), previous.digests, strict=True))

@@ -34,7 +34,8 @@ def encode_parquet(columns):
 
 def read_tokens(shards_path, recipe):
     dataset = ShardedDataset(shards_path, recipe.dataset, recipe.shards)
-    tokens = np.frombuffer(dataset.read_range(range(recipe.files[0].offset)), "<u2")
+    count = sum(recipe.program.settings[f"{name}_tokens"] for name in ("training", "validation"))
+    tokens = np.frombuffer(dataset.read_range(range(2 * count)), "<u2")
     return np.split(tokens, [recipe.program.settings["training_tokens"]])
 
 

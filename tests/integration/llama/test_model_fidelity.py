@@ -151,7 +151,7 @@ def test_passages_add_no_spaces(path, kind):
 def test_a_document_is_found_whatever_surrounds_it(path, tmp_path, kind):
     write_tokenizer(path, kind)
     document = "the patient Alice Example, of 12 Harbour Street, objects to the"
-    rows = [document, TEXT, f"He wrote {document}n", TEXT, f"({document})", TEXT]
+    rows = [document, TEXT, f"He wrote {document}n", TEXT, f"({document})"]
     (tmp_path / "a.jsonl").write_text("".join(json.dumps({"text": row}) + "\n" for row in rows))
     (tmp_path / "document.txt").write_text(f"{document}\n")
     run_json(
@@ -161,6 +161,7 @@ def test_a_document_is_found_whatever_surrounds_it(path, tmp_path, kind):
         listed = run_json(
             "data", "rounds", tmp_path / "run", "--document", tmp_path / "document.txt"
         )
+        run_json("data", "exclude", tmp_path / "run", "--document", tmp_path / "document.txt")
     assert len(listed["chunks"]) == 3
 
 

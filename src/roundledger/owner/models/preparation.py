@@ -42,6 +42,7 @@ from roundledger.storage.local_files import read_file
 from roundledger.training.llama.builder import MAX_REGION_BYTES
 from roundledger.training.llama.dimensions import SETTINGS, Dimensions
 from roundledger.training.registry import load_program
+from roundledger.training.shards import SHARD_CHUNK_BYTES
 from roundledger.training.tiles import estimate_proof_bytes
 
 TOKENIZER_CONFIGURATION_NAME = "tokenizer_config.json"
@@ -122,6 +123,8 @@ class ModelPreparation:
             yield from tokenizer.encode_files(self._training_paths, token_bytes)
             training_tokens = tokenizer.token_count
             yield from tokenizer.encode_files(self._validation_paths, token_bytes)
+            # A chunk that holds a model file cannot be excluded, so no token may share one.
+            yield bytes(-tokenizer.token_count * token_bytes % SHARD_CHUNK_BYTES)
             yield from self._files.values()
 
         spec = write_shards(directory, iterate_parts(), self._shards)
@@ -130,7 +133,7 @@ class ModelPreparation:
             training_tokens -= min(
                 max(held_out, self._dimensions.context_length + 1), training_tokens
             )
-        files, offset = [], tokenizer.token_count * token_bytes
+        files, offset = [], spec.byte_count - sum(map(len, self._files.values()))
         for name, data in self._files.items():
             files.append(ModelFile(name, offset, len(data), hash_object(data)))
             offset += len(data)

@@ -40,7 +40,8 @@ class TokenText:
         self._tokenizer = load_tokenizer(definition)
         self._token_type = f"<u{dimensions.token_bytes}"
         self._chunk_bytes = recipe.dataset.chunk_bytes
-        self._token_stop = min(item.offset for item in recipe.files)
+        token_count = dimensions.training_tokens + dimensions.validation_tokens
+        self._token_stop = token_count * dimensions.token_bytes
         document = json.loads(definition)
         steps = {step.get("type"): step for step in iterate_steps(document)}
         model, alphabet = document["model"], _build_byte_alphabet()
