@@ -248,3 +248,12 @@ def test_fused_steps_count_as_one_uninterruptible_step():
     computation = iterate_contribution(program, slot, weights, WholeDataset(TEST_TEXT))
     SimulatedLoop().run(engine.run_computation(ComputeJob(Purpose.SLOT, slot), computation))
     assert engine.estimate_speed().step_seconds == pytest.approx(SMALL_DECODER["local_steps"], 0.01)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a step that has begun cannot be interrupted"
+)
+def test_audit_does_not_delay_the_slot_of_a_round_that_opens_unannounced():
+    device = Device()
+    _, end_time = device.run(device.run_job(Purpose.AUDIT), device.run_job(Purpose.SLOT, 0.1))
+    assert end_time == 0.1 + STEP_COUNT

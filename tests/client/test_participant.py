@@ -36,13 +36,14 @@ def test_honest_hosts_finalize_every_round_with_few_requests():
     request_counts = Counter()
 
     def count_request(source, target, endpoint, request, reply):
-        if source == format_participant_name(0):
+        # Round 1 opens once a majority of the aggregators is ready, and the third refuses at once.
+        is_refused = isinstance(reply, Exception) and "aggregator is catching up" in str(reply)
+        if source == format_participant_name(0) and not is_refused:
             request_counts[endpoint.name] += 1
 
     async def run_scenario():
         cluster.network.observe_call = count_request
         cluster.start_nodes()
-        await wait_until(lambda: all(map(cluster.is_ready, cluster.node_names)))
         start_auditors(cluster)
         for index in range(3):
             cluster.start_participant(index)

@@ -2,18 +2,24 @@
 
 import asyncio
 from contextlib import suppress
+from random import Random
+from unittest.mock import Mock
 
 import pytest
 
 from roundledger.client.context import RunResources
 from roundledger.client.lineage import Version
+from roundledger.client.session import Session
+from roundledger.client.transfers import Downloader
 from roundledger.client.weights_files import WeightsFiles
 from roundledger.ledger.duties import build_assignment
+from roundledger.network.bandwidth import BandwidthLimit
 from roundledger.protocol.api.stripes import UPLOAD_STRIPE
 from roundledger.training.registry import build_recipe
 from tests.client.scenarios import ROUND_MS, create_cluster
 from tests.client.test_transfers import WEIGHTS_BYTES, scenario
 from tests.simulation.disk import MemoryDisk
+from tests.simulation.loop import SimulatedLoop
 from tests.support.runs import TEST_TEXT
 
 __all__ = ["scenario"]
@@ -149,3 +155,23 @@ def test_hedged_copies_do_not_keep_a_slow_link_from_every_deadline():
         return await cluster.wait_for_state(lambda state: state.is_run_complete)
 
     assert cluster.loop.run(run_scenario()).participants[1].credited_round_count >= 6
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the kernel receives the ranges in flight ahead of the paced reads",
+)
+def test_ranges_in_flight_hold_at_most_two_seconds_of_the_download_limit():
+    recipe = build_recipe("synthetic", {"parameter_count": 2_000_000}, TEST_TEXT)
+    manifest = Mock(recipe=recipe, list_group_names=lambda _: ["a"], policy=Mock(round_ms=90_000))
+    limit, requested_bytes = BandwidthLimit(250_000), []
+
+    async def record_request(node_name, endpoint, request, *, timeout_ms):
+        requested_bytes.append(request.max_bytes)
+        await asyncio.Event().wait()
+
+    downloader = Downloader(Session(Mock(call=record_request), (), Random(0)), manifest, limit)
+    with pytest.raises(TimeoutError):
+        SimulatedLoop().run(asyncio.wait_for(downloader.fetch_delta(0, 1, bytes(32)), 0.1))
+    assert 0 < sum(requested_bytes) <= 2 * limit.bytes_per_second
