@@ -101,14 +101,15 @@ def test_advisory_is_shown_whether_or_not_a_notice_is_signed(finished_run, fault
     assert ({"ledger", "replica_keys"} <= set(online.checks_not_run)) == bool(fault)
 
 
+async def replace_key(cluster, session, index):
+    order = Order(index + 1, ReplaceReplicaKey(index, derive_key(f"new {index}").public_key))
+    signed = derive_key("owner").sign(cluster.run.run_id, order)
+    await session.call_replica(SUBMIT_ORDER, OrderRequest(signed))
+
+
 def test_certificate_of_replaced_keys_is_refused_online():
     cluster = create_cluster(replica_count=5, start_host_count=1, last_round=3)
     keyed_run = cluster.keyed_run
-
-    async def replace_key(session, index):
-        order = Order(index + 1, ReplaceReplicaKey(index, derive_key(f"new {index}").public_key))
-        signed = derive_key("owner").sign(cluster.run.run_id, order)
-        await session.call_replica(SUBMIT_ORDER, OrderRequest(signed))
 
     async def play_scenario():
         cluster.start_nodes()
@@ -118,11 +119,11 @@ def test_certificate_of_replaced_keys_is_refused_online():
         await cluster.wait_for_state(lambda state: state.final_round)
         await asyncio.sleep(0.1)
         first = await fetch_verified_certificate(session, cluster.run, 1)
-        await replace_key(session, 0)
+        await replace_key(cluster, session, 0)
         await cluster.wait_for_state(lambda state: state.is_run_complete)
         await asyncio.sleep(1)
         last = await fetch_verified_certificate(session, cluster.run)
-        await replace_key(session, 1)
+        await replace_key(cluster, session, 1)
         for genuine in (first, last):
             assert len((await refresh_certificate(session, genuine)).finalization.orders) == 2
         for changes in ({}, {"as_of": first.finalization.as_of}):
