@@ -44,6 +44,9 @@ guard would overwrite the only copies of final rounds.
   stored, until the replica has rejoined.
 - The rule was first part of the election. The same review thawed a frozen leader, which needs no election, and it committed
   through the emptied replicas. The rule is now part of the cold quorum itself.
+- A reviewer read two more gaps, and tests confirmed both. A new machine has no marker, so with one failed mount it elected a
+  lagging third replica; it now counts as lost beside a marked one. And restored replicas confirmed requests if the aggregators
+  started over 2 s later; after a cold start, that wait now has no limit.
 - The followers' anchor (an index and a nonce) cannot protect a log. A replica may apply an entry from
   memory while its disk still holds a replaced suffix, which must be truncated after a crash. The
   anchor is therefore a durable position with its term. It must also have committed in that term,
@@ -57,7 +60,7 @@ guard would overwrite the only copies of final rounds.
 ## Cost
 
 - One small synced file per replica, at most every 2 s.
-- After a cold start without aggregators, proposals wait for up to 2 s.
+- After a cold start, no order or enrollment is taken until a majority of each aggregator group is up.
 - If a majority of the replicas loses its disks for good but keeps its node directories, the operator
   must delete `origin.*`. Before, the run silently continued from the surviving copy.
 - Replicas of this release and of 0.2.0 reject each other's messages, so all must be upgraded together.

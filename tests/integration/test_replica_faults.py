@@ -81,6 +81,33 @@ def test_replicas_on_empty_directories_run_no_round(tmp_path):
     asyncio.run(run_scenario())
 
 
+def test_followers_refuse_replicas_that_start_empty_on_new_machines(tmp_path):
+    async def run_scenario():
+        async with start_checked_run(tmp_path) as test_run:
+            cluster = test_run.cluster
+            cluster.kill_nodes(*cluster.nodes)
+            markers = {path: path.read_bytes() for path in tmp_path.rglob("origin.*")}
+            for path in markers:
+                path.unlink()
+            for name in REPLICA_NAMES:
+                await cluster.copy_node_data(name, tmp_path / name)
+                await cluster.wipe_node(name)
+            cluster.start_nodes(*cluster.nodes)
+            for name in cluster.nodes:
+                await wait_for_log_text(test_run, name, "problem ledger_forked")
+            status = await test_run.retry_call("replica-0", GET_STATUS, Read())
+            assert (status.is_serving, status.head_round, status.open_round) == (False, 0, None)
+            for name in REPLICA_NAMES:
+                await cluster.restore_node_data(name, tmp_path / name)
+            for path in list(tmp_path.rglob("origin.*")):
+                path.unlink()
+            for path, content in markers.items():
+                path.write_bytes(content)
+            cluster.start_nodes(*REPLICA_NAMES)
+
+    asyncio.run(run_scenario())
+
+
 def test_distant_leader_hands_over(tmp_path):
     async def run_scenario():
         async with start_checked_run(tmp_path, use_proxies=True) as test_run:

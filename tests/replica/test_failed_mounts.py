@@ -155,6 +155,39 @@ async def test_paused_leader_commits_nothing_through_replicas_that_lost_their_lo
     await cluster.finalize_rounds(1)
 
 
+@simulate()
+async def test_new_machine_and_failed_mount_elect_no_lagging_replica(cluster):
+    lagging_name = cluster.list_follower_names()[0]
+    cluster.kill_process(lagging_name)
+    await cluster.finalize_rounds(2)
+    images = copy_images(cluster)
+    new_name, unmounted_name = (name for name in images if name != lagging_name)
+    cluster.node_disks[new_name].wipe()
+    restart_replicas(cluster, images | {new_name: {}, unmounted_name: {}})
+    await asyncio.sleep(5)
+    assert not any(node.log.is_available() for node in cluster.nodes.values())
+    assert list_problem_codes(cluster, lagging_name) == ["ledger_missing"]
+
+    restart_replicas(cluster, {unmounted_name: images[unmounted_name]})
+    await wait_until(lambda: cluster.state.final_round == 2)
+    await cluster.finalize_rounds(1)
+
+
+@simulate()
+async def test_only_a_cold_start_waits_for_the_aggregators(cluster):
+    for index in range(3):
+        cluster.kill_process(f"aggregator-{index}")
+    for name in cluster.replica_names:
+        await cluster.restart_replica(name)
+    await asyncio.wait_for(cluster.enroll_participant(8), 10)
+    restart_replicas(cluster, copy_images(cluster))
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(cluster.enroll_participant(9), 30)
+    for index in range(2):
+        ScriptedAggregator(cluster, index)
+    await asyncio.wait_for(cluster.enroll_participant(9), 10)
+
+
 @pytest.mark.parametrize("anchored_count", [1, 2])
 def test_restored_replicas_refuse_clients_while_a_majority_of_a_group_is_ahead(anchored_count):
     cluster = ReplicaCluster()

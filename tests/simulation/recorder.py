@@ -46,7 +46,13 @@ def check_recorded_calls(simulation):
 
     def append_call(call):
         # P8 lets the node with the wrong value answer wrongly. The monitor checks its certificates.
-        is_unreliable = call.node_name == simulation.monitor.faulty_name
+        healed_seconds = simulation.monitor.healed_seconds or math.inf
+        # A reply of the earlier process may be in flight for this long.
+        healed_seconds += simulation.network.long_delay_ms[1] / 1000
+        is_unreliable = (
+            call.node_name == simulation.monitor.faulty_name
+            and simulation.loop.get_true_time() < healed_seconds
+        )
         reply = call.decode_reply() if is_unreliable else None
         if isinstance(reply, Duties) and reply.assignment:
             key = (

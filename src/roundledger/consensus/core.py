@@ -70,19 +70,21 @@ class Consensus:
         random: RandomSource,
         anchor: LogPosition = LOG_START,
         known_origin: int = UNUSED_NONCE,
-        has_lost_log: bool = False,
+        is_new: bool = False,
     ) -> None:
         """`random` draws the nonce, so it must not repeat the values of an earlier start.
 
         `known_origin` is that of a log which this replica has held, recorded apart from its disk.
-        `has_lost_log` is as in `Incarnation`.
+        `is_new` says that its log is a copy which it made after a start without one.
         """
         self._settings = settings
         self._random = random
         self.timer = ElectionTimer(settings, random)
         self.log = Log(replica_count, stored, settings, anchor)
         self._known_origin = known_origin
-        self._has_lost_log = has_lost_log
+        self._is_new = is_new or not stored.outline.origin
+        # Whether the first leader that this process heard was serving already.
+        self.has_joined_running_cluster = False
         # None while this replica neither knows a leader nor campaigns.
         self.role: Leadership | Following | Candidacy | None = None
         self._outbox: list[Envelope] = []
@@ -181,8 +183,10 @@ class Consensus:
         )
 
     def list_lost_indexes(self) -> list[int]:
-        """Return the replicas that were last known to have started without their logs."""
+        """Return the replicas that have lost their logs, if that prevents every cold quorum."""
         incarnations = [self.own, *(sender for sender, _ in self._last_heard.values())]
+        if self.log.outline.origin and not self.log.membership.is_log_lost(incarnations):
+            return []
         return sorted(item.replica_index for item in incarnations if item.has_lost_log)
 
     def report_lost(self, envelope: Envelope) -> None:
@@ -270,10 +274,25 @@ class Consensus:
             replica_index,
             self._random.randint(UNUSED_NONCE + 1, MAX_INTEGER),
             origin=self.log.outline.origin or self._known_origin,
-            has_lost_log=self._has_lost_log,
+            has_lost_log=self._is_new and bool(self._known_origin),
+            is_new=self._is_new,
         )
         self.role = None
         self.rejoin_index = 0
+
+    def _clear_new_flags(self) -> None:
+        self._is_new = False
+        self.own = replace(self.own, has_lost_log=False, is_new=False)
+
+    def _observe_leader(self, leader: Incarnation) -> None:
+        if not self._leader_term:
+            self.has_joined_running_cluster = leader.is_active
+        self._leader_term, self._leader_nonce = self.term, leader.nonce
+
+    def _begin_ledger_with(self, candidate: Incarnation) -> None:
+        """A replica that takes part in the first election has lost nothing."""
+        if not candidate.origin and not self.own.origin:
+            self._clear_new_flags()
 
     def _detect_hanging_write(self) -> None:
         settings = self._settings
@@ -315,8 +334,8 @@ class Consensus:
             if change.replica_index != self.own.replica_index:
                 continue
             if change.kind is MembershipKind.REJOIN and change.nonce == self.own.nonce:
-                self.own = replace(self.own, is_active=True, has_lost_log=False)
-                self.rejoin_index, self._has_lost_log = log_index, False
+                self._clear_new_flags()
+                self.own, self.rejoin_index = replace(self.own, is_active=True), log_index
             elif self.own.is_active:
                 self._start_incarnation(self.own.replica_index)
 
@@ -364,7 +383,8 @@ class Consensus:
             self._start_campaign(is_pre_vote=False)
         elif self.log.durable_hard_state == self.log.hard_state:
             self.role = Leadership(self.log, self.own, self._leader_nonce, self._settings)
-            self._leader_term, self._leader_nonce = self.term, self.own.nonce
+            self._begin_ledger_with(self.own)
+            self._observe_leader(self.own)
             self.timer.restart()
 
     def _handle_reply(self, reply: VoteReply | AppendReply) -> None:
@@ -390,6 +410,7 @@ class Consensus:
             self._send_vote_reply(request, is_granted=False)
         else:
             self.timer.restart()
+            self._begin_ledger_with(request.sender)
             log.set_hard_state(HardState(self.term, candidate))
             if log.durable_hard_state == log.hard_state:
                 self._send_vote_reply(request, is_granted=True)
@@ -416,7 +437,7 @@ class Consensus:
             return
         if not isinstance(self.role, Following):
             self.role = Following(request)
-            self._leader_term, self._leader_nonce = self.term, leader.nonce
+            self._observe_leader(leader)
         if request.is_predecessor_alive:
             self.timer.back_off()
         if log.hard_state.voted_for is None:

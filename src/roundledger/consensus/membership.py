@@ -44,6 +44,14 @@ class Membership:
             sum(item.is_active and self.is_member(item) for item in incarnations) >= self.majority
         )
 
+    def is_log_lost(self, incarnations: list[Incarnation]) -> bool:
+        """A committed entry is on a majority, so only fewer new disks leave a copy of each.
+
+        If no replica can get its disk back, the operator has accepted that loss.
+        """
+        new_count = sum(item.is_new for item in incarnations)
+        return new_count >= self.majority and any(item.has_lost_log for item in incarnations)
+
     def can_suspend(self, replica_index: int) -> bool:
         return replica_index in self._member_nonces and len(self._member_nonces) > self.majority
 
@@ -54,8 +62,7 @@ class Membership:
         """
         values = {sender.replica_index: value for sender, value in reports}
         cold_value = min([values.get(index, NO_QUORUM) for index in self.cold_quorum])
-        # A committed entry is on a majority, so only fewer lost logs leave a copy of each.
-        if sum(sender.has_lost_log for sender, _ in reports) >= self.majority:
+        if self.is_log_lost([sender for sender, _ in reports]):
             cold_value = NO_QUORUM
         active_values = sorted(
             [value for sender, value in reports if sender.is_active and self.is_member(sender)]

@@ -73,6 +73,8 @@ class Incarnation(Record, frozen=True):
     origin: Unsigned = 0
     # It has held the ledger before, started without it, and has not rejoined in any start since.
     has_lost_log: bool = False
+    # It started without the log, also as a new machine, and has not rejoined or begun the ledger.
+    is_new: bool = False
 
 
 class _PeerMessage(Message, frozen=True, tag=True, omit_defaults=True):

@@ -60,7 +60,7 @@ class Monitor:
         self._lineage_headers = {}
         self._outage_start_seconds = None
         # The process that holds the one wrong value of P8. Only what others take from it is judged.
-        self.faulty_name = self.wrong_value_description = None
+        self.faulty_name = self.wrong_value_description = self.healed_seconds = None
 
     def record_wrong_value(self, name, sender_name, description):
         self.faulty_name, self.wrong_value_description = name, description
@@ -102,6 +102,8 @@ class Monitor:
         # A replica stores only confirmed states, so a restart must heal it.
         has_healed = name == self.faulty_name and name.startswith(NodeRole.REPLICA)
         self.counts["replies_judged_after_healing"] += has_healed
+        if has_healed and self.healed_seconds is None:
+            self.healed_seconds = self._loop.get_true_time()
         return _CheckedService(self, name, node.service, start_index, has_healed)
 
     def _watch_log(self, name, log):

@@ -59,7 +59,7 @@ async def copy_peer_snapshot(
             ]
             disk = context.disk
             with closing(await open_log_store(disk, is_only_copy=False)) as store:
-                await record_loss(disk, store, known_origin)
+                await record_loss(disk, store, has_ledger_begun=True)
                 anchor = await asyncio.to_thread(read_anchor, disk)
                 _require_same_history(store.initial_state, anchor, whole, known_origin)
                 await asyncio.to_thread(_store_snapshot, disk, store, reply.data, prefix)

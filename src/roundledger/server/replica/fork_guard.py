@@ -1,6 +1,7 @@
 """Keeps clients from a ledger that the aggregators contradict, and reports lost or forked logs."""
 
 import asyncio
+from collections.abc import Iterable
 from dataclasses import replace
 from typing import Any, NoReturn
 
@@ -17,7 +18,7 @@ from roundledger.server.waiting import ChangeNotifier
 # A follower that finds no ledger with its anchor polls every replica in turn, well within this.
 ANCHOR_LIFETIME_MS = 5_000
 REPORT_INTERVAL_MS = 500
-# After a start, proposals wait at most this long for the aggregators to present their anchors.
+# A proposal waits this long for the aggregators to present their anchors.
 ANCHOR_TIMEOUT_MS = 2_000
 
 
@@ -40,12 +41,22 @@ class ForkGuard:
             self._anchors[request.node_name] = request.anchor, get_monotonic_ms()
         else:
             self._anchors.pop(request.node_name, None)
-        self._polled_names.add(request.node_name)
+        self.observe_followers([request.node_name])
+
+    def observe_followers(self, node_names: Iterable[str]) -> None:
+        """Also for those whose anchors another replica has accepted."""
+        self._polled_names.update(node_names)
         self._polls.notify()
 
     async def wait_until_verified(self) -> None:
-        """Raise unless the aggregators accept this ledger, or none is there to contradict it."""
-        if (timeout_ms := self._start_deadline() - get_monotonic_ms()) > 0:
+        """Raise if the aggregators contradict this ledger, or may yet do so after a cold start."""
+        if self._log.may_be_restored:
+            if not await self._polls.wait_until(self._is_decided, ANCHOR_TIMEOUT_MS):
+                raise UnavailableError(
+                    "after a cold start, the ledger takes no request until a majority of each "
+                    "aggregator group has shown that it is not an old copy"
+                )
+        elif (timeout_ms := self._start_deadline() - get_monotonic_ms()) > 0:
             await self._polls.wait_until(self._is_decided, timeout_ms)
         self._require_no_fork()
 

@@ -236,6 +236,10 @@ class Replica:
             await self._cluster.forks.wait_until_verified()
         return await self._leader.propose(request)
 
+    async def _report_liveness(self, report: peer_api.LivenessReport) -> peer_api.LeaderView:
+        self._cluster.forks.observe_followers(report.node_names)
+        return await self._leader.report_liveness(report)
+
     async def _forward_report(self, report: nodes.AggregatorReport) -> nodes.ReportReply:
         check_reporter(report)
         return await self._cluster.call_leader(peer_api.LEADER_REPORT_STRIPES, report)
@@ -292,7 +296,7 @@ class Replica:
         bind(nodes.GET_SKETCH_SEED, self._get_sketch_seed)
         bind(peer_api.LEADER_PROPOSE, self._propose)
         bind(peer_api.LEADER_REPORT_STRIPES, self._leader.report_stripes)
-        bind(peer_api.LEADER_REPORT_LIVENESS, self._leader.report_liveness)
+        bind(peer_api.LEADER_REPORT_LIVENESS, self._report_liveness)
         bind(peer_api.GET_STORED_ROUND, self._history.get_stored_round)
         bind(peer_api.GET_STATE_CHECK, self._checker.get_check)
         bind(peer_api.COPY_SNAPSHOT, self._checker.copy_snapshot)

@@ -18,11 +18,11 @@ RETRY_DELAY_MS = 200
 logger = logging.getLogger(__name__)
 
 
-async def record_loss(disk: Disk, store: LogStore, known_origin: int) -> bool:
+async def record_loss(disk: Disk, store: LogStore, has_ledger_begun: bool) -> bool:
     """Call this before storing any entry. Return whether the marker exists."""
     if MARKER_BASE_NAME in await asyncio.to_thread(disk.list_files, LOG_DIRECTORY):
         return True
-    if is_lost := bool(known_origin) and not store.initial_state.outline.origin:
+    if is_lost := has_ledger_begun and not store.initial_state.outline.origin:
         await _retry_write(lambda: write_snapshot(disk, MARKER_NAME, b""))
     return is_lost
 

@@ -136,6 +136,11 @@ class ReplicatedLog:
         return is_active and self.applied_index >= core.rejoin_index > self._snapshot_index
 
     @property
+    def may_be_restored(self) -> bool:
+        """Whether this replica has held the ledger before, and came up in a cold start."""
+        return bool(self._known_origin) and not self._core.has_joined_running_cluster
+
+    @property
     def origin(self) -> int:
         return self._core.log.outline.origin
 
@@ -149,8 +154,7 @@ class ReplicatedLog:
     def describe_lost_logs(self) -> str | None:
         """Return the cause if replicas without their logs keep a leader from being elected."""
         indexes = self._core.list_lost_indexes()
-        is_blocking = len(indexes) >= (self._core.log.membership.majority if self.origin else 1)
-        return explain_lost_logs(indexes) if is_blocking and self.leader_index is None else None
+        return explain_lost_logs(indexes) if indexes and self.leader_index is None else None
 
     def list_unsuspended_indexes(self) -> list[int]:
         return self._core.log.membership.cold_quorum
@@ -285,7 +289,7 @@ class ReplicatedLog:
                 self._require_snapshot_entries(store.initial_state.last_index)
             self._require_known_origin(store.initial_state.outline.origin)
             anchor = await asyncio.to_thread(read_anchor, self._disk)
-            self._has_loss_marker = await record_loss(self._disk, store, self._known_origin)
+            self._has_loss_marker = await record_loss(self._disk, store, bool(self._known_origin))
             self._core = Consensus(
                 self._replica_index,
                 self._replica_count,
@@ -294,8 +298,7 @@ class ReplicatedLog:
                 self._random,
                 anchor,
                 self._known_origin,
-                # An operator accepts the loss by deleting the record of the origin.
-                has_lost_log=self._has_loss_marker and bool(self._known_origin),
+                is_new=self._has_loss_marker,
             )
             if is_only_copy and not self._core.log.contains(anchor):
                 raise LogDivergedError(
