@@ -21,8 +21,9 @@ derive and those that were just derived, and then the one whose failure is oldes
 ## Two lost fakes (N43)
 
 A member remembered one fake that re-execution cannot restore, so two evicted each other. On a run that had ended, the referee
-executed 40 slots per second and the ledger grew without end. Members now remember all of them, and read the ledger's advisories after a
-restart. They look for a returned copy once per scrub interval. **Test.** `test_lost_fakes_are_reported_and_cost_no_further_executions`.
+executed 40 slots per second and the ledger grew without end. Members now remember all of them, and ask once more after a
+restart. An advisory does not show that the update is false: a header can have an honest update and a false trace commitment, which the referee
+now returns while it convicts. Members look for a returned copy once per scrub interval. **Test.** `test_lost_fakes_are_reported_and_cost_no_further_executions`.
 
 ## The paced referee (K22)
 

@@ -181,3 +181,27 @@ async def test_a_round_keeps_an_update_whose_result_varies():
     await asyncio.sleep(20)
     await check_pruned_round(cluster, 2)
     await cluster.check_updates(0, 1)
+
+
+@run_simulated
+async def test_a_member_that_kept_the_updates_adopts_the_archived_sum():
+    cluster = await Cluster(HOST_COUNT, archive=create_archive(), retention_rounds=1).start()
+    await run_verified_rounds(cluster, 1)
+    await cluster.wait_until_archived()
+    slot = cluster.replica.round_replies[1][1][0].body.slot
+    cluster.nodes[0].state.variations.append(Variation(1, slot))
+    await run_verified_rounds(cluster, 1)
+    await asyncio.sleep(60)
+    await check_pruned_round(cluster, 1)
+
+
+@run_simulated
+async def test_a_sum_that_is_missing_at_a_start_is_copied_without_a_scrubber():
+    cluster = await Cluster(HOST_COUNT, retention_rounds=1, scrub_interval_ms=10**6).start()
+    await run_verified_rounds(cluster, 3)
+    await asyncio.sleep(5)
+    [name] = cluster.list_files(0, "0000000001.sum")
+    cluster.disks[0].delete_file(name)
+    cluster.restart_nodes()
+    await asyncio.sleep(5)
+    assert cluster.list_files(0, name)

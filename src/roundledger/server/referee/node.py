@@ -201,6 +201,8 @@ class Referee:
             ):
                 self._suspect_cases[Case(request.header, request.stripe_weights)] = None
                 self._job_event.set()
+            # The update can be correct under a false trace commitment, and its round needs it.
+            if _build_update_tree(execution).root != header.update_digest:
                 raise InvalidRequestError(f"executor {header.executor_index} signed a false header")
             self._repaired_executions.put(header, execution)
         siblings = _build_update_tree(execution).build_proof(stripe_index).siblings

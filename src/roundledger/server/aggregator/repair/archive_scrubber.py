@@ -6,7 +6,7 @@ from random import Random
 from typing import NoReturn
 
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.replies import UnavailableError
+from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.aggregator.repair.scrubber import iterate_complete_rounds
 from roundledger.server.aggregator.store.archive import summarize_object
 from roundledger.server.aggregator.store.archived_rounds import (
@@ -64,6 +64,9 @@ class ArchiveScrubber:
         except DamagedRecordError:
             # This member's own pruner or repair may have replaced the object meanwhile.
             return index == await self._store.history.read_index(index.commit.round_number)
+        except NotFoundError:  # Another member has pruned the round, so repair adopts the sum.
+            self._store.record_damage(index.commit.round_number)
+            raise
         except UnavailableError:
             return False
         return False

@@ -77,17 +77,21 @@ class HistoryKeeper:
             await asyncio.to_thread(store.disk.delete_file, name)
         names: set[str] = set()
         final_round = store.ledger.require_final_round()
-        may_lack_updates = store.archive or store.stripe.settings.retention_rounds
         for number in range(1, final_round + 1):
             if number == 1 or number % ROUNDS_PER_DIRECTORY == 0:
                 names = await history.list_names(number)
             is_local = any(history.format_name(number, kind) in names for kind in LOCAL_LOCATIONS)
             has_result = history.format_name(number, RESULT_SUFFIX) in names
-            if not (has_result and (is_local or may_lack_updates)):
+            if not (has_result and (is_local or store.archive or await self._is_pruned(number))):
                 store.incomplete_rounds.add(number)
             elif is_local and store.archive:
                 store.unarchived_rounds.add(number)
         self.listed_round = final_round
+
+    async def _is_pruned(self, round_number: int) -> bool:
+        index = await self._store.history.find_index(round_number)
+        has_retention = self._store.stripe.settings.retention_rounds is not None
+        return has_retention and index is not None and index.location is Location.PRUNED
 
     async def reconcile(self) -> None:
         while batch := self._select_batch():

@@ -85,7 +85,7 @@ class LostRoundRepairer:
             number
         ):
             return
-        fake_slots = self._restorer.list_final_fakes()
+        fake_slots = self._restorer.final_fakes
         lacking = [
             item for item in headers if not store.rounds.holds(number, item.body.update_digest)
         ]

@@ -27,7 +27,7 @@ class UpdateRestorer:
         self._peers = peers
         self._node_urls = context.node_urls
         # No rollback removes these, and each further attempt would log another verdict.
-        self._final_fakes: set[Slot] = set()
+        self.final_fakes: set[Slot] = set()
         self.fetched_count = self.reexecuted_count = 0
 
     async def copy_batch(
@@ -72,9 +72,6 @@ class UpdateRestorer:
 
         await run_concurrently(reexecute_remaining() for _ in range(MAX_CONCURRENT_REEXECUTIONS))
 
-    def list_final_fakes(self) -> set[Slot]:
-        return self._final_fakes | {item.slot for item in self._store.ledger.state.advisories}
-
     def _is_final(self, round_number: int) -> bool:
         return round_number <= self._store.ledger.state.final_round
 
@@ -94,7 +91,7 @@ class UpdateRestorer:
                 return await self._peers.call(name, REEXECUTE_STRIPE, request, work_ms=work_ms)
             except InvalidRequestError:
                 if self._is_final(header.body.slot.round_number):
-                    self._final_fakes.add(header.body.slot)
+                    self.final_fakes.add(header.body.slot)
                 raise
 
         # All stripes ask the same referee for a slot, so that it executes that once.

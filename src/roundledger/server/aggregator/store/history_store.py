@@ -12,7 +12,7 @@ from weakref import WeakValueDictionary
 
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Record, encode
-from roundledger.protocol.replies import UnavailableError
+from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.aggregator.store.archived_rounds import ArchivedRounds, build_pruned_error
 from roundledger.server.aggregator.store.final_index import (
     ARCHIVED_LOCATIONS,
@@ -123,7 +123,11 @@ class HistoryStore:
                     raise UnavailableError(
                         f"round {round_number} is archived, but this node has no archive settings"
                     )
-                return await self._archive.read_content(index, start, stop)
+                try:
+                    return await self._archive.read_content(index, start, stop)
+                except NotFoundError:  # Another member has pruned it, so repair adopts the sum.
+                    self._on_damage(round_number)
+                    raise
             return await asyncio.to_thread(self._read_local_updates, index, start, stop)
 
     async def write_result(self, index: FinalIndex, result: RoundResult) -> None:
