@@ -38,8 +38,8 @@ def test_honest_hosts_finalize_every_round_with_few_requests():
     def count_request(source, target, endpoint, request, reply):
         # Round 1 opens once a majority of the aggregators is ready, and the third refuses at once.
         is_refused = isinstance(reply, Exception) and "aggregator is catching up" in str(reply)
-        if source == format_participant_name(0) and not is_refused:
-            request_counts[endpoint.name] += 1
+        if source == format_participant_name(0):
+            request_counts["refused" if is_refused else endpoint.name] += 1
 
     async def run_scenario():
         cluster.network.observe_call = count_request
@@ -53,6 +53,7 @@ def test_honest_hosts_finalize_every_round_with_few_requests():
     cluster.loop.run(run_scenario())
     assert_final_lineage(cluster, [range(3)] * 10)
     assert set(cluster.list_events(ParticipantEnded)) == {ParticipantEnded(Departure.RUN_COMPLETE)}
+    assert request_counts["refused"] <= 1
     assert request_counts["upload_stripe"] == 10
     assert request_counts["get_weights"] == 1
     assert request_counts["get_delta"] == 0
