@@ -43,6 +43,10 @@ derives the checkpoint, so the command accepts that.
 A successor inherits the fingerprints of all excluded chunks, so the check also covers a grandparent's. The model's files now start
 a new chunk, because a document among the last tokens shared a chunk with them and could not be excluded.
 
+A later tester found two regressions of these changes. `data remove` failed if the owner had already erased the chunks from the
+only mirror; it now saves the fingerprints that it can get, also from `DIR/shards`. And the padding changed the dataset's root, so
+the parent's seed was no longer refused; for shards that check now compares the number of training tokens.
+
 ## What remains of K15
 
 - A fraud proof that release 0.2.0 logged can hold chunks, and is signed history. `data remove` names the entries.

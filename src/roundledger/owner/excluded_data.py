@@ -1,22 +1,27 @@
 """Looks for a run's excluded chunks, at any offset, in the dataset of a run that continues it."""
 
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
+from pathlib import Path
 
 from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
 from roundledger.owner.dataset_search import find_occurrences
 from roundledger.owner.fingerprints import Fingerprint, find_fingerprints
-from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.manifest import Manifest
+from roundledger.protocol.replies import NotFoundError
 from roundledger.protocol.takedowns import (
     ChunkRange,
     RemovedChunks,
     contains_chunk,
     list_range_indexes,
     merge_exclusions,
+    merge_ranges,
 )
+from roundledger.storage.dataset_shards import ShardedDataset
 from roundledger.training.dataset import Dataset, PartialDataset, count_chunks, hash_chunk
 
 # A shorter piece of data, such as the last chunk, can also occur by chance.
@@ -92,7 +97,30 @@ class ExcludedData:
         return dataset.read_range(byte_range) if byte_range and start >= 0 else b""
 
 
-async def fetch_excluded_data(session: Session, manifest: Manifest) -> ExcludedData | None:
+async def collect_chunks(
+    downloader: Downloader, chunks: PartialDataset, indexes: Sequence[int], shards_path: Path | None
+) -> list[int]:
+    """Add to `chunks`, and return those of `indexes` that the owner has erased from all shards."""
+    if (shards := downloader.manifest.recipe.shards) is None:
+        await downloader.fill_chunks(chunks, indexes)
+        return []
+    if shards_path:
+        local = ShardedDataset(shards_path, chunks.spec, shards)
+        for index in indexes:
+            with suppress(VerificationError):
+                chunks.add_chunk(local.get_chunk(index))
+    try:
+        await downloader.fill_chunks(chunks, indexes)
+    except NotFoundError:
+        for index in indexes:
+            with suppress(NotFoundError):
+                await downloader.fill_chunks(chunks, [index])
+    return [index for index in indexes if not chunks.has_chunk(index)]
+
+
+async def fetch_excluded_data(
+    session: Session, manifest: Manifest, shards_path: Path | None = None
+) -> ExcludedData | None:
     if manifest.format_version == 1:
         return None
     takedowns = await Reader(session).fetch_takedowns()
@@ -100,10 +128,11 @@ async def fetch_excluded_data(session: Session, manifest: Manifest) -> ExcludedD
         return None
     chunks, removed = PartialDataset(manifest.recipe.dataset), takedowns.removed
     indexes = list_range_indexes(merge_exclusions(takedowns.exclusions))
-    served_indexes = [index for index in indexes if not contains_chunk(removed.ranges, index)]
+    indexes = [index for index in indexes if not contains_chunk(removed.ranges, index)]
+    downloader = Downloader(session, manifest)
+    if absent := await collect_chunks(downloader, chunks, indexes, shards_path):
+        ranges = (ChunkRange(index, index + 1) for index in absent)
+        removed = RemovedChunks(merge_ranges((*removed.ranges, *ranges)))
     neighbours = {index for item in removed.ranges for index in (item.start - 1, item.stop)}
-    neighbours -= {-1, count_chunks(chunks.spec)}
-    await Downloader(session, manifest).fill_chunks(
-        chunks, sorted(neighbours.union(served_indexes))
-    )
-    return ExcludedData(chunks, served_indexes, removed)
+    await downloader.fill_chunks(chunks, sorted(neighbours - {-1, count_chunks(chunks.spec)}))
+    return ExcludedData(chunks, list(filter(chunks.has_chunk, indexes)), removed)

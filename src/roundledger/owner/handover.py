@@ -159,7 +159,8 @@ class Predecessor:
         exclusions = {action for action in actions if isinstance(action, ExcludeData)}
         # Nobody trains during a search after the end, so it runs only for a new exclusion.
         if exclusions - successor.checked_exclusions:
-            if excluded := await fetch_excluded_data(session, run.manifest):
+            shards_path = self.owner.directory.shards_path
+            if excluded := await fetch_excluded_data(session, run.manifest, shards_path):
                 await asyncio.to_thread(excluded.check_dataset, successor.dataset)
                 successor.fingerprints.update(
                     build_fingerprints(excluded.chunks, excluded.served_indexes)

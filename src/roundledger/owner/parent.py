@@ -70,7 +70,12 @@ class ParentRun:
         """Round numbers restart, so an ancestor's seed would repeat its order of the data."""
         # Seeds increase from the second generation on.
         used_seeds = range(0 if self.manifest.parent else self.recipe.seed, self.recipe.seed + 1)
-        if recipe.seed in used_seeds and recipe.dataset == self.recipe.dataset:
+        # Shards also hold the model's files, which have no effect on the order.
+        first, second = (
+            item.program.settings["training_tokens"] if item.shards else item.dataset
+            for item in (recipe, self.recipe)
+        )
+        if recipe.seed in used_seeds and first == second:
             raise ConfigurationError(
                 f"training.seed={recipe.seed} can repeat the order in which an earlier run read "
                 f"the data; set seed = {self.recipe.seed + 1} under [training]"

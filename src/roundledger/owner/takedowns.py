@@ -9,6 +9,7 @@ from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
 from roundledger.owner.dataset_search import find_occurrences, normalize_text
 from roundledger.owner.directory import RunDirectory
+from roundledger.owner.excluded_data import collect_chunks
 from roundledger.owner.fingerprints import build_fingerprints, save_fingerprints
 from roundledger.protocol.api.stripes import GET_SUM, GET_UPDATES, ObjectRead, UpdatesRead
 from roundledger.protocol.errors import ConfigurationError
@@ -142,8 +143,14 @@ class TakedownPlanner:
         new_indexes = sorted(
             set(list_range_indexes(ranges)) - set(list_range_indexes(previous.ranges))
         )
-        await self._downloader.fill_chunks(dataset, new_indexes)
-        save_fingerprints(self._directory.owner_path, build_fingerprints(dataset, new_indexes))
+        shards_path = self._directory.shards_path
+        if absent := await collect_chunks(self._downloader, dataset, new_indexes, shards_path):
+            self.report_note(
+                f"{len(absent)} chunks are erased already, so `hand-over` can recognize them only "
+                "by the data next to them."
+            )
+        fingerprints = build_fingerprints(dataset, list(filter(dataset.has_chunk, new_indexes)))
+        save_fingerprints(self._directory.owner_path, fingerprints)
         if self._manifest.recipe.shards:
             return RemoveData(RemovedChunks(ranges), tuple(readers))
         digests = dict(zip(list_range_indexes(previous.ranges), previous.digests, strict=True))

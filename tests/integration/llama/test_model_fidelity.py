@@ -15,6 +15,7 @@ from transformers import AutoTokenizer, LlamaConfig, LlamaForCausalLM
 from roundledger.owner.models.configuration import parse_configuration
 from roundledger.owner.models.documents import list_data_files
 from roundledger.owner.models.preparation import ModelPreparation
+from roundledger.owner.parent import ParentRun
 from roundledger.owner.settings import ModelSettings, TrainingSettings
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.storage.dataset_shards import ShardedDataset
@@ -190,3 +191,21 @@ def test_another_tokenizer_must_have_the_delimiters_of_the_model(path, model_pat
     settings = ModelSettings(str(path), ("text.txt",), tokenizer=str(model_path))
     with pytest.raises(ConfigurationError, match="token 50, which is ordinary text"):
         ModelPreparation(path, settings, TrainingSettings("llama"))
+
+
+def test_other_model_files_do_not_allow_the_seed_of_the_parent(path):
+    parent = ParentRun(Mock(recipe=prepare_model(path).write_dataset(path / "a"), parent=None))
+    (path / "chat_template.jinja").write_text("plain")
+    with pytest.raises(ConfigurationError, match="seed=0 can repeat"):
+        parent.check_seed(prepare_model(path).write_dataset(path / "b"))
+
+
+def test_chunks_that_no_source_has_can_be_removed(path, tmp_path):
+    run_path = tmp_path / "run"
+    run_json("init", run_path, "--model", path, "--data", path / "text.txt", "--replicas", 1)
+    with start_cluster(run_path):
+        run_json("data", "exclude", run_path, "--bytes", "0-9")
+        # The aggregator's shards are hard links to this file.
+        with min((run_path / "shards").iterdir()).open("r+b") as file:
+            file.write(bytes(4096))
+        run_json("data", "remove", run_path)
