@@ -28,7 +28,8 @@ any later round, and for an earlier round the checkpoint and the sizes must equa
 keys: the replacement is a signed order that the forger omits, and the owner's key signs nothing fresh. `verify`
 lists the keys as not checked offline. `fetch` still accepts a mirror's plain certificate and lists what it could not
 check, because a mirror with the right bytes is useful. A forged conviction proof of a version 1 run is byte for byte
-like a genuine one; it names nobody offline, and now exits with 1 online.
+like a genuine one; it names nobody offline, and now exits with 1 online. The first version exited with 5 if the victim was
+not convicted at all, as an independent test found; the cosigned credit notice now shows that.
 
 **Tests.** `tests/verify/test_ledger_notices.py`.
 

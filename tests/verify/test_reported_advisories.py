@@ -9,9 +9,13 @@ from unittest.mock import AsyncMock
 import pytest
 from msgspec.structs import replace
 
+from roundledger.protocol.contributions import Header, Slot
+from roundledger.protocol.enrollment import build_enrollment
 from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.evidence import EquivocationProof
 from roundledger.protocol.losses import RoundLoss, describe_loss
 from roundledger.protocol.manifest import ParentLink, sign_manifest
+from roundledger.protocol.signatures import SigningKey
 from roundledger.verify import fetch as fetch_module
 from roundledger.verify.ancestry import AncestorSources, Ancestry, fetch_ancestry
 from roundledger.verify.checkpoint_directory import verify_companion_files
@@ -20,13 +24,14 @@ from roundledger.verify.downloads import fetch_verified_certificate
 from roundledger.verify.export import export_run
 from roundledger.verify.fetch import Selection, fetch_checkpoint
 from roundledger.verify.model_card import format_model_card
+from roundledger.verify.proof_files import EquivocationEvidence, write_proof_file
 from roundledger.verify.replay import replay_export
 from tests.client.scenarios import start_auditors, wait_for_completion
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.loop import SimulatedLoop
 from tests.support.commands import run_command
 from tests.support.runs import build_test_run, derive_key
-from tests.verify.conftest import FAKE_ROUND, LATE_CHEATER, FinishedRun
+from tests.verify.conftest import FAKE_ROUND, HONEST_HOST, LATE_CHEATER, FinishedRun
 
 
 @pytest.fixture
@@ -49,6 +54,25 @@ def test_export_and_proof_show_an_advisory(run_online, tmp_path, round_number, e
             exit_status,
             exit_status == 3,
         )
+
+
+@pytest.mark.parametrize("victim_index", [HONEST_HOST, LATE_CHEATER])
+def test_offence_of_a_second_key_on_a_used_invite_is_invalid_online(
+    finished_run, run_online, tmp_path, victim_index
+):
+    run, key = finished_run.cluster.run, derive_key("forger")
+    invitation = finished_run.cluster.build_invitation(victim_index)
+    enrollment = build_enrollment(
+        run, invitation.invite, SigningKey(invitation.invite_key_seed), key
+    )
+    header = Header(Slot(1, bytes(32), victim_index), victim_index, bytes(32), bytes(32))
+    headers = header, replace(header, update_digest=bytes(range(32)))
+    proof = EquivocationProof(*(key.sign(run.run_id, item) for item in headers))
+    write_proof_file(
+        tmp_path / "proof", EquivocationEvidence(run.signed_manifest, enrollment, proof)
+    )
+    assert run_online("verify", tmp_path / "proof").returncode == 0
+    assert run_online("verify", tmp_path / "proof", "--url", "url").returncode == 1
 
 
 def test_proof_refuses_an_index_that_no_file_can_hold(run_online, tmp_path):

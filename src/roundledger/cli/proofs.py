@@ -45,7 +45,7 @@ def check_file(
     The exit status is 1 if it is not valid, 3 if its round has an advisory, 4 if the server has a
     fork of its ledger, and 5 if no majority of replicas answered --url.
     """
-    from roundledger.verify.findings import CHECK_DESCRIPTIONS, UnenrolledKeyError, verify_file
+    from roundledger.verify.findings import CHECK_DESCRIPTIONS, FalseAccusationError, verify_file
 
     findings, failure = verify_file(file, parse_owner_key(owner_key)), None
     sources = parse_ancestor_sources(ancestor_urls, ancestor_keys)
@@ -53,7 +53,7 @@ def check_file(
         if not (findings.certificate or findings.unattributed):
             raise ConfigurationError(f"--url does not apply to a proof of {findings.kind}")
         findings, failure = _ask_replicas(findings, url)
-    if (url is not None or ancestor_urls) and not skip_ancestors:
+    if findings.certificate and (url is not None or ancestor_urls) and not skip_ancestors:
         findings, ancestor_failure = _ask_ancestors(findings, sources)
         failure = failure or ancestor_failure
     lines = (
@@ -66,7 +66,7 @@ def check_file(
         print_error(failure, as_json=False)
     if isinstance(failure, ForkError):
         raise typer.Exit(ExitStatus.FORK)
-    if isinstance(failure, UnenrolledKeyError):
+    if isinstance(failure, FalseAccusationError):
         raise typer.Exit(ExitStatus.FAILURE)
     if findings.has_advisory or failure:
         raise typer.Exit(ExitStatus.ADVISORY if findings.has_advisory else ExitStatus.UNAVAILABLE)

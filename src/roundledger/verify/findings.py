@@ -12,6 +12,7 @@ from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
 from roundledger.protocol.manifest import Run, verify_manifest
+from roundledger.protocol.replies import NotFoundError
 from roundledger.protocol.signatures import PublicKey, verify_signature
 from roundledger.verify import proof_files
 from roundledger.verify.absence import verify_absence
@@ -24,7 +25,11 @@ from roundledger.verify.certificates import (
 )
 from roundledger.verify.checkpoint_directory import verify_companion_files
 from roundledger.verify.checkpoint_files import is_checkpoint_path, load_checkpoint
-from roundledger.verify.downloads import fetch_conviction_notice, refresh_certificate
+from roundledger.verify.downloads import (
+    fetch_conviction_notice,
+    fetch_credit_evidence,
+    refresh_certificate,
+)
 from roundledger.verify.programs import load_verified_program
 from roundledger.verify.reporting import label_errors
 
@@ -52,8 +57,8 @@ CHECK_DESCRIPTIONS = {
 _ONLINE_CHECKS = ("newer_advisories", "replica_keys", "ledger")
 
 
-class UnenrolledKeyError(VerificationError):
-    """The replicas signed another key for the participant that a proof accuses."""
+class FalseAccusationError(VerificationError):
+    """The replicas signed that the accused participant has another key, or is not convicted."""
 
 
 @dataclass(frozen=True)
@@ -95,7 +100,17 @@ async def refresh_findings(session: Session, findings: Findings) -> Findings:
         return replace(findings, certificate=current)
     if offence := findings.unattributed:
         participant_index = offence.enrollment.invite.body.participant_index
-        notice = await fetch_conviction_notice(session, participant_index)
+        try:
+            notice = await fetch_conviction_notice(session, participant_index)
+        except NotFoundError:
+            # That answer is unsigned, so it refutes nothing.
+            credit = await fetch_credit_evidence(session, findings.run, participant_index)
+            _verify_credit(credit, findings.run)
+            if credit.notice.body.is_convicted:
+                raise
+            raise FalseAccusationError(
+                f"participant {participant_index} is not convicted"
+            ) from None
         evidence = proof_files.ConvictionEvidence(offence, notice)
         current_findings = verify_evidence(evidence, findings.run.manifest.owner_key)
         return current_findings.add_check("replica_keys")
@@ -163,7 +178,7 @@ def _verify_conviction(evidence: proof_files.ConvictionEvidence, owner_key: Publ
     findings = _verify_offence(evidence.offence, owner_key, f"Participant {index}")
     verify_cosignatures(findings.run, evidence.notice, notice.key_replacements)
     if (notice.conviction.participant_index, notice.public_key) != (index, enrollment.public_key):
-        raise UnenrolledKeyError(
+        raise FalseAccusationError(
             f"the ledger did not enroll key {enrollment.public_key.hex()} for participant {index}"
         )
     findings = findings.add_check("conviction")
