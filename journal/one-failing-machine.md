@@ -24,9 +24,14 @@ Status also hid `suspended` behind `not_ready`.
 State checks, certificates and forwarded requests are not relayed. A replica therefore relays its requests only while it
 reaches a majority itself, and a follower that cannot reach its leader directly serves no client.
 
+A test of these changes by another model found two more hangs. A leader that could open connections but accept none led for
+good, because replies use its own connections. And a relaying leader counted a suspended replica toward its direct majority,
+so no state check was confirmed. Followers now probe their leader and report the result, and a leader yields after 3 s without
+a majority of unsuspended replicas that is connected in both directions.
+
 ## Cost
 
-While a peer does not answer, a replica probes it about once a second, directly and through each other peer. A hanging
+Each follower probes its leader twice a second. While a peer does not answer, a replica probes it about once a second, directly and through each other peer. A hanging
 disk is suspended after 35 s instead of 30 s.
 
 ## What has no fix (K27, C6)

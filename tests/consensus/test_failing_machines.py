@@ -98,6 +98,30 @@ async def test_replica_that_reaches_no_majority_itself_does_not_lead(cluster):
         assert not leader.log.is_leader
 
 
+@simulate(3)
+async def test_leader_that_accepts_no_connection_yields(cluster):
+    leader, *_ = await cluster.wait_until_settled()
+    receive_request = cluster.network.receive_request
+
+    def drop_requests_to_leader(future, source, target, *arguments):
+        if target != leader.name:
+            receive_request(future, source, target, *arguments)
+
+    cluster.network.receive_request = drop_requests_to_leader
+    await asyncio.sleep(15)
+    assert cluster.find_leader(leader) and not leader.is_serving()
+
+
+@simulate(5)
+async def test_leader_needs_a_direct_majority_of_unsuspended_replicas(cluster):
+    leader, _, full, *lost = await cluster.wait_until_settled()
+    cluster.network.partition([leader.name], [replica.name for replica in lost])
+    await asyncio.sleep(10)
+    full.disk.capacity_bytes = 0
+    await commit_for(cluster, 45)
+    assert cluster.find_leader(leader)
+
+
 def test_suspended_leader_rejoins_only_after_a_normal_quorum():
     group, a, b, c = start_group(suspend_timeout_ms=100)
     c.stop()

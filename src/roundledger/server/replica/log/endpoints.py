@@ -15,6 +15,8 @@ class MessageRequest(CheckedMessage, frozen=True):
 class MessageReply(CheckedMessage, frozen=True):
     # The replies that need no write. The others follow as requests of their own.
     replies: list[VoteReply | AppendReply]
+    # False while this replica's own calls do not reach the message's sender.
+    reaches_sender: bool = True
 
 
 class RelayRequest(CheckedMessage, frozen=True):

@@ -45,6 +45,10 @@ from roundledger.server.replica.log.routes import MessageRouter
 from roundledger.server.replica.log.store import LogStore, require_intact_entries
 from roundledger.storage.disk import Disk, StorageError
 
+CONNECTION_CHECK_INTERVAL_MS = 500
+# Longer than the probes need to notice that a connection works again.
+MAX_DISCONNECTED_MS = 3_000
+
 logger = logging.getLogger(__name__)
 
 
@@ -318,6 +322,7 @@ class ReplicatedLog:
                 self._tasks.create_task(self._send_requests())
                 self._tasks.create_task(self._read_indexes.run())
                 self._tasks.create_task(self._router.run())
+                self._tasks.create_task(self._yield_while_disconnected())
                 self._tasks.create_task(self._clear_loss_marker())
                 self._tasks.create_task(reader.scrub_entries())
                 self._tasks.create_task(save_anchors(self._disk, self._core.log.find_next_anchor))
@@ -330,6 +335,21 @@ class ReplicatedLog:
             raise errors.exceptions[0] from None
         finally:
             store.close()
+
+    async def _yield_while_disconnected(self) -> None:
+        """Reports, forwarded requests and state checks need direct calls in both directions."""
+        disconnected_ms = 0
+        while True:
+            await asyncio.sleep(CONNECTION_CHECK_INTERVAL_MS / 1000)
+            membership = self._core.log.membership
+            connected_count = sum(map(self._router.is_connected, membership.cold_quorum))
+            if not self.is_leader or connected_count >= membership.majority:
+                disconnected_ms = 0
+            elif (
+                disconnected_ms := disconnected_ms + CONNECTION_CHECK_INTERVAL_MS
+            ) >= MAX_DISCONNECTED_MS:
+                logger.warning("yielding: no majority has direct connections with this leader")
+                self.yield_leadership()
 
     async def _clear_loss_marker(self) -> None:
         if self._has_loss_marker:

@@ -24,7 +24,6 @@ from roundledger.server.replica.log.endpoints import (
 )
 
 PROBE_INTERVAL_MS = 500
-PROBE_TIMEOUT_MS = 1_000
 # Consecutive ones. A leader that is cut off has lost its quorum before it relays anything.
 MIN_FAILED_PROBE_COUNT = 2
 
@@ -46,11 +45,13 @@ class MessageRouter:
         self._transport = transport
         self._timeout_ms = timeout_ms
         self._handle_message = handle_message
-        # By peer index: set if the direct connection may be broken.
+        # By peer index: set while the direct connection is to be probed.
         self._suspicions = {i: asyncio.Event() for i in range(replica_count) if i != replica_index}
         # By the index of each peer whose direct connection is broken: a replica that reaches it.
         self._relays: dict[int, int | None] = {}
-        service.bind(DELIVER_MESSAGE, handle_message)
+        # The peers whose latest reply said that they cannot call this replica.
+        self._unreaching_indexes: set[int] = set()
+        service.bind(DELIVER_MESSAGE, self._deliver_message)
         service.bind(RELAY_MESSAGE, self._handle_relay_request)
 
     async def run(self) -> None:
@@ -58,14 +59,26 @@ class MessageRouter:
             for peer_index in self._suspicions:
                 tasks.create_task(self._watch_peer(peer_index))
 
+    def is_connected(self, replica_index: int) -> bool:
+        """Return whether direct calls to that replica and from it are thought to work."""
+        return replica_index not in self._relays and replica_index not in self._unreaching_indexes
+
     async def send_message(self, target_index: int, message: PeerMessage) -> MessageReply:
+        reply = await self._route_message(target_index, message)
+        if reply.reaches_sender:
+            self._unreaching_indexes.discard(target_index)
+        else:
+            self._unreaching_indexes.add(target_index)
+        return reply
+
+    async def _route_message(self, target_index: int, message: PeerMessage) -> MessageReply:
         relay_index = self._relays.get(target_index)
         # State checks and certificates are not relayed, so a leader must reach a majority itself.
-        is_connected = self._replica_count - len(self._relays) >= compute_majority(
+        has_majority = self._replica_count - len(self._relays) >= compute_majority(
             self._replica_count
         )
         is_request = isinstance(message, AppendRequest | VoteRequest)
-        if relay_index is not None and (is_connected or not is_request):
+        if relay_index is not None and (has_majority or not is_request):
             request = RelayRequest(target_index, message)
             return await self._call_relay(relay_index, request, self._timeout_ms)
         try:
@@ -107,7 +120,9 @@ class MessageRouter:
 
     async def _probe_route(self, relay_index: int, target_index: int) -> bool:
         try:
-            await self._call_relay(relay_index, RelayRequest(target_index, None), PROBE_TIMEOUT_MS)
+            await self._call_relay(
+                relay_index, RelayRequest(target_index, None), self._timeout_ms // 2
+            )
         except RequestError:
             return False
         return True
@@ -126,8 +141,16 @@ class MessageRouter:
             raise UnavailableError(f"the run has no replica {request.target_index}")
         if message is None:
             return MessageReply([])
-        self._suspicions[sender_index := message.sender.replica_index].set()
-        if isinstance(message, AppendRequest) and sender_index in self._relays:
-            # A follower that cannot forward requests to its leader must not serve clients.
-            message = replace(message, echo=None)
-        return await self._handle_message(MessageRequest(message))
+        return await self._deliver_message(MessageRequest(message))
+
+    async def _deliver_message(self, request: MessageRequest) -> MessageReply:
+        message = request.message
+        reaches_sender = message.sender.replica_index not in self._relays
+        if isinstance(message, AppendRequest):
+            # Replies use the leader's connection, so only a probe shows that it accepts calls.
+            self._suspicions[message.sender.replica_index].set()
+            if not reaches_sender:
+                # A follower that cannot forward requests to its leader must not serve clients.
+                request = MessageRequest(replace(message, echo=None))
+        reply = await self._handle_message(request)
+        return reply if reaches_sender else MessageReply(reply.replies, reaches_sender=False)
