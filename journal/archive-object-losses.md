@@ -14,7 +14,8 @@
 - The client retries a request up to five times. This serves every sequence of requests at once, including replay and compaction.
 - If a read still fails, the client writes, reads and deletes a small probe. An object is lost if it fails at two times, 20 s
   apart, at which the probe works, with no success between. A member that still has its copy uploads it at once, which is harmless.
-  Throttling never counts. Reading an absent key was rejected as the probe: SeaweedFS answers that without its volume servers.
+  The probe repeats its write, and a failed probe only postpones the verdict: after a power cut, SeaweedFS refused each write that it
+  sent to a truncated volume, and the first version then started its 20 s again and again. Throttling never counts. Reading an absent key was rejected as the probe: SeaweedFS answers that without its volume servers.
 - `RetrySchedule` delays each failing item by itself, and attempts it last. The archiver, the pruner, stored weights and
   proofs of equivocation use it. A request that is refused during the backoff does not count against its item.
 - Compaction combines its sources per update.

@@ -1,6 +1,7 @@
 """An archive that cannot return single objects, limits its rate, or disagrees with a disk."""
 
 import asyncio
+import itertools
 from random import Random
 
 import pytest
@@ -245,3 +246,22 @@ async def test_a_round_that_the_archive_returns_again_is_restored(retention_roun
     keys.clear()
     await asyncio.sleep(30)
     assert all(node.is_ready() for node in cluster.nodes.values())
+
+
+@run_simulated
+async def test_a_loss_is_found_although_the_store_refuses_most_writes():
+    archive = create_archive()
+    cluster = await Cluster(stripe_groups=((0,),), archive=archive).start()
+    await cluster.run_rounds(1, is_finalized=True)
+    await cluster.wait_until_archived()
+    fail_reads(archive, keys := {key for key in archive.objects if key.endswith("/000000")})
+    write_object, write_indexes = archive.write_object, itertools.count(1)
+
+    async def accept_every_fourth_write(key, data):
+        if next(write_indexes) % 4:
+            raise UnavailableError("the volume is read only")
+        await write_object(key, data)
+
+    archive.write_object = accept_every_fourth_write
+    await asyncio.sleep(90)
+    assert not keys

@@ -25,6 +25,8 @@ REPORTED_FAILURE_DURATION_MS = 10_000
 OUTAGE_FAILURE_COUNT = 5
 # An object that stays unreadable for this long, while the store serves another, is lost.
 LOSS_TIMEOUT_MS = 20_000
+# The longest time for which a probe repeats its write, and the delay after one that failed.
+PROBE_DELAY_MS = 2_000
 COUNTER_NAMES = ("requests", "failures", "read_bytes", "written_bytes", "lost_objects")
 _READ, _WRITE, _DELETE = "read", "write", "deletion"
 
@@ -149,7 +151,10 @@ class ArchiveClient:
         if since_ms is not None and key in self._damaged_keys:
             return True
         if not await self._probe_store():
-            self._unreadable_since_ms.pop(key, None)
+            if since_ms is not None:
+                self._unreadable_since_ms[key] = (
+                    get_monotonic_ms() - LOSS_TIMEOUT_MS + PROBE_DELAY_MS
+                )
             return False
         if since_ms is None:
             self._unreadable_since_ms[key] = get_monotonic_ms()
@@ -162,14 +167,27 @@ class ArchiveClient:
         key, data = self._probe_key, self._context.random.randbytes(TAIL_BYTES)
         async with self._probe_lock:
             with suppress(UnavailableError):
-                self.counters["requests"] += 3
-                await self._archive.write_object(key, data)
+                await self._write_probe(data)
+                self.counters["requests"] += 2
                 is_served = await self._archive.read_object(key, len(data)) == data
                 await self._archive.delete_object(key)
                 if is_served:
                     self._record_success(_READ)
                 return is_served
         return False
+
+    async def _write_probe(self, data: bytes) -> None:
+        """A store that has lost some volumes refuses, at once, the writes that it sends there."""
+        deadline_ms = get_monotonic_ms() + PROBE_DELAY_MS
+        for attempt_count in range(1, OUTAGE_FAILURE_COUNT + 1):
+            self.counters["requests"] += 1
+            try:
+                await self._archive.write_object(self._probe_key, data)
+                break
+            except UnavailableError as error:
+                is_last = attempt_count == OUTAGE_FAILURE_COUNT or get_monotonic_ms() > deadline_ms
+                if is_last or isinstance(error, ThrottledError):
+                    raise
 
     async def _send_request(
         self, kind: str, send: Callable[[], Awaitable[ValueT]], expects_failure: bool = False
