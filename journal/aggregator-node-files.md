@@ -14,4 +14,7 @@
 The common cause of the first three was that they were read as configuration, whose errors end the process, although peers have the same bytes.
 `https_proxy` still applies, because it sees only TLS, and some networks have no other way out.
 
+The test suite also caught the health check's probe file in a directory of a later format, once on a loaded machine: the aggregator looked at `format`
+only after loading its kernels. Its constructor now does.
+
 **Tests.** `tests/aggregator/test_node_files.py` and `test_environment.py`. **Cost.** The scrubber also reads these files.

@@ -4,6 +4,8 @@ import asyncio
 
 import pytest
 
+from roundledger.protocol.encoding import encode
+from roundledger.protocol.versions import FormatVersionError
 from roundledger.storage.snapshot import write_snapshot
 from tests.aggregator.cluster import Cluster, run_simulated
 from tests.aggregator.test_s3_archive import read_from_fixed_server
@@ -51,3 +53,11 @@ def test_the_archive_ignores_the_environment(name, tmp_path, monkeypatch):
             return await read_from_fixed_server(tmp_path, 200, b"data")
 
     assert asyncio.run(read_object()) == b"data"
+
+
+@run_simulated
+async def test_a_later_format_is_refused_before_any_task_starts():
+    cluster = Cluster()
+    write_snapshot(cluster.disks[0], "format", encode([99]))
+    with pytest.raises(FormatVersionError):
+        cluster.start_node(0)

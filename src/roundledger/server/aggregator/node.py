@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections import Counter
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from functools import partial
 
 from roundledger.concurrency import run_concurrently
@@ -24,7 +25,7 @@ from roundledger.server.aggregator.reporter import Reporter
 from roundledger.server.aggregator.serve.dataset import DatasetService, DatasetSource
 from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.server.aggregator.store.archive import Archive, ArchiveClient
-from roundledger.server.aggregator.store.data_format import check_format
+from roundledger.server.aggregator.store.data_format import check_format, has_current_format
 from roundledger.server.aggregator.store.space import DiskSpace
 from roundledger.server.aggregator.stripe import Stripe
 from roundledger.server.aggregator.tasks import (
@@ -54,6 +55,9 @@ class Aggregator:
         archive: Archive | None = None,
     ) -> None:
         """`load_initial_weights` takes a stripe index. None selects the program's own weights."""
+        # Refuse a later release's directory before any task of the process can write to it.
+        with suppress(StorageError):
+            has_current_format(context.disk)
         manifest = context.run.manifest
         self._context = context
         self._settings = settings

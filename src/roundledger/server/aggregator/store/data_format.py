@@ -21,8 +21,14 @@ def check_format(disk: Disk) -> None:
 
     Every file of an earlier version is valid, so the migration changes only the label.
     """
+    if not has_current_format(disk):
+        write_snapshot(disk, FORMAT_FILE_NAME, encode(_Format(3)))
+
+
+def has_current_format(disk: Disk) -> bool:
+    """Write nothing, and raise `FormatVersionError` if a later release wrote the directory."""
     with suppress(DamagedRecordError):
         if (label := read_snapshot(disk, FORMAT_FILE_NAME)) not in (encode([1]), encode([2])):
             check_encoded_version("the data directory", label, _Format)
-            return
-    write_snapshot(disk, FORMAT_FILE_NAME, encode(_Format(3)))
+            return True
+    return False
