@@ -47,6 +47,9 @@ guard would overwrite the only copies of final rounds.
 - A reviewer read two more gaps, and tests confirmed both. A new machine has no marker, so with one failed mount it elected a
   lagging third replica; it now counts as lost beside a marked one. And restored replicas confirmed requests if the aggregators
   started over 2 s later; after a cold start, that wait now has no limit.
+- A test by another model passed that wait twice: aggregators that had contradicted the ledger counted as accepting it once they
+  stopped, and a restarted replica trusted any active leader. Only a contained anchor counts now, and running replicas pass
+  the verification itself to each other.
 - The followers' anchor (an index and a nonce) cannot protect a log. A replica may apply an entry from
   memory while its disk still holds a replaced suffix, which must be truncated after a crash. The
   anchor is therefore a durable position with its term. It must also have committed in that term,

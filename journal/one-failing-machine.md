@@ -29,6 +29,10 @@ good, because replies use its own connections. And a relaying leader counted a s
 so no state check was confirmed. Followers now probe their leader and report the result, and a leader yields after 3 s without
 a majority of unsuspended replicas that is connected in both directions.
 
+It also found that a follower whose every fsync takes a few seconds blocked all cold quorums: the candidate had begun another
+term before the vote was durable. A replica now grants no pre-vote while it writes a vote, and a candidate keeps counting the
+votes of its term during a later pre-vote.
+
 ## Cost
 
 Each follower probes its leader twice a second. While a peer does not answer, a replica probes it about once a second, directly and through each other peer. A hanging

@@ -12,7 +12,10 @@ A node now accepts no referee's connection until it has caught up with the ledge
 soon as it has applied their entries. A later `AddReferee` of a removed name is ignored. Storing the
 removal in the data directory would not do: a replaced machine has none.
 
-Cost: after a node's start, referees connect to it only once it has caught up.
+A test by another model then had a removed referee propose through a follower that had been cut off during the removal. A
+replica now passes a read barrier before it forwards a referee's proposal, and checks the caller against that state.
+
+Cost: one round trip per proposal of a referee. After a node's start, referees connect to it only once it has caught up.
 
 ## A malformed order ended every node (N16)
 

@@ -122,6 +122,21 @@ async def test_leader_needs_a_direct_majority_of_unsuspended_replicas(cluster):
     assert cluster.find_leader(leader)
 
 
+@pytest.mark.parametrize("replica_count", [3, 5])
+def test_slow_disk_of_one_voter_only_delays_a_cold_start(replica_count):
+    cluster = Cluster(replica_count)
+
+    async def run_scenario():
+        *healthy, slow = await cluster.wait_until_settled()
+        slow.process.thread_delay_ms = (4_900, 4_900)
+        for replica in healthy:
+            replica.restart()
+        async with asyncio.timeout(40):
+            await cluster.commit(b"x")
+
+    cluster.loop.run(run_scenario())
+
+
 def test_suspended_leader_rejoins_only_after_a_normal_quorum():
     group, a, b, c = start_group(suspend_timeout_ms=100)
     c.stop()

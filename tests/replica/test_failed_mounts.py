@@ -175,14 +175,21 @@ async def test_new_machine_and_failed_mount_elect_no_lagging_replica(cluster):
 
 @simulate()
 async def test_only_a_cold_start_waits_for_the_aggregators(cluster):
+    await asyncio.sleep(1)
     for index in range(3):
         cluster.kill_process(f"aggregator-{index}")
     for name in cluster.replica_names:
         await cluster.restart_replica(name)
+        await asyncio.sleep(1)
     await asyncio.wait_for(cluster.enroll_participant(8), 10)
     restart_replicas(cluster, copy_images(cluster))
+    await wait_until(lambda: all(map(cluster.is_ready, cluster.replica_names)))
+    for name in cluster.replica_names:
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(cluster.enroll_participant(9), 10)
+        await cluster.restart_replica(name)
     with pytest.raises(TimeoutError):
-        await asyncio.wait_for(cluster.enroll_participant(9), 30)
+        await asyncio.wait_for(cluster.enroll_participant(9), 10)
     for index in range(2):
         ScriptedAggregator(cluster, index)
     await asyncio.wait_for(cluster.enroll_participant(9), 10)
@@ -209,8 +216,14 @@ def test_restored_replicas_refuse_clients_while_a_majority_of_a_group_is_ahead(a
                 assert not (await cluster.fetch_status(name)).is_serving
                 with pytest.raises(UnavailableError, match="aggregator-0, aggregator-1"):
                     await cluster.call_node(name, reads.GET_INCIDENTS, Read())
+            for index in range(2):
+                cluster.kill_process(f"aggregator-{index}")
+            with pytest.raises(TimeoutError):  # Also after their anchors have expired.
+                async with asyncio.timeout(20):
+                    await cluster.session.call_replica(participation.SUBMIT_ORDER, request)
             assert not cluster.state.orders
-            wipe_aggregators(cluster, [1])
+            cluster.disks["aggregator-1"].wipe()
+            ScriptedAggregator(cluster, 1)
         async with asyncio.timeout(10):
             await cluster.session.call_replica(participation.SUBMIT_ORDER, request)
 

@@ -7,8 +7,10 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from roundledger.protocol.api import nodes
+from roundledger.protocol.api import nodes, participation
+from roundledger.protocol.entries import RecordLateLoss
 from roundledger.protocol.orders import AddReferee, Order, RemoveReferee
+from roundledger.protocol.replies import InvalidRequestError
 from roundledger.server.membership import Membership, omit_referees
 from tests.replica.cluster import simulate
 from tests.simulation.loop import wait_until
@@ -80,3 +82,20 @@ async def test_follower_reports_an_undecodable_entry_and_keeps_running(cluster):
     is_undecodable = False
     await cluster.finalize_rounds(1)
     await wait_until(lambda: not aggregator.problems.list_problems())
+
+
+@simulate()
+async def test_lagging_follower_forwards_no_proposal_of_a_removed_referee(cluster):
+    name, leader_name = cluster.list_follower_names()[0], cluster.get_leader_name()
+    await cluster.finalize_rounds(1)
+    for node in cluster.nodes.values():
+        node._context.node_urls["referee-1"] = "http://referee-1.invalid"
+    cluster.network.block([leader_name], [name])
+    order = cluster.build_order_request(1, RemoveReferee(0))
+    await cluster.session.call([leader_name], participation.SUBMIT_ORDER, order)
+    cluster.network.heal()
+    assert not cluster.nodes[name].state.orders
+    command = RecordLateLoss(1, cluster.state.final_commit.seal_index, 123)
+    transport = cluster.network.create_transport("referee-0")
+    with pytest.raises(InvalidRequestError, match="has removed referee-0"):
+        await transport.call(name, nodes.PROPOSE, nodes.ProposeRequest(command), timeout_ms=5_000)

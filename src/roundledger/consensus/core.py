@@ -44,6 +44,8 @@ HANGING_WRITE_DIVISOR = 6
 class Candidacy:
     is_pre_vote: bool
     voters: dict[int, Incarnation]
+    # During a pre-vote: the election of the current term, whose votes may wait for a slow disk.
+    election: "Candidacy | None" = None
 
 
 @dataclass
@@ -83,8 +85,8 @@ class Consensus:
         self.log = Log(replica_count, stored, settings, anchor)
         self._known_origin = known_origin
         self._is_new = is_new or not stored.outline.origin
-        # Whether the first leader that this process heard was serving already.
-        self.has_joined_running_cluster = False
+        # Whether this process took part in the first election of the ledger.
+        self.has_begun_ledger = False
         # None while this replica neither knows a leader nor campaigns.
         self.role: Leadership | Following | Candidacy | None = None
         self._outbox: list[Envelope] = []
@@ -284,14 +286,10 @@ class Consensus:
         self._is_new = False
         self.own = replace(self.own, has_lost_log=False, is_new=False)
 
-    def _observe_leader(self, leader: Incarnation) -> None:
-        if not self._leader_term:
-            self.has_joined_running_cluster = leader.is_active
-        self._leader_term, self._leader_nonce = self.term, leader.nonce
-
     def _begin_ledger_with(self, candidate: Incarnation) -> None:
         """A replica that takes part in the first election has lost nothing."""
         if not candidate.origin and not self.own.origin:
+            self.has_begun_ledger = True
             self._clear_new_flags()
 
     def _detect_hanging_write(self) -> None:
@@ -318,6 +316,8 @@ class Consensus:
 
     def _advance_state(self) -> None:
         """Take the steps that a message or a finished write may have enabled."""
+        if isinstance(self.role, Candidacy) and self.role.election:
+            self._count_votes(self.role.election)
         if isinstance(self.role, Candidacy):
             self._count_votes(self.role)
         if isinstance(self.role, Leadership):
@@ -363,7 +363,9 @@ class Consensus:
     def _start_campaign(self, *, is_pre_vote: bool) -> None:
         if not is_pre_vote:
             self._enter_term(HardState(self.term + 1, (self.own.replica_index, self.own.nonce)))
-        self.role = Candidacy(is_pre_vote, {})
+        earlier = self.role if isinstance(self.role, Candidacy) else None
+        election = earlier.election if earlier and earlier.is_pre_vote else earlier
+        self.role = Candidacy(is_pre_vote, {}, election)
         self.timer.restart()
         last = self.log.get_position(self.log.last_index)
         request = VoteRequest(self.own, self.term, is_pre_vote, last)
@@ -384,7 +386,7 @@ class Consensus:
         elif self.log.durable_hard_state == self.log.hard_state:
             self.role = Leadership(self.log, self.own, self._leader_nonce, self._settings)
             self._begin_ledger_with(self.own)
-            self._observe_leader(self.own)
+            self._leader_term, self._leader_nonce = self.term, self.own.nonce
             self.timer.restart()
 
     def _handle_reply(self, reply: VoteReply | AppendReply) -> None:
@@ -392,19 +394,20 @@ class Consensus:
         if isinstance(reply, AppendReply):
             if isinstance(role, Leadership):
                 role.handle_reply(reply)
-        elif (
-            isinstance(role, Candidacy)
-            and reply.is_pre_vote == role.is_pre_vote
-            and reply.is_granted
-        ):
-            role.voters[reply.sender.replica_index] = reply.sender
+        elif isinstance(role, Candidacy) and reply.is_granted:
+            for candidacy in role, role.election:
+                if candidacy and candidacy.is_pre_vote == reply.is_pre_vote:
+                    candidacy.voters[reply.sender.replica_index] = reply.sender
 
     def _handle_vote_request(self, request: VoteRequest, now_ms: float) -> None:
         log = self.log
         is_eligible = request.term == self.term and request.last >= log.get_position(log.last_index)
         candidate = (request.sender.replica_index, request.sender.nonce)
         if request.is_pre_vote:
-            can_vote = not self.own.is_disk_failing and not self._hears_leader(now_ms)
+            # A new term would void the vote that this replica is still writing.
+            is_voting = log.hard_state.voted_for and log.durable_hard_state != log.hard_state
+            is_disk_ready = not is_voting and not self.own.is_disk_failing
+            can_vote = is_disk_ready and not self._hears_leader(now_ms)
             self._send_vote_reply(request, is_granted=is_eligible and can_vote)
         elif not is_eligible or log.hard_state.voted_for not in (None, candidate):
             self._send_vote_reply(request, is_granted=False)
@@ -437,7 +440,7 @@ class Consensus:
             return
         if not isinstance(self.role, Following):
             self.role = Following(request)
-            self._observe_leader(leader)
+            self._leader_term, self._leader_nonce = self.term, leader.nonce
         if request.is_predecessor_alive:
             self.timer.back_off()
         if log.hard_state.voted_for is None:

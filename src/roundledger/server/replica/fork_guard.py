@@ -28,8 +28,9 @@ class ForkGuard:
         self._log = log
         # By node name: the latest anchor, if the log lacked it, and when it arrived.
         self._anchors: dict[str, tuple[StateCheck, int]] = {}
-        # The followers that have polled since the start, and when the wait for the others ends.
-        self._polled_names: set[str] = set()
+        # The followers whose latest anchor this ledger contained.
+        self._accepting_names: set[str] = set()
+        self._is_verified = self._has_seen_fork = False
         self._polls = ChangeNotifier()
         self._deadline_ms: int | None = None
         manifest = context.run.manifest
@@ -39,26 +40,44 @@ class ForkGuard:
         """Call this even while the replica does not serve, so that it knows before it starts to."""
         if request.anchor and not self._contains(request.anchor):
             self._anchors[request.node_name] = request.anchor, get_monotonic_ms()
+            self._accepting_names.discard(request.node_name)
+            self._polls.notify()
         else:
             self._anchors.pop(request.node_name, None)
-        self.observe_followers([request.node_name])
+            self.observe_followers([request.node_name])
 
     def observe_followers(self, node_names: Iterable[str]) -> None:
         """Also for those whose anchors another replica has accepted."""
-        self._polled_names.update(node_names)
+        self._accepting_names.update(node_names)
         self._polls.notify()
 
+    def inherit_verification(self, is_peer_verified: bool) -> None:
+        """Aggregators poll only the leader, and a successor may take over during their outage."""
+        self._is_verified |= is_peer_verified
+
+    def is_verified(self) -> bool:
+        """Return whether the aggregators have shown that this ledger is no old copy."""
+        if not self._log.is_available():
+            return False
+        if self.describe_fork():
+            self._is_verified, self._has_seen_fork = False, True
+        elif not self._is_verified:
+            self._is_verified = self._has_first_start_ended() or all(
+                len(set(group) - self._accepting_names) < compute_majority(len(group))
+                for group in self._groups
+            )
+        return self._is_verified
+
     async def wait_until_verified(self) -> None:
-        """Raise if the aggregators contradict this ledger, or may yet do so after a cold start."""
-        if self._log.may_be_restored:
-            if not await self._polls.wait_until(self._is_decided, ANCHOR_TIMEOUT_MS):
-                raise UnavailableError(
-                    "after a cold start, the ledger takes no request until a majority of each "
-                    "aggregator group has shown that it is not an old copy"
-                )
-        elif (timeout_ms := self._start_deadline() - get_monotonic_ms()) > 0:
-            await self._polls.wait_until(self._is_decided, timeout_ms)
+        await self._polls.wait_until(
+            lambda: self.is_verified() or self.describe_fork(), ANCHOR_TIMEOUT_MS
+        )
         self._require_no_fork()
+        if not self.is_verified():
+            raise UnavailableError(
+                "after a cold start, the ledger takes no request until a majority of each "
+                "aggregator group has shown that it is not an old copy"
+            )
 
     def describe_fork(self) -> str | None:
         """Return the cause if a majority of a group follows another ledger.
@@ -95,8 +114,8 @@ class ForkGuard:
         log, problems = self._log, self._context.problems
         while True:
             await asyncio.sleep(REPORT_INTERVAL_MS / 1000)
-            if log.is_available():
-                self._start_deadline()
+            if self.is_verified():
+                self._polls.notify()
             for code, message in (
                 ("ledger_forked", self.describe_fork() if log.is_available() else None),
                 ("ledger_conflict", log.describe_conflict()),
@@ -108,18 +127,12 @@ class ForkGuard:
                 else:
                     problems.clear_problem(code)
 
-    def _start_deadline(self) -> int:
+    def _has_first_start_ended(self) -> bool:
+        """A new ledger does not wait long for aggregators, which may never have run."""
         if self._deadline_ms is None:
             self._deadline_ms = get_monotonic_ms() + ANCHOR_TIMEOUT_MS
-        return self._deadline_ms
-
-    def _is_decided(self) -> bool:
-        has_fork = bool(self.describe_fork())
-        accepting_names = self._polled_names - self._anchors.keys()
-        return has_fork or all(
-            len(set(group) - accepting_names) < compute_majority(len(group))
-            for group in self._groups
-        )
+        is_new = self._log.has_begun_ledger and not self._has_seen_fork
+        return is_new and get_monotonic_ms() >= self._deadline_ms
 
     def _require_no_fork(self) -> None:
         if self._log.is_available() and (cause := self.describe_fork()):

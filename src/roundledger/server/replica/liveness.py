@@ -51,7 +51,7 @@ class LivenessReporter:
                 self._is_report_due.set()
 
     async def _send_reports(self) -> None:
-        reported_term, full_report_due_ms = None, 0
+        forks, reported_term, full_report_due_ms = self._cluster.forks, None, 0
         while True:
             await wait_for_event(self._is_report_due, VIEW_INTERVAL_MS)
             self._is_report_due.clear()
@@ -62,13 +62,16 @@ class LivenessReporter:
                 presences = list(self._recent_presences)
                 self._poll_counts = +self._poll_counts  # Drops the zero counts.
                 self._recent_presences = dict.fromkeys(self._poll_counts)
-            report = LivenessReport(tuple(presences), tuple(self._recent_nodes))
+            report = LivenessReport(
+                tuple(presences), tuple(self._recent_nodes), forks.is_verified()
+            )
             self._recent_nodes = {}
             try:
                 self.view = await self._cluster.call_leader(LEADER_REPORT_LIVENESS, report)
             except RequestError:
                 self.view, reported_term = LeaderView(), None
                 self._recent_presences |= dict.fromkeys(presences)
+            forks.inherit_verification(self.view.is_ledger_verified)
             self.presence.update_sets(self.view.online, get_monotonic_ms())
             for listener in self.view_listeners:
                 listener()

@@ -3,15 +3,18 @@
 import asyncio
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from roundledger.planning.intervals import compute_batching_ms
 from roundledger.protocol.api import browsing, nodes, participation, reads
 from roundledger.protocol.api.common import Read
 from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.digests import hash_bytes
-from roundledger.protocol.replies import UnavailableError
-from roundledger.protocol.rpc import NodeRole, Service
+from roundledger.protocol.replies import InvalidRequestError, UnavailableError
+from roundledger.protocol.rpc import NodeRole, Service, caller_node_name
 from roundledger.protocol.signatures import SigningKey
 from roundledger.server.node import NodeContext
+from roundledger.server.referee_orders import list_referee_names
 from roundledger.server.replica import peer_api
 from roundledger.server.replica.api.attached_deltas import AttachedDeltas
 from roundledger.server.replica.api.browsing import BrowsingService
@@ -238,7 +241,17 @@ class Replica:
 
     async def _report_liveness(self, report: peer_api.LivenessReport) -> peer_api.LeaderView:
         self._cluster.forks.observe_followers(report.node_names)
-        return await self._leader.report_liveness(report)
+        self._cluster.forks.inherit_verification(report.is_ledger_verified)
+        view = await self._leader.report_liveness(report)
+        return replace(view, is_ledger_verified=self._cluster.forks.is_verified())
+
+    async def _forward_proposal(self, request: nodes.ProposeRequest) -> nodes.ProposeReply:
+        if names := NodeRole.REFEREE.select_names([caller_node_name.get()]):
+            # This replica may have missed its removal, and the leader does not see the caller.
+            await self.applier.synchronize()
+            if names[0] not in list_referee_names(self.state, names):
+                raise InvalidRequestError(f"the owner has removed {names[0]}")
+        return await self._writes.forward_proposal(request)
 
     async def _forward_report(self, report: nodes.AggregatorReport) -> nodes.ReportReply:
         check_reporter(report)
@@ -288,7 +301,7 @@ class Replica:
 
     def _bind_node_endpoints(self) -> None:
         bind = self.service.bind
-        bind(nodes.PROPOSE, self._writes.forward_proposal)
+        bind(nodes.PROPOSE, self._forward_proposal)
         bind(nodes.REPORT_STRIPES, self._forward_report)
         bind(nodes.FOLLOW_LEDGER, self._feed.follow_ledger)
         bind(nodes.GET_SNAPSHOT, self._feed.get_snapshot)

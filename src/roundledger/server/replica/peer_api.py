@@ -18,6 +18,8 @@ class LivenessReport(CheckedMessage, frozen=True):
 
     presences: tuple[Presence, ...]
     node_names: tuple[str, ...]
+    # As in `LeaderView`. The leader may be the only replica that has restarted.
+    is_ledger_verified: bool = False
 
 
 class OnlineSets(CheckedMessage, frozen=True):
@@ -38,6 +40,8 @@ class LeaderView(Message, frozen=True):
     online: OnlineSets | None = None
     # See `Duties.busy_replica_name`.
     busy_replica_name: str | None = None
+    # See `ForkGuard.is_verified`.
+    is_ledger_verified: bool = False
 
 
 class CosignReply(Message, frozen=True):

@@ -140,9 +140,8 @@ class ReplicatedLog:
         return is_active and self.applied_index >= core.rejoin_index > self._snapshot_index
 
     @property
-    def may_be_restored(self) -> bool:
-        """Whether this replica has held the ledger before, and came up in a cold start."""
-        return bool(self._known_origin) and not self._core.has_joined_running_cluster
+    def has_begun_ledger(self) -> bool:
+        return self._core.has_begun_ledger
 
     @property
     def origin(self) -> int:
