@@ -163,8 +163,9 @@ def _format_report(report: ReplayReport) -> list[str]:
             for slot in report.skipped_slots
         ),
         *(
-            f"Proved fake: host {item.host_index} in round {item.round_number}. The servers pruned "
-            "that round, so its checkpoint was derived from their sum."
+            f"Re-execution differs for host {item.host_index} in round {item.round_number}: it is "
+            "a fake, unless this machine or its plug-in is at fault. The servers pruned that "
+            "round, so its checkpoint was derived from their sum."
             for item in report.fakes
         ),
         *map(describe_advisory, report.advisories),
