@@ -12,8 +12,9 @@ every retry. A final round that could not be read blocked later ones too. Each h
 signatures are verified, and wrong headers dropped.
 
 **A stale `invalid` (N36).** The same check saw a paused aggregator answer "the executor is convicted" for an accepted upload of a pardoned
-key. Pardons had made that state reversible, but no barrier preceded the refusal. One does now. A barrier before the refusal of an equivocation
-was tried and removed: both headers stay signed whatever the ledger does, and the reply then hung while the replicas were paused.
+key. Pardons had made that state reversible, but no barrier preceded the refusal. One does now. A substitute's equivocation also passes one,
+since a pardoned substitute may fill its slot again. A host's does not: it never returns to that round, and the barrier only delayed the reply
+while the replicas were paused.
 
 **Tests.** `tests/aggregator/test_evidence.py` and `test_stale_views.py`.
 

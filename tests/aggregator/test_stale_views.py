@@ -4,14 +4,17 @@ import asyncio
 
 import pytest
 
+from roundledger.ledger.admission import Admission
 from roundledger.protocol.api.stripes import (
     GET_DATASET_CHUNK,
     GET_UPDATES,
     DatasetRead,
     UpdatesRead,
 )
+from roundledger.protocol.contributions import Slot
 from roundledger.protocol.orders import Pardon
-from roundledger.protocol.replies import UnavailableError
+from roundledger.protocol.replies import InvalidRequestError, UnavailableError
+from roundledger.server.aggregator.ingest import uploads
 from tests.aggregator.cluster import Cluster, run_simulated
 from tests.aggregator.test_selective_rollback import SELECTIVE
 from tests.ledger.script import POLICY
@@ -81,3 +84,20 @@ async def test_a_lagging_member_does_not_call_a_pardoned_executor_convicted():
     assert await cluster.send_upload(0, upload, wait_ms=1_000) == "accepted"
     with pytest.raises(UnavailableError):
         await cluster.send_upload(2, upload)
+
+
+@run_simulated
+async def test_a_lagging_member_does_not_refuse_a_pardoned_substitute_for_good(monkeypatch):
+    cluster = await Cluster(policy=SELECTIVE).start()
+    slot = Slot(1, cluster.replica.open_round().base_digest, 1)
+    [upload] = cluster.build_uploads(0, slot=slot)
+    await asyncio.sleep(1)
+    cluster.network.partition(["aggregator-2"], ["replica-0"])
+    # What a state says in which the slot still holds the substitute's fake.
+    monkeypatch.setattr(uploads, "judge_upload", lambda *_: Admission.EQUIVOCATION)
+    cluster.replica.convict_participant(0)
+    cluster.replica.apply_order(Pardon((0,)))
+    with pytest.raises(UnavailableError):
+        await cluster.send_upload(2, upload)
+    with pytest.raises(InvalidRequestError):
+        await cluster.send_upload(0, upload)

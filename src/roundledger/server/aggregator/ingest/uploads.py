@@ -126,7 +126,7 @@ class UploadHandler:
     ) -> ContributionStatus:
         header, ledger = upload.header.body, self._ledger
         await ledger.require_current(upload.min_log_index)
-        update = None
+        update, pardon_count = None, self._count_pardons(header)
         if (payload_bytes := len(upload.payload)) or not upload.omits_payload:
             update = await compute_by_size(payload_bytes, partial(self._verify_payload, upload))
         admission = await self._judge_header(header)
@@ -144,7 +144,15 @@ class UploadHandler:
             if accepted and accepted != upload.header and ledger.has_wrong_signature(accepted):
                 ledger.forget_round(header.slot.round_number)
                 raise UnavailableError("this node's copy of the accepted header was damaged")
+        # A pardoned substitute may fill its slot again. A host is removed from the round for good.
+        if admission is Admission.EQUIVOCATION and header.executor_index != header.slot.host_index:
+            await ledger.synchronize()
+            if self._count_pardons(header) != pardon_count:
+                raise UnavailableError("the executor was pardoned while its header was judged")
         return self._get_status(header, admission)
+
+    def _count_pardons(self, header: Header) -> int:
+        return len(self._ledger.state.audits.pardons.get(header.executor_index, ()))
 
     async def _judge_header(self, header: Header) -> Admission:
         if (admission := judge_upload(self._ledger.state, header)) not in _PROVISIONAL_ADMISSIONS:
