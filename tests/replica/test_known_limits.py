@@ -1,5 +1,6 @@
 """Open faults of replicas. Each test asserts the right behaviour."""
 
+import asyncio
 from contextlib import suppress
 from unittest.mock import patch
 
@@ -10,8 +11,11 @@ from roundledger.ledger.audits.version1 import assignment
 from roundledger.protocol.errors import CorruptMemoryError
 from tests.audits.script import AuditScript
 from tests.consensus.cluster import Cluster
+from tests.consensus.test_failing_machines import HANGING_DELAY_MS
 from tests.consensus.test_replicated_log import FIRST_SEGMENT
 from tests.consensus.test_scenarios import start_group
+from tests.replica.cluster import ReplicaCluster
+from tests.replica.test_failed_mounts import copy_images, restart_replicas
 
 
 @pytest.mark.xfail(
@@ -66,3 +70,51 @@ def test_wrong_counter_in_the_leader_commits_no_entry_that_only_it_has():
     with suppress(CorruptMemoryError):
         group.settle()
     assert a.core.log.commit_index < log_index
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=TimeoutError,
+    reason="a leader whose own writes hang still counts itself when it suspends a follower",
+)
+def test_two_healthy_replicas_continue_after_a_hanging_leader_missed_one_of_them():
+    cluster = Cluster(3)
+
+    async def run_scenario():
+        leader, _, absent = await cluster.wait_until_settled()
+        cluster.isolate(absent)
+        leader.process.thread_delay_ms = (HANGING_DELAY_MS, HANGING_DELAY_MS)
+        leader.log.propose([b"x"], leader.log.term)
+        await asyncio.sleep(40)
+        cluster.network.heal()
+        async with asyncio.timeout(60):
+            await cluster.commit(b"y")
+
+    cluster.loop.run(run_scenario())
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a replica that was cut off since before a backup vouches for the restored ledger",
+)
+def test_restored_replicas_take_no_request_on_the_word_of_an_absent_one():
+    cluster = ReplicaCluster()
+
+    async def run_scenario():
+        await asyncio.sleep(1)
+        absent_name = cluster.list_follower_names()[0]
+        cluster.isolate_nodes([absent_name])
+        backups = copy_images(cluster)
+        del backups[absent_name]
+        await cluster.finalize_rounds(2)
+        await asyncio.sleep(5)
+        for name in *backups, *(f"aggregator-{index}" for index in range(3)):
+            cluster.kill_process(name)
+        cluster.network.heal()
+        restart_replicas(cluster, backups)
+        with suppress(TimeoutError):
+            await asyncio.wait_for(cluster.enroll_participant(9), 20)
+        assert 9 not in cluster.state.participants
+
+    cluster.run_scenario(run_scenario)
