@@ -15,7 +15,7 @@ neither problem. Spaces are left out on both sides, because tokenizers add a pre
 passage (N33). So a text that differs only in spaces is excluded too. At an erased edge, fewer than 8 matching bytes are taken
 for chance, since an exclusion cannot be undone; such a remnant stays.
 
-A tester found that repeating an exclusion, as the upgrade asks, stopped at the first document that was wholly erased, and left
+An independent test found that repeating an exclusion, as the upgrade asks, stopped at the first document that was wholly erased, and left
 the other documents' copies. In a run with erased chunks, the command now names such a document and excludes the rest.
 
 ## Successors
@@ -27,14 +27,14 @@ An erased chunk has only a digest, and hashing 4 KiB at each of 10^9 offsets is 
 erased range are still served, and give the offsets to hash. Erased shards have no digests, so there the test is whether both
 sides still lie at the same distance.
 
-A tester then removed two adjacent documents of a Llama run, deleted only one from the sources, and `hand-over` took the other.
+An independent test then removed two adjacent documents of a Llama run, deleted only one from the sources, and `hand-over` took the other.
 `data remove` now saves a fingerprint of each chunk in `owner/`: its digest, and the hashes of 32 overlapping blocks, one of which
 is aligned in any copy. That finds each erased chunk by itself, and keeps no text. The neighbours remain as the test for
-`init --from` and for earlier removals. The same tester found that my note about an existing successor made the offline
+`init --from` and for earlier removals. The same test found that my note about an existing successor made the offline
 `data exclude --output` ask the cluster; it now follows only a confirmed order, and cannot fail the command.
 
 My first version searched the whole dataset once per excluded chunk, and did so again after the old run had ended. An
-independent tester pointed that out. An index of the patterns' blocks now selects the few to search for in each batch, and the
+independent test pointed that out. An index of the patterns' blocks now selects the few to search for in each batch, and the
 second search runs only for a new exclusion.
 
 `data remove` used to refuse once retention had deleted a reader's updates. Retention now keeps the round's sum, from which replay
@@ -43,7 +43,7 @@ derives the checkpoint, so the command accepts that.
 A successor inherits the fingerprints of all excluded chunks, so the check also covers a grandparent's. The model's files now start
 a new chunk, because a document among the last tokens shared a chunk with them and could not be excluded.
 
-A later tester found two regressions of these changes. `data remove` failed if the owner had already erased the chunks from the
+A later independent test found two regressions of these changes. `data remove` failed if the owner had already erased the chunks from the
 only mirror; it now saves the fingerprints that it can get, also from `DIR/shards`. And the padding changed the dataset's root, so
 the parent's seed was no longer refused; for shards that check now compares the number of training tokens.
 

@@ -32,7 +32,7 @@ unreadable records as damaged, and they are copied from peers.
 
 ## Read errors during a start
 
-A tester's reading of the code found that recovery also took a read error for damage, and truncated the log there. Three
+An independent reading of the code found that recovery also took a read error for damage, and truncated the log there. Three
 replicas on one volume then lost the same committed entries, as the test shows. A start now waits while reads fail. After
 30 attempts it treats one file as damaged, so that a bad sector costs 30 s and no operator. With two unreadable files it keeps
 waiting, because that is an outage or a disk to replace.

@@ -7,6 +7,6 @@
 **Cause.** `ChunkMap` scanned every range for each chunk, and the referee maps all held-out chunks on its event loop for each loss.
 
 **Fix.** It bisects. Mapping 2,000 chunks under 4,000 ranges took 1.3 to 1.7 s, and takes 7 to 8 ms (three runs each, on a loaded
-machine). The mapping itself is unchanged. The tester's run was not repeated.
+machine). The mapping itself is unchanged. That test's run was not repeated.
 
 **Test.** `test_mapping_a_chunk_scans_no_ranges` in `tests/referee/test_exclusions.py`.

@@ -11,7 +11,7 @@ Found by an independent test of models, by a model that had not written the code
 | A space before every 32 Ki characters | Each passage was encoded as a new text, with the tokenizer's prefix space | Later passages use a copy of the tokenizer without that step |
 | Validation data was trained on | A glob dropped the directories that it matched | They are expanded. A broken link is an error |
 
-Two leads of later testers are refused too: an unreadable data directory, which `glob` skipped, and a `--tokenizer` in which
+Two leads of later independent tests are refused too: an unreadable data directory, which `glob` skipped, and a `--tokenizer` in which
 the configuration's start or end token is ordinary text.
 
 An adapter beside the weights is refused, and `auto_map` is removed from the tokenizer's configuration as from the model's.

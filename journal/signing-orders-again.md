@@ -23,7 +23,7 @@ first signed. My first design compared the ledger's numbers. It would have refus
 because the first had meanwhile got a higher number. `owner/original-numbers.bin` keeps the first numbers; without it the
 command errs towards refusing, and a new `amend keys` always works.
 
-A tester then showed that numbers mislead after a restore of `owner/`. A new rotation, signed while no replica answered, had a
+An independent test then showed that numbers mislead after a restore of `owner/`. A new rotation, signed while no replica answered, had a
 lower number than an old one, so its beacon was skipped and the leaked chain stayed active. A secret that is signed with restored
 counters is now recorded, and gets its age when the counters next meet the ledger's.
 
