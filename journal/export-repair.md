@@ -10,8 +10,7 @@
 | Bytes appended to `dataset.bin` after a removal | The erasure read it before the repair | An oversized file is downloaded again |
 | A flipped bit in a version digit | Anything but `1` counted as another release | Only a positive number does. A flip to another digit is still refused, with the file's name |
 
-`index.bin` is not signed. Somebody who edits an export and recomputes that digest makes `export` skip the edited
-file; `replay` trusts no digest and names it.
+A rewritten `index.bin` has [its own entry](export-trusted-index.md).
 
 **Tests.** `tests/verify/test_export_safety.py`. The oversized dataset is in `tests/integration/test_takedown.py`.
 

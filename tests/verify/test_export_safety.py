@@ -5,14 +5,16 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
+from roundledger.protocol.api.attestations import GET_ATTESTATION, GET_LEDGER_NOTICE
 from roundledger.protocol.api.reads import READ_ENTRIES
 from roundledger.protocol.api.stripes import GET_UPDATES
 from roundledger.protocol.errors import ConfigurationError, VerificationError
-from roundledger.protocol.replies import UnavailableError
+from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.storage.disk import lock_directory
 from roundledger.training.layout import get_update_bytes
 from roundledger.verify.export import export_run
 from roundledger.verify.export_directory import open_export
+from roundledger.verify.export_index import read_snapshot_index, write_index
 from roundledger.verify.replay import replay_export
 from tests.verify.conftest import ROUND_COUNT
 from tests.verify.test_replay import read_files
@@ -131,3 +133,42 @@ def test_mirror_without_the_end_of_the_ledger_is_unavailable(finished_run, tmp_p
 
     with pytest.raises(UnavailableError, match="lacks the certified log_index=11"):
         finished_run.query_mirror(truncate_entries, export_with_timeout)
+
+
+def empty_updates(directory, last_index):
+    directory.get_updates_path(2, 0).write_bytes(b"")
+
+
+def append_segment(directory, last_index):
+    directory.write_segment(last_index + 1, [b"junk"])
+
+
+def extend_segment(directory, last_index):
+    first_index = int(max(directory.list_segment_paths()).stem)
+    directory.write_segment(first_index, [*directory.read_segment(first_index), b"junk"])
+
+
+def overlap_segment(directory, last_index):
+    directory.write_segment(last_index, [b"junk"] * 2)
+
+
+@pytest.mark.parametrize("edit", [empty_updates, append_segment, extend_segment, overlap_segment])
+def test_export_repairs_a_file_whose_author_rewrote_the_index(finished_run, export_copy, edit):
+    directory = open_export(export_copy, None)
+    edit(directory, directory.read_certificate().finalization.as_of.log_index)
+    write_index(directory, read_snapshot_index(directory))
+    finished_run.query_cluster(export_run, export_copy)
+    assert replay_export(export_copy).final_rounds == ROUND_COUNT
+
+
+def test_stale_mirror_does_not_hide_a_stored_advisory(finished_run, export_copy):
+    shutil.copy(finished_run.early_export / "certificate.proof", export_copy)
+    early = open_export(export_copy, None).read_certificate().certificate
+
+    def serve_early(endpoint, request, reply):
+        if endpoint in (GET_ATTESTATION, GET_LEDGER_NOTICE):
+            raise NotFoundError("a mirror cannot sign")
+        return replace(reply, certificate=early) if hasattr(reply, "certificate") else reply
+
+    with pytest.raises(VerificationError, match="stored ledger has a later advisory"):
+        finished_run.query_mirror(serve_early, export_run, export_copy)

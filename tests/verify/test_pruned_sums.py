@@ -50,7 +50,7 @@ def colluded_run(tmp_path_factory):
     cluster.loop.close()
 
 
-def export_after_pruning(finished_run, root, pruned_stripes):
+def export_after_pruning(finished_run, root, pruned_stripes, has_sums=True):
     """Answer as the groups of `pruned_stripes` do once they have pruned every round."""
     complete, cluster = open_export(finished_run.export, None), finished_run.cluster
 
@@ -62,6 +62,8 @@ def export_after_pruning(finished_run, root, pruned_stripes):
                 raise NotFoundError("pruned")
             if endpoint is not GET_SUM:
                 return await call_node(node_name, endpoint, request, timeout_ms=timeout_ms)
+            if not has_sums:
+                raise NotFoundError("pruned by release 0.2.0")
             index, number = request.stripe_index, request.round_number
             count = cluster.observer.final_rounds[number - 1].commit.contribution_count
             path = complete.get_updates_path(number, index)
@@ -95,4 +97,11 @@ def test_damaged_sum_is_named_and_repaired(colluded_run, tmp_path):
     with pytest.raises(VerificationError, match=f"{path.name}: it is not the committed aggregate"):
         replay_export(tmp_path)
     export_after_pruning(colluded_run, tmp_path, (0, 1))
+    assert replay_export(tmp_path).final_rounds == ROUND_COUNT
+
+
+def test_damaged_sum_that_no_server_has_is_deleted(colluded_run, tmp_path):
+    export_after_pruning(colluded_run, tmp_path, (0, 1))
+    open_export(tmp_path, None).get_sum_path(FAKE_ROUND - 1, 1).write_bytes(b"damaged")
+    export_after_pruning(colluded_run, tmp_path, (0, 1), has_sums=False)
     assert replay_export(tmp_path).final_rounds == ROUND_COUNT

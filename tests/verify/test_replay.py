@@ -22,7 +22,6 @@ from roundledger.protocol.errors import (
 )
 from roundledger.protocol.history import ChainLink
 from roundledger.protocol.replies import UnavailableError
-from roundledger.verify import export as export_module
 from roundledger.verify import export_ledger, export_updates
 from roundledger.verify.export import LOCK_NAME, export_run
 from roundledger.verify.export_directory import ExportDirectory, open_export
@@ -291,14 +290,13 @@ def read_files(root):
     return {path: path.read_bytes() for path in list_files(root)}
 
 
-def test_repeated_export_only_hashes_the_files(finished_run, export_copy, monkeypatch):
+def test_repeated_export_downloads_only_the_certificate(finished_run, export_copy):
     endpoints = set()
 
     def record_call(endpoint, request, reply):
         endpoints.add(endpoint)
         return reply
 
-    monkeypatch.delattr(export_module, "scan_export")
     finished_run.query_mirror(record_call, export_run, export_copy)
     assert endpoints == {GET_ATTESTATION, GET_LEDGER_NOTICE}
 

@@ -48,10 +48,10 @@ from roundledger.verify.export_directory import (
     open_export,
     split_update,
 )
-from roundledger.verify.export_index import hash_content, iterate_files, read_index, write_index
-from roundledger.verify.export_ledger import download_ledger, suppress_damage
+from roundledger.verify.export_index import iterate_files, read_index, write_index
+from roundledger.verify.export_ledger import download_ledger, suppress_damage, truncate_ledger
 from roundledger.verify.export_updates import MAX_PARALLEL_FILES, UpdateExporter
-from roundledger.verify.ledger_scan import BasePath, find_base_path
+from roundledger.verify.ledger_scan import BasePath, check_uncertified_entries, find_base_path
 from roundledger.verify.proof_files import CertificateEvidence, write_proof_file
 from roundledger.verify.reporting import ProgressCallback, ignore_progress
 from roundledger.verify.snapshots import Snapshot, SnapshotFile, scan_export
@@ -128,18 +128,16 @@ async def _update_directory(
     certificate: VerifiedCertificate,
     report_progress: ProgressCallback,
 ) -> None:
-    intact_round, index = 0, None
+    """Verify every file again: nothing signs the index, so it cannot vouch for any."""
     with suppress_damage():
-        index = read_index(directory)
-    if held and index and index.content_digest == await asyncio.to_thread(hash_content, directory):
-        if held.finalization == certificate.finalization and not directory.has_pruned_rounds():
-            return
-        intact_round = held.finalization.round_number
+        read_index(directory)  # Raises for the index of a later release.
     await asyncio.to_thread(directory.write_manifest)  # An earlier release's has a lower version.
-    held_link = held.finalization.as_of if held else None
-    await download_ledger(session, directory, held_link, certificate.finalization.as_of)
+    held_link, as_of = held.finalization.as_of if held else None, certificate.finalization.as_of
+    await download_ledger(session, directory, held_link, as_of)
+    if certificate.attestation:
+        await asyncio.to_thread(truncate_ledger, directory, as_of.log_index)
 
-    exporter = _Exporter(session, directory, intact_round)
+    exporter = _Exporter(session, directory)
     jobs = exporter.iterate_jobs(certificate, report_progress)
 
     async def run_jobs() -> None:
@@ -188,9 +186,7 @@ async def _ensure_file(
 
 
 class _Exporter:
-    def __init__(self, session: Session, directory: ExportDirectory, intact_round: int) -> None:
-        # The updates up to this round are unchanged since an earlier export verified them.
-        self._intact_round = intact_round
+    def __init__(self, session: Session, directory: ExportDirectory) -> None:
         self.snapshots: list[Snapshot] = []
         self._object_digests: set[Digest] = set()
         self._updates = UpdateExporter(session, directory)
@@ -220,13 +216,9 @@ class _Exporter:
                 case Commit() if state.head_commit:
                     lineage.add_commit(state.head_commit)
                 case Finalize() if final_round := item.outcome.final_round:
-                    is_pruned = directory.get_pruned_path(state.final_round).exists()
-                    # These servers may have the updates that those of an earlier export lacked.
-                    if is_pruned or state.final_round > self._intact_round:
-                        digests = [each.header.update_digest for each in item.final_contributions]
-                        yield partial(self._updates.ensure_round, final_round, digests)
-                    if state.final_round > self._intact_round:
-                        yield from self._iterate_struck_jobs(final_round)
+                    digests = [each.header.update_digest for each in item.final_contributions]
+                    yield partial(self._updates.ensure_round, final_round, digests)
+                    yield from self._iterate_struck_jobs(final_round)
                     report_progress(state.final_round, finalization.round_number)
                 case RecordVerdict(verdict) if verdict.reexecution and reads_weights:
                     slot = verdict.header.body.slot
@@ -234,6 +226,7 @@ class _Exporter:
                     yield from self._iterate_delta_jobs(path)
         yield partial(asyncio.to_thread, write_convictions, directory, build_conviction_list(state))
         yield from self._iterate_dataset_jobs(removed)
+        yield partial(asyncio.to_thread, check_uncertified_entries, directory, state)
 
     def _iterate_dataset_jobs(self, removed: RemovedChunks) -> Iterator[_Job]:
         directory, recipe = self._directory, self._manifest.recipe

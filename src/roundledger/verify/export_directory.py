@@ -183,9 +183,6 @@ class ExportDirectory:
         indexes = range(self.run.manifest.recipe.stripe_count)
         return all(self.get_sum_path(round_number, index).exists() for index in indexes)
 
-    def has_pruned_rounds(self) -> bool:
-        return any(self.root.glob(f"{UPDATES_NAME}/*.pruned"))
-
     def get_struck_path(self, update_digest: Digest) -> Path:
         return self.root / "struck" / f"{update_digest.hex()}.bin"
 

@@ -2,17 +2,11 @@
 
 import os
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
-from io import FileIO
 from operator import attrgetter
 from pathlib import Path
 
-from blake3 import blake3
-
-from roundledger.concurrency import MAX_INLINE_BYTES
 from roundledger.ledger.snapshots import compute_layout_digest
-from roundledger.network.runtime import count_usable_cores
-from roundledger.protocol.digests import Digest, hash_values
+from roundledger.protocol.digests import DIGEST_BYTES, Digest
 from roundledger.protocol.encoding import Record
 from roundledger.storage.local_files import read_record_file, write_record_file
 from roundledger.verify.export_directory import UPDATES_NAME, ExportDirectory
@@ -20,7 +14,6 @@ from roundledger.verify.reporting import require_regular_file
 from roundledger.verify.snapshots import Snapshot
 
 INDEX_NAME = "index.bin"
-MAX_HASHING_THREADS = 8
 _SNAPSHOT_PATTERN = f"{'[0-9]' * 12}-{'[0-9a-f]' * 64}.bin"
 
 
@@ -28,12 +21,12 @@ class ExportIndex(Record, frozen=True):
     # Identifies the encoding of the snapshots, which changes with `LedgerState`.
     state_layout: Digest
     snapshots: list[Snapshot]
-    # `hash_content` when `export` had verified every file.
+    # Zeros. Release 0.2.0 skips its checks if this is the digest of all files.
     content_digest: Digest
 
 
 def iterate_files(directory: Path | str, is_root: bool = True) -> Iterator[os.DirEntry[str]]:
-    """Walk in order of name. `Path.rglob` takes longer than hashing small files.
+    """Walk in order of name. `Path.rglob` is several times slower.
 
     Only `UPDATES_NAME` may be a link to a directory, so no other link is followed.
     """
@@ -44,34 +37,6 @@ def iterate_files(directory: Path | str, is_root: bool = True) -> Iterator[os.Di
             yield from iterate_files(entry.path, is_root=False)
         else:
             yield entry
-
-
-def _hash_file(path: str, buffer_bytes: int) -> Digest:
-    hasher = blake3()
-    with FileIO(path) as file:
-        while data := file.read(buffer_bytes):
-            hasher.update(data)
-    return hasher.digest()
-
-
-def hash_content(directory: ExportDirectory) -> Digest:
-    """Return one digest of the names and bytes of all files but the index."""
-    root = directory.root.absolute()
-    files = [
-        (entry.path, entry.stat().st_size)
-        for entry in iterate_files(root)
-        if entry.is_file() and entry.name != INDEX_NAME and not entry.name.startswith(".")
-    ]
-    with ThreadPoolExecutor(min(MAX_HASHING_THREADS, count_usable_cores())) as pool:
-        jobs = {
-            path: pool.submit(_hash_file, path, MAX_INLINE_BYTES)
-            for path, size in files
-            if size > MAX_INLINE_BYTES
-        }
-        small = {path: _hash_file(path, size + 1) for path, size in files if path not in jobs}
-        digests = [small.get(path) or jobs[path].result() for path, _ in files]
-    names = [os.fsencode(path.removeprefix(f"{root}{os.sep}")) for path, _ in files]
-    return hash_values("export", names, digests)
 
 
 def read_index(directory: ExportDirectory) -> ExportIndex | None:
@@ -94,5 +59,5 @@ def write_index(directory: ExportDirectory, snapshots: list[Snapshot]) -> None:
     for path in set(directory.snapshots_path.glob(_SNAPSHOT_PATTERN)) - retained_paths:
         path.unlink()
     (directory.snapshots_path / INDEX_NAME).unlink(missing_ok=True)  # That of release 0.1.0.
-    index = ExportIndex(compute_layout_digest(), snapshots, hash_content(directory))
+    index = ExportIndex(compute_layout_digest(), snapshots, bytes(DIGEST_BYTES))
     write_record_file(directory.root / INDEX_NAME, "index", index)

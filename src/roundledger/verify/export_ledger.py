@@ -83,6 +83,19 @@ async def download_ledger(
     raise VerificationError("the server's ledger entries do not lead to its certificate")
 
 
+def truncate_ledger(directory: ExportDirectory, last_index: int) -> None:
+    """Delete the entries and segments outside the verified chain, which ends at `last_index`."""
+    first_index, other_paths = 1, set(directory.list_segment_paths())
+    while first_index <= last_index:
+        other_paths.discard(directory.get_segment_path(first_index))
+        entries, max_count = directory.read_segment(first_index), last_index - first_index + 1
+        if len(entries) > max_count:
+            directory.write_segment(first_index, entries[:max_count])
+        first_index += len(entries)
+    for path in other_paths:
+        path.unlink()
+
+
 def _follow_stored_segments(directory: ExportDirectory, chain: _Chain) -> None:
     with suppress_damage():
         while True:

@@ -94,6 +94,7 @@ class UpdateExporter:
             await asyncio.to_thread(directory.read_sum, commit, stripe_index)
             return None
         _check_replaceable(path := directory.get_sum_path(round_number, stripe_index))
+        path.unlink(missing_ok=True)  # If no server has the sum, replay must not read this file.
         # Each group prunes by itself, so this one may still have the updates.
         with suppress(NotFoundError):
             await self._ensure_stripe(commit, stripe_index)

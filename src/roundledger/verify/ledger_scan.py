@@ -3,6 +3,7 @@
 The exporter downloads exactly what this module names, and replay reads exactly the same.
 """
 
+from collections import deque
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
@@ -15,6 +16,7 @@ from roundledger.protocol.entries import Command
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.history import CommittedRound
 from roundledger.protocol.manifest import Manifest
+from roundledger.verify.export_directory import ExportDirectory
 from roundledger.verify.reporting import label_errors
 
 
@@ -66,3 +68,21 @@ def find_base_path(
         raise VerificationError(f"no commit produced the verdict's base {slot.base_digest.hex()}")
     source = lineage.links.get(base) or manifest.initial_checkpoint
     return BasePath(source.stripe_weights, path[1])
+
+
+def check_uncertified_entries(directory: ExportDirectory, state: LedgerState) -> None:
+    """Advance `state` beyond the certificate. An older certificate must not hide an advisory."""
+    certified_index, certificate_link = state.log_index, state.certificate_link
+    next_path = directory.get_segment_path(certified_index + 1)
+    paths = directory.list_segment_paths()
+    first_index = int(max(path for path in paths if path <= next_path).stem)
+    while directory.get_segment_path(first_index).exists():
+        segment = directory.read_segment(first_index)
+        deque(scan_ledger(state, segment[state.log_index + 1 - first_index :]), maxlen=0)
+        first_index += len(segment)
+        if state.certificate_link != certificate_link:
+            raise VerificationError(
+                f"{directory.certificate_path} is as of log_index={certified_index}, but the "
+                "stored ledger has a later advisory, conviction or order at "
+                f"log_index={state.certificate_link.log_index}; repeat `roundledger export`"
+            )

@@ -58,7 +58,7 @@ from roundledger.verify.export_directory import ExportDirectory, open_export
 from roundledger.verify.export_index import read_snapshot_index
 from roundledger.verify.job_runner import JobRunner, choose_process_count
 from roundledger.verify.jobs import AuditedHeader, JobContext, Mismatch
-from roundledger.verify.ledger_scan import find_base_path, scan_ledger
+from roundledger.verify.ledger_scan import check_uncertified_entries, find_base_path
 from roundledger.verify.programs import load_verified_program
 from roundledger.verify.recomputation import Recomputation
 from roundledger.verify.reporting import ProgressCallback, ignore_progress, label_errors
@@ -199,7 +199,7 @@ def replay_export(
         ancestry=ancestry,
         fakes=tuple(sorted(replay.recomputation.mismatches)),
     )
-    _check_uncertified_entries(directory, state)
+    check_uncertified_entries(directory, state)
     return report
 
 
@@ -215,24 +215,6 @@ def _load_fetched(
             f"{certified.round_number}; repeat `roundledger export`"
         )
     return loaded
-
-
-def _check_uncertified_entries(directory: ExportDirectory, state: LedgerState) -> None:
-    """Advance `state` beyond the certificate. An older certificate must not hide an advisory."""
-    certified_index, certificate_link = state.log_index, state.certificate_link
-    next_path = directory.get_segment_path(certified_index + 1)
-    paths = directory.list_segment_paths()
-    first_index = int(max(path for path in paths if path <= next_path).stem)
-    while directory.get_segment_path(first_index).exists():
-        segment = directory.read_segment(first_index)
-        deque(scan_ledger(state, segment[state.log_index + 1 - first_index :]), maxlen=0)
-        first_index += len(segment)
-        if state.certificate_link != certificate_link:
-            raise VerificationError(
-                f"{directory.certificate_path} is as of log_index={certified_index}, but the "
-                "stored ledger has a later advisory, conviction or order at "
-                f"log_index={state.certificate_link.log_index}; repeat `roundledger export`"
-            )
 
 
 @contextmanager
