@@ -209,3 +209,38 @@ def test_card_verifies_whichever_characters_its_python_escaped(loaded, tmp_path)
 def test_attested_checkpoint_of_a_version_1_run_has_a_version_that_0_1_0_names(loaded, tmp_path):
     assert loaded.certificate.attestation and loaded.run.manifest.format_version == 1
     assert b'"roundledger":"9202' in (tmp_path / "model.safetensors").read_bytes()
+
+
+def restore_ancestor(parent, is_shorter):
+    """Return the certificate that its cluster signs after the restore of an old backup."""
+    old = parent.finalization
+    if is_shorter:
+        new = replace(old, as_of=replace(old.as_of, log_index=old.as_of.log_index - 1))
+    else:
+        new = replace(old, checkpoint=parent.run.manifest.initial_checkpoint)
+    return dataclasses.replace(parent, certificate=replace(parent.certificate, finalization=new))
+
+
+@pytest.mark.parametrize("is_shorter", [False, True])
+def test_forked_ancestor_is_reported_after_the_files_are_complete(
+    successor, tmp_path, monkeypatch, is_shorter
+):
+    child, parent = successor
+    for name in ("checkpoints", "exports"):
+        monkeypatch.setattr(
+            f"roundledger.cli.{name}.query_run", lambda url, key, query: child.query_cluster(query)
+        )
+    key = "--owner-key", child.owner_key.hex()
+    export = ("export", tmp_path / "export", "--url", "http://127.0.0.1:1", *key)
+    answer_for_ancestors(monkeypatch, parent)
+    assert run_command(*export).returncode == 3
+    (tmp_path / "export" / "dataset.bin").unlink()
+    answer_for_ancestors(monkeypatch, restore_ancestor(parent, is_shorter))
+    result = run_command(*export)
+    assert result.returncode == 4 and f"ancestor run {parent.run.run_id.hex()}" in result.stderr
+    assert replay_export(tmp_path / "export").ancestry.certificates == (parent,)
+    if not is_shorter:
+        fetch = ("fetch", export[3], *key, "--output", tmp_path / "checkpoint")
+        assert run_command(*fetch).returncode == 4 and not fetch[-1].exists()
+        assert run_command(*fetch, "--allow-advisory").returncode == 4
+        assert run_command("verify", fetch[-1], *key).returncode == 0

@@ -13,6 +13,7 @@ from roundledger.cli.downstream import (
     OwnerKeyOption,
     UrlArgument,
     check_encodable,
+    exit_on_fork,
     parse_ancestor_sources,
     query_run,
     show_progress,
@@ -56,7 +57,7 @@ def download_checkpoint(
         describe_losses,
     )
 
-    ancestors = parse_ancestor_sources(ancestor_urls, ancestor_keys)
+    ancestors = parse_ancestor_sources(ancestor_urls, ancestor_keys, allows_fork=allow_advisory)
     selection = Selection(round_number, allow_non_final, allow_advisory, fully_verified, ancestors)
     fetch = partial(fetch_checkpoint, output_directory=output, selection=selection)
     with show_progress("Downloading weights", counts_bytes=True) as report_progress:
@@ -74,6 +75,7 @@ def download_checkpoint(
         "notices": loaded.notices,
         "ancestors": loaded.ancestry.get_finalizations(),
         "checks_not_run": loaded.checks_not_run,
+        **({"error": str(loaded.ancestry.fork)} if loaded.ancestry.fork else {}),
     }
     print_report(
         report,
@@ -86,6 +88,7 @@ def download_checkpoint(
         *(f"Not checked: {CHECK_DESCRIPTIONS[name]}." for name in loaded.checks_not_run),
         as_json=as_json,
     )
+    exit_on_fork(loaded.ancestry)
 
 
 def sample_text(

@@ -9,12 +9,12 @@ from typing import TYPE_CHECKING, Annotated, TypeVar
 import typer
 
 from roundledger.cli.options import parse_owner_key
-from roundledger.cli.output import create_retry_printer
+from roundledger.cli.output import ExitStatus, create_retry_printer, print_error
 
 if TYPE_CHECKING:
     from roundledger.client.session import Session
     from roundledger.protocol.manifest import Run
-    from roundledger.verify.ancestry import AncestorSources
+    from roundledger.verify.ancestry import AncestorSources, Ancestry
     from roundledger.verify.reporting import ProgressCallback
 
 T = TypeVar("T")
@@ -43,13 +43,22 @@ def check_encodable(value: int | None) -> int | None:
     return value
 
 
-def parse_ancestor_sources(urls: list[str] | None, keys: list[str] | None) -> AncestorSources:
+def parse_ancestor_sources(
+    urls: list[str] | None, keys: list[str] | None, *, allows_fork: bool
+) -> AncestorSources:
     from roundledger.network.tls import normalize_url
     from roundledger.protocol.signatures import parse_public_key
     from roundledger.verify.ancestry import AncestorSources
 
     owner_keys = [parse_public_key(key, "--ancestor-key") for key in keys or ()]
-    return AncestorSources(list(map(normalize_url, urls or ())), owner_keys)
+    return AncestorSources(list(map(normalize_url, urls or ())), owner_keys, allows_fork)
+
+
+def exit_on_fork(ancestry: Ancestry) -> None:
+    """Call it after the report, because the command's files are complete."""
+    if ancestry.fork:
+        print_error(ancestry.fork, as_json=False)
+        raise typer.Exit(ExitStatus.FORK)
 
 
 def query_run(url: str, owner_key: str, query: Callable[[Session, Run], Awaitable[T]]) -> T:

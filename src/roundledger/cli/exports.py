@@ -14,6 +14,7 @@ from roundledger.cli.downstream import (
     OptionalOwnerKeyOption,
     OwnerKeyOption,
     check_encodable,
+    exit_on_fork,
     parse_ancestor_sources,
     query_run,
     show_progress,
@@ -56,7 +57,7 @@ def download_export(
             root=directory,
             round_number=round_number,
             report_progress=report_progress,
-            ancestors=parse_ancestor_sources(ancestor_urls, ancestor_keys),
+            ancestors=parse_ancestor_sources(ancestor_urls, ancestor_keys, allows_fork=True),
         )
         certificate = query_run(url, owner_key, export)
     finalization, ancestry = certificate.finalization, certificate.ancestry
@@ -69,6 +70,7 @@ def download_export(
         "finalization": finalization,
         "ancestors": ancestry.get_finalizations(),
         "checks_not_run": checks_not_run,
+        **({"error": str(ancestry.fork)} if ancestry.fork else {}),
     }
     print_report(
         report,
@@ -79,6 +81,7 @@ def download_export(
         *(f"Not checked: {CHECK_DESCRIPTIONS[name]}." for name in checks_not_run),
         as_json=as_json,
     )
+    exit_on_fork(ancestry)
     if certificate.has_advisory or ancestry.has_advisory:
         raise typer.Exit(ExitStatus.ADVISORY)
 

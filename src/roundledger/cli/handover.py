@@ -31,7 +31,7 @@ def hand_over_run(
     ancestor_urls: AncestorUrlsOption = None,
     ancestor_keys: AncestorKeysOption = None,
     skip_ancestors: Annotated[
-        bool, typer.Option("--skip-ancestors", help="Go on if an earlier run does not answer.")
+        bool, typer.Option("--skip-ancestors", help="Go on if an earlier run is silent or a fork.")
     ] = False,
     is_confirmed: YesOption = False,
     as_json: JsonOption = False,
@@ -62,7 +62,7 @@ def hand_over_run(
         print_report({"run_file": str(path)}, message, as_json=as_json)
         return
     settings = read_settings(path, RunSettings)
-    ancestors = parse_ancestor_sources(ancestor_urls, ancestor_keys)
+    ancestors = parse_ancestor_sources(ancestor_urls, ancestor_keys, allows_fork=skip_ancestors)
     confirm_end(directory, is_confirmed)
     predecessor = Predecessor(owner, print_notes, ancestors, skip_ancestors, round_number)
     report_run(create_run(successor_directory, settings, predecessor=predecessor), as_json)

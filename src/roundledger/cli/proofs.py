@@ -14,6 +14,7 @@ from roundledger.cli.downstream import (
     OwnerKeyOption,
     UrlArgument,
     check_encodable,
+    exit_on_fork,
     parse_ancestor_sources,
     query_run,
 )
@@ -48,14 +49,15 @@ def check_file(
     from roundledger.verify.findings import CHECK_DESCRIPTIONS, FalseAccusationError, verify_file
 
     findings, failure = verify_file(file, parse_owner_key(owner_key)), None
-    sources = parse_ancestor_sources(ancestor_urls, ancestor_keys)
+    sources = parse_ancestor_sources(ancestor_urls, ancestor_keys, allows_fork=True)
     if url is not None:
         if not (findings.certificate or findings.unattributed):
             raise ConfigurationError(f"--url does not apply to a proof of {findings.kind}")
         findings, failure = _ask_replicas(findings, url)
     if findings.certificate and (url is not None or ancestor_urls) and not skip_ancestors:
         findings, ancestor_failure = _ask_ancestors(findings, sources)
-        failure = failure or ancestor_failure
+        if not isinstance(failure, ForkError):
+            failure = findings.ancestry.fork or failure or ancestor_failure
     lines = (
         *(f"Checked: {CHECK_DESCRIPTIONS[name]}." for name in findings.checks_run),
         *(f"Not checked: {CHECK_DESCRIPTIONS[name]}." for name in findings.checks_not_run),
@@ -179,7 +181,7 @@ def download_proof(
     if (is_absent and round_number is None) or (is_credit and round_number):
         raise ConfigurationError("--absent needs --round, and --credit excludes it")
     check_new_file(output)
-    sources = parse_ancestor_sources(ancestor_urls, ancestor_keys)
+    sources = parse_ancestor_sources(ancestor_urls, ancestor_keys, allows_fork=True)
     evidence = query_run(url, owner_key, fetch_evidence)
     findings = verify_evidence(evidence, parse_owner_key(owner_key))
     unanswered: tuple[str, ...] = ()
@@ -190,10 +192,13 @@ def download_proof(
         findings, _ = _ask_ancestors(findings, sources)
         unanswered = ("newer_advisories",) if failure else ()
     write_proof_file(output, evidence)
+    fork = findings.ancestry.fork
+    fields = {"file": str(output), **({"error": str(fork)} if fork else {})}
     lines = (
         *(f"Not checked: {CHECK_DESCRIPTIONS[name]}." for name in unanswered),
         f"Wrote the proof to {output}.",
     )
-    _print_findings(findings, {"file": str(output)}, lines, as_json)
+    _print_findings(findings, fields, lines, as_json)
+    exit_on_fork(findings.ancestry)
     if findings.has_advisory:
         raise typer.Exit(ExitStatus.ADVISORY)

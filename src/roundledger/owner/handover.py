@@ -143,6 +143,8 @@ class Predecessor:
 
     async def _fetch_ancestry(self) -> Ancestry:
         ancestry = await fetch_ancestry(self.owner.run.manifest, self.ancestors)
+        if ancestry.fork:
+            self.report_progress(f"Skipped: {ancestry.fork}.")
         if (unchecked := ancestry.unchecked) and not self.skips_ancestors:
             raise ConfigurationError(
                 f"no replica of ancestor run {unchecked.run_id.hex()} answered, so it may have an "

@@ -13,7 +13,7 @@ from roundledger.protocol.manifest import Manifest, ParentLink
 from roundledger.protocol.signatures import PublicKey
 from roundledger.verify.certificates import (
     VerifiedCertificate,
-    check_succession,
+    check_current_certificate,
     verify_certificate,
 )
 from roundledger.verify.downloads import fetch_current_certificate
@@ -28,6 +28,8 @@ class AncestorSources:
 
     urls: Sequence[str] = ()
     owner_keys: Sequence[PublicKey] = ()
+    # Set `Ancestry.fork` instead of raising it. The successor's own ledger is not affected.
+    allows_fork: bool = False
 
 
 @dataclass(frozen=True)
@@ -36,6 +38,8 @@ class Ancestry:
     certificates: tuple[VerifiedCertificate, ...] = ()
     # The nearest ancestor for which no replicas signed, or None if there is none.
     unchecked: ParentLink | None = None
+    # An ancestor's contradiction of its successor or of a stored certificate. It stays unchecked.
+    fork: ForkError | None = None
 
     @property
     def unaudited_count(self) -> int:
@@ -84,8 +88,8 @@ def verify_ancestry(manifest: Manifest, certificates: Sequence[Certificate]) -> 
 def _check_parent_checkpoint(link: ParentLink, parent: VerifiedCertificate) -> None:
     if parent.finalization.checkpoint.compute_digest() != link.checkpoint_digest:
         raise ForkError(
-            f"the replicas of run {link.run_id.hex()} certify another checkpoint of round "
-            f"{link.round_number} than the one that its successor continues"
+            f"the replicas certify another checkpoint of round {link.round_number} than the one "
+            "that the successor continues"
         )
 
 
@@ -95,18 +99,25 @@ async def fetch_ancestry(
     """A `stored` certificate stands in for a silent ancestor, and names the next one to ask."""
     certificates: list[VerifiedCertificate] = []
     unchecked, held_certificates = None, iter(stored.certificates if stored else ())
+    fork = None
     while link := manifest.parent:
         parent, held = await _fetch_parent(manifest, link, sources), next(held_certificates, None)
+        try:
+            if parent:
+                _check_parent_checkpoint(link, parent)
+            if parent and held:
+                check_current_certificate(held.finalization, parent.finalization)
+        except ForkError as error:
+            parent, fork = None, fork or ForkError(f"ancestor run {link.run_id.hex()}: {error}")
+            if not sources.allows_fork:
+                raise fork from error
         if parent is None:
             unchecked = unchecked or link
-        elif held:
-            check_succession(held.finalization, parent.finalization)
         if (parent := parent or held) is None:
             break
-        _check_parent_checkpoint(link, parent)
         certificates.append(parent)
         manifest = parent.run.manifest
-    return Ancestry(tuple(certificates), unchecked)
+    return Ancestry(tuple(certificates), unchecked, fork)
 
 
 def _iterate_candidates(

@@ -146,6 +146,15 @@ def check_succession(held: Finalization, current: Finalization) -> None:
         raise ForkError(f"the server's ledger is a fork: it differs up to log_index={held_index}")
 
 
+def check_current_certificate(held: Finalization, current: Finalization) -> None:
+    """As `check_succession`, for a `current` that a majority attested, and so cannot be stale."""
+    if current.as_of.log_index < (log_index := held.as_of.log_index):
+        raise ForkError(
+            f"the server's ledger is a fork: it lacks the certified log_index={log_index}"
+        )
+    check_succession(held, current)
+
+
 def check_ledger_position(held: Finalization, notice: LedgerNotice) -> None:
     """Raise unless the ledger that `notice` describes at `held.as_of` can have stated `held`."""
     log_index = held.as_of.log_index

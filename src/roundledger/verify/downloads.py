@@ -33,7 +33,7 @@ from roundledger.protocol.certificates import (
 from roundledger.protocol.checkpoints import Checkpoint
 from roundledger.protocol.encoding import Buffer, decode
 from roundledger.protocol.enrollment import Enrollment
-from roundledger.protocol.errors import ForkError, VerificationError
+from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.history import Conviction
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
@@ -45,8 +45,8 @@ from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT
 from roundledger.training.aggregation import count_optimizer_bytes
 from roundledger.verify.certificates import (
     VerifiedCertificate,
+    check_current_certificate,
     check_ledger_position,
-    check_succession,
     verify_attestation,
     verify_certificate,
     verify_cosignatures,
@@ -180,11 +180,7 @@ async def refresh_certificate(session: Session, known: VerifiedCertificate) -> V
         await check_certified_ledger(session, known)
         extends_known = True
     current = await fetch_current_certificate(session, known.run, old.round_number)
-    if current.finalization.as_of.log_index < old.as_of.log_index:
-        raise ForkError(
-            f"the server's ledger is a fork: it lacks the certified log_index={old.as_of.log_index}"
-        )
-    check_succession(old, current.finalization)
+    check_current_certificate(old, current.finalization)
     return replace(current, extends_known=extends_known)
 
 

@@ -69,7 +69,7 @@ def describe_ancestry(ancestry: Ancestry) -> list[str]:
     known_ids = [item.run.run_id for item in ancestry.certificates]
     if (link := ancestry.unchecked) and link.run_id in known_ids:
         sentences.append(
-            f"Ancestor run {link.run_id.hex()} did not answer, and can have a newer advisory."
+            f"Ancestor run {link.run_id.hex()} did not confirm that, and can have a newer advisory."
         )
     elif link:
         sentences.append(
