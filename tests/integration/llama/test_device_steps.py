@@ -35,11 +35,6 @@ def test_fault_after_the_first_step_is_found(monkeypatch, faulty_step):
         program.run_self_test()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="before the first final round, only one layer is compared with the CPU",
-)
 def test_fault_at_the_run_s_full_depth_is_found(monkeypatch):
     cpu, compute_step = load_backend("cpu"), fused.compute_step
 
@@ -54,4 +49,21 @@ def test_fault_at_the_run_s_full_depth_is_found(monkeypatch):
     program = create_program({"layer_count": 3})
     program.device = "faulty"
     with pytest.raises(VerificationError, match="differently from the CPU"):
+        program.run_self_test()
+
+
+def test_fault_in_a_later_stripe_is_found(monkeypatch):
+    cpu, compute_update = load_backend("cpu"), fused.compute_update
+
+    def miscompute_update(device, trained, start, *arguments):
+        return compute_update(device, trained, 0 if device == "faulty" else start, *arguments)
+
+    monkeypatch.setattr(fused, "compute_update", miscompute_update)
+    for module in ("fused", "runtime"):
+        monkeypatch.setattr(f"roundledger.training.llama.{module}.load_backend", lambda _: cpu)
+    program = create_program({"layer_count": 3, "local_steps": 5})
+    program.device = "correct"
+    program.run_self_test()
+    program.device = "faulty"
+    with pytest.raises(VerificationError, match="step 2 differently from the CPU"):
         program.run_self_test()

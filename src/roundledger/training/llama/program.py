@@ -24,7 +24,7 @@ from roundledger.training.llama.windows import (
     select_windows,
 )
 from roundledger.training.optimizer import WEIGHT_FRACTION_BITS
-from roundledger.training.program import Program, Setting, Settings
+from roundledger.training.program import Program, Setting, Settings, create_initial_stripe
 from roundledger.training.values import ResidentValue, Shape, Value, ValueType
 from roundledger.training.weights import Weights
 
@@ -76,10 +76,15 @@ class LlamaProgram(Program):
         # All layers have the same shapes, and only the first step differs from the others.
         program = LlamaProgram(self._replace_settings({"layer_count": 1, "local_steps": 2}))
         program.device = self.device
-        stripes = [program.create_initial_weights(range(program.parameter_count))]
-        compare_backend(program, stripes)
+        compare_backend(program, [program.create_initial_weights(range(program.parameter_count))])
         if self.device != "cpu":
-            compare_devices(program, LlamaProgram(program.recipe), stripes)
+            # The largest offsets and addresses occur only at the full depth.
+            recipe = self._replace_settings({"local_steps": min(2, self.dimensions.local_steps)})
+            recipe = replace(recipe, stripe_bounds=self.recipe.stripe_bounds)
+            program = LlamaProgram(recipe)
+            program.device = self.device
+            stripes = [create_initial_stripe(self, index) for index in range(recipe.stripe_count)]
+            compare_devices(program, LlamaProgram(recipe), stripes)
 
     def get_probe_recipe(self) -> Recipe:
         names = ("local_steps", "batch_size", "width", "layer_count", "kv_head_count", "mlp_width")
