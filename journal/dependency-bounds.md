@@ -12,7 +12,7 @@ allowed releases. The newest PyTorch that I could install was 2.14.1.
 
 | Dependency | Bound | Why |
 |---|---|---|
-| `tokenizers` | `>=0.22.1,<1` | 1.0 has another API. 0.20 cannot be installed with `huggingface-hub` 1.0 |
+| `tokenizers` | `>=0.22.1,<=0.23.3` | 1.0 has another API, and no test has run a later 0.x. 0.20 cannot be installed with `huggingface-hub` 1.0 |
 | `numpy` | `>=2.1` | 2.0 exports no read-only array through DLPack |
 | `msgspec` | `>=0.20` | New: with 0.19, every `init` crashed, because `inspect.is_struct_type` is missing |
 | `rich` | `>=14.3` | New: earlier releases print an empty line to standard error for a disabled progress bar |
@@ -27,3 +27,7 @@ failed with "timeout is too large": the machine's `HF_HUB_ETAG_TIMEOUT` exceeded
 With `typer` 0.16, `--help` imports a module that a test of start-up time forbids. It works, so that bound stays.
 
 **Test.** `tests/integration/test_dependency_bounds.py` runs `init` with the lowest allowed `msgspec`, `numpy` and `tokenizers`, and with the newest `tokenizers`.
+
+The bound was `<1` at first. The test then installed whatever the index listed last, so a new release could fail an unchanged
+commit, and reached users untested. Both ends are now exact releases, which the test requires and installs as wheels. It needs the
+index only for those files, as the installation before it does. The cost is that a later `tokenizers` needs a release of this package.

@@ -23,15 +23,22 @@ def test_a_model_is_imported(tmp_path, pytestconfig, model_path, is_lowest):  # 
     project = tomllib.loads((pytestconfig.rootpath / "pyproject.toml").read_text())["project"]
     declared = map(Requirement, project["dependencies"] + project["optional-dependencies"]["llama"])
     names = ("msgspec", "numpy", "tokenizers") if is_lowest else ("tokenizers",)
-    requirements = [str(item) for item in declared if item.name in names]
-    if is_lowest:
-        requirements = [item.replace(">=", "==") for item in requirements]
+    operator = ">=" if is_lowest else "<="
+    requirements = [
+        f"{item.name}=={bound.version}"
+        for item in declared
+        for bound in item.specifier
+        if item.name in names and bound.operator == operator
+    ]
+    # An open bound would allow untested releases, and make the result depend on the index's date.
+    assert len(requirements) == len(names), f"each of {names} needs a bound with {operator}"
     install = (
         sys.executable,
         "-m",
         "pip",
         "install",
         "--no-deps",
+        "--only-binary=:all:",
         "--target",
         tmp_path / "overlay",
     )
