@@ -15,6 +15,9 @@ from roundledger.client.weights_files import WeightsFiles
 from roundledger.ledger.duties import build_assignment
 from roundledger.network.bandwidth import BandwidthLimit
 from roundledger.protocol.api.stripes import UPLOAD_STRIPE
+from roundledger.protocol.digests import hash_object
+from roundledger.server.aggregator.serve.downloads import select_range
+from roundledger.training.layout import get_delta_bytes
 from roundledger.training.registry import build_recipe
 from tests.client.scenarios import ROUND_MS, create_cluster
 from tests.client.test_transfers import WEIGHTS_BYTES, scenario
@@ -157,11 +160,6 @@ def test_hedged_copies_do_not_keep_a_slow_link_from_every_deadline():
     assert cluster.loop.run(run_scenario()).participants[1].credited_round_count >= 6
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the kernel receives the ranges in flight ahead of the paced reads",
-)
 def test_ranges_in_flight_hold_at_most_two_seconds_of_the_download_limit():
     recipe = build_recipe("synthetic", {"parameter_count": 2_000_000}, TEST_TEXT)
     manifest = Mock(recipe=recipe, list_group_names=lambda _: ["a"], policy=Mock(round_ms=90_000))
@@ -175,3 +173,19 @@ def test_ranges_in_flight_hold_at_most_two_seconds_of_the_download_limit():
     with pytest.raises(TimeoutError):
         SimulatedLoop().run(asyncio.wait_for(downloader.fetch_delta(0, 1, bytes(32)), 0.1))
     assert 0 < sum(requested_bytes) <= 2 * limit.bytes_per_second
+
+
+@pytest.mark.parametrize("bytes_per_second", [1_000, 250_000, 10**9])
+def test_download_under_a_limit_requests_each_byte_once(bytes_per_second):
+    recipe = build_recipe("synthetic", {"parameter_count": 2_000_000}, TEST_TEXT)
+    manifest = Mock(recipe=recipe, list_group_names=lambda _: ["a"], policy=Mock(round_ms=90_000))
+    delta, requested_bytes = Random(0).randbytes(get_delta_bytes(recipe, 0)), []
+
+    async def read_range(node_name, endpoint, request, *, timeout_ms):
+        requested_bytes.append(request.max_bytes)
+        return select_range(request, delta)
+
+    session = Session(Mock(call=read_range), (), Random(0))
+    downloader = Downloader(session, manifest, BandwidthLimit(bytes_per_second))
+    assert SimulatedLoop().run(downloader.fetch_delta(0, 1, hash_object(delta))) == delta
+    assert sum(requested_bytes) == len(delta)

@@ -1,6 +1,7 @@
 """Parallel, resumable, verified downloads of immutable objects from the aggregators."""
 
 import asyncio
+import sys
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
@@ -16,7 +17,7 @@ from roundledger.client.session import (
 )
 from roundledger.client.shard_mirror import ShardMirror
 from roundledger.concurrency import compute_by_size, get_monotonic_ms, run_concurrently
-from roundledger.network.bandwidth import BandwidthLimit
+from roundledger.network.bandwidth import MIN_CHUNK_BYTES, BandwidthLimit
 from roundledger.protocol.api import stripes
 from roundledger.protocol.api.stripes import ByteRange, ObjectRead
 from roundledger.protocol.digests import Digest, hash_object
@@ -48,6 +49,9 @@ MAX_PARALLEL_RANGES_PER_OBJECT = 3
 MAX_PARALLEL_REQUESTS = 8
 MAX_INTERRUPTED_DELTAS = 2 * MAX_PARALLEL_REQUESTS
 FIRST_HEDGE_ROUND_FRACTION = 1 / 10
+# The kernel receives a reply at the link's speed, so under a download limit a request is for at
+# most this much of the limit.
+LIMITED_REQUEST_SECONDS = 0.25
 
 
 @dataclass
@@ -108,6 +112,10 @@ class Downloader:
                 recipe.shards.url, ShardLayout(recipe.dataset, recipe.shards), download_limit
             )
         self._request_permits = asyncio.Semaphore(MAX_PARALLEL_REQUESTS)
+        self._max_request_bytes = sys.maxsize
+        if download_limit:
+            request_bytes = int(download_limit.bytes_per_second * LIMITED_REQUEST_SECONDS)
+            self._max_request_bytes = max(MIN_CHUNK_BYTES, request_bytes)
         # The owner can amend it.
         self.round_ms = manifest.policy.round_ms
         self._keeps_ranges = False
@@ -227,8 +235,7 @@ class Downloader:
         missing_offsets = [offset for offset in all_offsets if offset not in download.ranges]
         offsets = iter(missing_offsets)
 
-        async def fetch_range(offset: int, rotation: int) -> None:
-            byte_count = min(download.range_bytes, download.total_bytes - offset)
+        async def fetch_part(offset: int, byte_count: int, rotation: int) -> memoryview:
             request = download.request
             if byte_count < download.total_bytes:
                 request = structs.replace(request, offset=offset, max_bytes=byte_count)
@@ -240,7 +247,15 @@ class Downloader:
                 rotation=rotation,
                 verify_reply=partial(_verify_length, byte_count),
             )
-            download.ranges[offset] = reply.data
+            return reply.data
+
+        async def fetch_range(offset: int, rotation: int) -> None:
+            stop = min(offset + download.range_bytes, download.total_bytes)
+            parts = [
+                await fetch_part(start, min(self._max_request_bytes, stop - start), rotation)
+                for start in range(offset, stop, self._max_request_bytes)
+            ]
+            download.ranges[offset] = parts[0] if len(parts) == 1 else memoryview(b"".join(parts))
 
         async def fetch_ranges(worker_index: int) -> None:
             """Each worker prefers its own source, so faster sources serve more ranges."""
