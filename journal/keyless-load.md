@@ -17,10 +17,19 @@ retries of a fleet behind one router.
 **Cause of the first.** Every reader held a segment of 4 MiB for as long as it took to read it, so 128
 addresses filled `max_download_bytes`.
 
-**Fix.** Once more of the limit is used than one address can hold, new segments have 256 KiB. By
-arithmetic, the default then takes about 1,070 slow addresses instead of 128. Beyond that, as for any
-flood from many addresses, it takes a firewall or a cache.
+**Fix.** Once more of the limit is used than one address can hold, new segments have 256 KiB. That alone
+only raised the number of addresses to about 1,070. So once seven eighths are used, a segment has 32 KiB and
+counts against a quota of 256 KiB for its own address, which no other address can take. The number of connections
+bounds that memory, and 32 KiB fits in what each connection is budgeted.
 
-**Cost.** While the limit is more than half used, a download takes 16 times as many reads.
+Disconnecting the slowest reader was the alternative. In a real overload, all readers are honest and slow, and would
+keep aborting each other.
 
-**Test.** `test_slow_readers_at_many_addresses_leave_room_for_a_download` in `tests/network/test_limits.py`.
+**Cost.** While the limit is more than half used, a download takes 16 times as many reads, and beyond seven eighths
+128 times as many.
+
+**Not covered.** Uploads, and replies that are encoded whole, cannot be split. Many addresses can still fill
+their limits, which takes a firewall, as for any such flood.
+
+**Tests.** `test_slow_readers_at_many_addresses_leave_room_for_a_download` and
+`test_slow_readers_beyond_the_limit_hold_a_bounded_quota_each` in `tests/network/test_limits.py`.

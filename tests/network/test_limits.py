@@ -270,18 +270,7 @@ def test_download_bytes(open_connections, caplog):
     assert not caplog.records
 
 
-@pytest.mark.parametrize(
-    "address_count",
-    [
-        32,
-        pytest.param(
-            200,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="each address still holds 256 KiB"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("address_count", [32, 200])
 def test_slow_readers_at_many_addresses_leave_room_for_a_download(open_connections, address_count):
     async def scenario():
         async with start_http(max_download_bytes=16 * SEGMENT_BYTES) as fixture:
@@ -293,6 +282,25 @@ def test_slow_readers_at_many_addresses_leave_room_for_a_download(open_connectio
             assert fixture.get_metric("download_bytes") < 16 * SEGMENT_BYTES
             reply = await fixture.call(GET_DATASET_CHUNK, DatasetRead(DIGEST, 0))
             assert bytes(reply.data) == OBJECTS[0]
+
+    uvloop.run(scenario())
+
+
+def test_slow_readers_beyond_the_limit_hold_a_bounded_quota_each(open_connections):
+    async def scenario():
+        async with start_http(max_download_bytes=3 * SEGMENT_BYTES) as fixture:
+            for index in range(3):
+                open_connections(fixture.port, 1, LARGE_DOWNLOAD, f"127.0.1.{1 + index}")
+            await wait_until(lambda: fixture.get_metric("download_bytes") == 3 * SEGMENT_BYTES)
+            open_connections(fixture.port, 20, LARGE_DOWNLOAD)
+            await wait_until(lambda: fixture.get_metric("requests_total") == 23)
+            expected_bytes = 3 * SEGMENT_BYTES + 256 * 1024
+            await wait_until(lambda: fixture.get_metric("download_bytes") == expected_bytes)
+            replies = await asyncio.gather(
+                *(fixture.call(GET_DATASET_CHUNK, DatasetRead(DIGEST, 0)) for _ in range(10))
+            )
+            assert all(bytes(reply.data) == OBJECTS[0] for reply in replies)
+            assert fixture.get_metric("download_bytes") <= expected_bytes
 
     uvloop.run(scenario())
 

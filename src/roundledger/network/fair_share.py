@@ -26,6 +26,9 @@ class FairShare:
         """Return whether more is used than one address can hold, by over `margin`."""
         return self.used > self._capacity // 2 + margin
 
+    def is_nearly_full(self) -> bool:
+        return self.used > self._capacity - self._capacity // 8
+
     def charge_units(self, address: str, amount: int) -> None:
         """Take an `amount` that is known only after the work that `has_capacity` admitted."""
         self._held[address] = self._held.get(address, 0) + amount
@@ -84,3 +87,10 @@ class FairShare:
         del waiters[granted]
         if waiters:
             self._waiters[address] = waiters
+
+
+class AddressQuota(FairShare):
+    """Grants `capacity` to each address, so that no number of other addresses can exhaust it."""
+
+    def has_capacity(self, address: str) -> bool:
+        return self._held.get(address, 0) < self._capacity

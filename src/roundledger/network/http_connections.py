@@ -10,7 +10,7 @@ from http import HTTPStatus
 
 import httptools
 
-from roundledger.network.fair_share import FairShare
+from roundledger.network.fair_share import AddressQuota, FairShare
 from roundledger.network.http_stream import (
     WRITE_CHUNK_BYTES,
     HttpStream,
@@ -31,6 +31,8 @@ _RATE_WAIT_MS = 1500
 BUFFER_BYTES = 2048
 # Bodies up to this size have their own share, so that they never wait behind bulk transfers.
 SMALL_BODY_BYTES = 64 * 1024
+# What an address's downloads may hold while other addresses have filled `max_download_bytes`.
+OVERFLOW_BYTES_PER_ADDRESS = 256 * 1024
 # Between these batches, the event loop serves other nodes and hands work to the disk.
 ROUND_REQUESTS_PER_ITERATION = 32
 READER_REQUESTS_PER_ITERATION = 16
@@ -52,6 +54,7 @@ class TrafficClass:
     def __init__(self, settings: HttpSettings, requests_per_iteration: int) -> None:
         self.scheduler = FairScheduler(requests_per_iteration, ADDRESS_MS_PER_ITERATION)
         self.download_share = FairShare(settings.max_download_bytes)
+        self.overflow_quota = AddressQuota(OVERFLOW_BYTES_PER_ADDRESS)
 
 
 class ClientLimits:

@@ -6,6 +6,7 @@ from http import HTTPStatus
 
 from msgspec.structs import replace
 
+from roundledger.network.fair_share import FairShare
 from roundledger.network.http_connections import ClientConnection
 from roundledger.network.http_pages import encode_reply
 from roundledger.network.http_stream import format_headers
@@ -17,6 +18,8 @@ from roundledger.protocol.replies import ErrorReply, InvalidRequestError, Unavai
 SEGMENT_BYTES = 4 * MEBIBYTE
 # Once several addresses fill the limit, so that a few slow readers cannot hold all of it.
 CONTENDED_SEGMENT_BYTES = 256 * 1024
+# Once it is nearly full. This fits in the memory that `max_connections` allows each connection.
+OVERFLOW_SEGMENT_BYTES = 32 * 1024
 # RFC 9110 lets a server ignore other forms, such as several ranges, and send the whole object.
 _SINGLE_RANGE = re.compile(r"bytes=(?:([0-9]{1,15})-([0-9]{1,15})?|-([0-9]{1,15}))")
 _OBJECT_HEADERS = format_headers(
@@ -60,12 +63,20 @@ class ObjectReply:
         while self._start < self._stop:
             await self._send_next_segment()
 
+    def _select_share(self) -> tuple[FairShare, int]:
+        """Return the limit against which the next segment counts, and its maximum size."""
+        traffic_class = self._connection.traffic_class
+        share = traffic_class.download_share
+        if not share.is_contended(SEGMENT_BYTES):
+            return share, SEGMENT_BYTES
+        if share.is_nearly_full():
+            return traffic_class.overflow_quota, OVERFLOW_SEGMENT_BYTES
+        return share, CONTENDED_SEGMENT_BYTES
+
     async def _send_next_segment(self) -> None:
-        """Read and send one segment, which counts against `max_download_bytes` meanwhile."""
         connection, limits = self._connection, self._connection.limits
-        share, address = connection.traffic_class.download_share, connection.address
-        is_head = connection.method == b"HEAD"
-        max_bytes = CONTENDED_SEGMENT_BYTES if share.is_contended(SEGMENT_BYTES) else SEGMENT_BYTES
+        address, is_head = connection.address, connection.method == b"HEAD"
+        share, max_bytes = self._select_share()
         held_bytes = 1 if is_head else min(max_bytes, self._stop - self._start)
         if not await share.acquire(
             address, held_bytes, timeout_ms=limits.settings.stall_timeout_ms

@@ -111,8 +111,10 @@ class HttpServer:
             "roundledger_http_connections": self.count_connections(),
             "roundledger_http_refused_connections_total": self._listener.refused_count,
             "roundledger_http_upload_bytes": limits.upload_share.used,
-            "roundledger_http_download_bytes": limits.round_traffic.download_share.used
-            + limits.reader_traffic.download_share.used,
+            "roundledger_http_download_bytes": sum(
+                traffic.download_share.used + traffic.overflow_quota.used
+                for traffic in (limits.round_traffic, limits.reader_traffic)
+            ),
             **{f"roundledger_http_{name}_total": count for name, count in limits.counters.items()},
         }
 
