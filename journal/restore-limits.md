@@ -1,6 +1,6 @@
-# What a restore or a leak leaves open (K25)
+# What a restore leaves open (K25)
 
-The documents admitted these three limits. I looked for a fix of each, and found none that keeps the design. Each has a test
+The documents admitted these two limits. I looked for a fix of each, and found none that keeps the design. Each has a test
 in `tests/owner/test_restore_limits.py` that is expected to fail.
 
 **`invite` can repeat an index.** Invites are signed offline, and the ledger learns of one only when it is redeemed. If every
@@ -11,7 +11,3 @@ consecutive indexes disjoint data. Only the first holder enrolls; the second get
 **An old backup certifies other checkpoints.** A cluster that is restored from a backup has exactly the bytes of one that was
 merely stopped at that moment, and that one must continue. Only an outside witness can tell them apart. A volunteer could present a
 later certificate, but none needs to be online, and a new volunteer has none. `verify` and `export` report the fork.
-
-**A stolen server certificate stays valid.** A client knows only the owner's key when it connects. Whoever intercepts its traffic
-can withhold any revocation, and an expiry date needs clocks, on which nothing else relies. The thief can pose as a node at that
-host name, but signs no certificate of a round. `amend keys` now says so.

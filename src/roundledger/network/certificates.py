@@ -65,6 +65,23 @@ def build_trust_anchor(owner_key: PublicKey) -> bytes:
     return _sign_certificate(builder, "roundledger client", ed25519.Ed25519PrivateKey.generate())
 
 
+def list_key_ids(pem: bytes) -> list[bytes]:
+    """Return the key identifier of each certificate. Raise `ValueError` if `pem` is damaged."""
+    return [
+        x509.SubjectKeyIdentifier.from_public_key(certificate.public_key()).digest
+        for certificate in x509.load_pem_x509_certificates(pem)
+    ]
+
+
+def identify_server_certificate(der: bytes) -> tuple[str, bytes | None]:
+    """Return the node name and the authority's key identifier."""
+    certificate, authority_id = x509.load_der_x509_certificate(der), None
+    for extension in certificate.extensions:
+        if isinstance(extension.value, x509.AuthorityKeyIdentifier):
+            authority_id = extension.value.key_identifier
+    return certificate.subject.rfc4514_string().removeprefix("CN="), authority_id
+
+
 def build_peer_certificate(node_name: str, seed: KeySeed) -> bytes:
     """Return the node's self-signed certificate."""
     key = ed25519.Ed25519PrivateKey.from_private_bytes(seed)

@@ -22,6 +22,9 @@ LIMITS_KEY_EXCHANGE = ssl.OPENSSL_VERSION_INFO < (3, 5)
 # A host name or an address, and a port. The HTTP client raises `ValueError` for some others.
 _AUTHORITY = re.compile(r"(?:[\w.-]+|\[[\w.:%]+\])(?::[0-9]*)?", re.ASCII)
 
+# A node name and the key identifier of an authority that certified that node.
+CertificateId = tuple[str, bytes]
+
 
 @dataclass(frozen=True)
 class ServerTrust:
@@ -31,6 +34,8 @@ class ServerTrust:
     owner_key: PublicKey
     # Also accept the operating system's authorities, for an owner's own certificate.
     system_roots: bool = False
+    # Those that `amend keys` has replaced. Only the run directory lists them.
+    revoked_certificates: frozenset[CertificateId] = frozenset()
 
 
 @dataclass(frozen=True)
@@ -115,7 +120,26 @@ def get_client_context(trust: ServerTrust) -> ssl.SSLContext:
     context.load_verify_locations(cadata=build_trust_anchor(trust.owner_key).decode())
     if trust.system_roots:
         context.load_default_certs()
+    if trust.revoked_certificates:
+        context.sslobject_class = _create_checking_class(trust.revoked_certificates)
     return context
+
+
+def _create_checking_class(revoked_certificates: frozenset[CertificateId]) -> type[ssl.SSLObject]:
+    """OpenSSL's revocation lists need the key of the authority, which is never stored."""
+    from roundledger.network.certificates import identify_server_certificate
+
+    class CheckingObject(ssl.SSLObject):
+        def do_handshake(self) -> None:
+            super().do_handshake()
+            certificate_id = identify_server_certificate(self.getpeercert(binary_form=True) or b"")
+            if certificate_id in revoked_certificates:
+                message = f"`amend keys` has replaced this certificate of {certificate_id[0]}"
+                error = ssl.SSLCertVerificationError(ssl.SSL_ERROR_SSL, message)
+                error.verify_message = message
+                raise error
+
+    return CheckingObject
 
 
 def create_server_context(chain_path: Path, key_path: Path) -> ssl.SSLContext:

@@ -190,6 +190,8 @@ def create_run(
         hosts = {node.name: node.host for node in placement.nodes}
         issue_peer_identities(staged, hosts, {})
         issue_server_identities(staged, RunAuthority(run.run_id, owner_seed), hosts)
+        if predecessor:  # The same owner key certifies both runs.
+            staged.revoke_certificates(predecessor.owner.directory.read_revocations())
         if manifest.has_stored_weights:
             _write_initial_weights(staged, manifest, get_stripe)
         if participants:

@@ -5,6 +5,7 @@ node's directory is still there. The owner copies the result over the deployed d
 """
 
 from collections.abc import Collection, Mapping
+from contextlib import suppress
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -13,12 +14,13 @@ from roundledger.network.certificates import (
     build_peer_certificate,
     decode_peer_certificates,
     encode_peer_key,
+    list_key_ids,
 )
 from roundledger.owner.directory import RunDirectory
 from roundledger.owner.placement import normalize_host
 from roundledger.owner.signing import Owner, generate_seed
 from roundledger.protocol.beacon import build_beacon_chain
-from roundledger.protocol.errors import ConfigurationError
+from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.orders import Action, ReplaceBeacon, ReplaceReplicaKey
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import SigningKey
@@ -78,7 +80,9 @@ def rotate_node_keys(owner: Owner, node_name: str) -> list[Action]:
     """Replace the secrets that the run issued to a node. Return the actions that activate them."""
     directory = owner.directory
     certificates = read_peer_certificates(directory)
+    authority_ids = _read_authority_ids(directory, node_name)
     reissue_server_identity(owner, node_name)
+    directory.revoke_certificates((node_name, item) for item in authority_ids)
     issue_peer_identities(directory, [node_name], certificates)
     replica_names = owner.run.manifest.list_replica_names()
     if node_name not in replica_names:
@@ -92,8 +96,9 @@ def rotate_node_keys(owner: Owner, node_name: str) -> list[Action]:
 def list_kept_secrets(node_name: str) -> list[str]:
     """Describe what `rotate_node_keys` cannot replace. Only the server's node.toml is current."""
     secrets = [
-        "The old keys/server.pem cannot be revoked: whoever intercepts clients' traffic to its "
-        "host name can still pose as a node. To end that, move the machine to another name.",
+        "The old keys/server.pem cannot be revoked for volunteers and readers: whoever intercepts "
+        "their traffic to its host name can still pose as a node. To end that, move the machine to "
+        "another name.",
         "If node.toml has a [tls] key_file, get a new certificate and revoke the old one.",
     ]
     if NodeRole.AGGREGATOR.select_names([node_name]):
@@ -110,6 +115,16 @@ def read_peer_certificates(directory: RunDirectory) -> dict[str, bytes]:
     except ValueError as error:
         raise ConfigurationError(f"{directory.peers_path} is damaged: {error}") from error
     return {name: peer.pem for name, peer in peers.items()}
+
+
+def _read_authority_ids(directory: RunDirectory, node_name: str) -> set[bytes]:
+    """Return those that may have certified the node. A lost file must not prevent a rotation."""
+    authority_ids: set[bytes] = set()
+    identity_path = directory.get_node_directory(node_name).path / SERVER_IDENTITY_FILE
+    for path in (directory.authority_path, identity_path):
+        with suppress(RoundledgerError, ValueError):
+            authority_ids.update(list_key_ids(_read_pem(path)))
+    return authority_ids
 
 
 def _read_pem(path: Path) -> bytes:

@@ -1,7 +1,7 @@
 """The layout of a run directory, and its public part."""
 
 import fcntl
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Literal
@@ -9,13 +9,15 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import replace
 
-from roundledger.network.tls import ServerTrust
+from roundledger.network.tls import CertificateId, ServerTrust
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.manifest import Run
 from roundledger.server.config import MANIFEST_FILE, NodeDirectory, read_manifest
-from roundledger.storage.local_files import write_file
+from roundledger.storage.local_files import read_record_file, write_file, write_record_file
 from roundledger.storage.settings_files import format_settings, read_settings
 from roundledger.storage.staging import check_unused
+
+_REVOCATIONS_KIND = "revoked-certificates"
 
 
 class ClusterUrls(Struct, frozen=True, forbid_unknown_fields=True):
@@ -40,6 +42,7 @@ class RunDirectory:
         # Takes precedence while a local cluster on ephemeral ports holds its lock.
         self.ephemeral_urls_path = path / "ephemeral-urls.toml"
         self.authority_path = path / "ca.pem"
+        self.revocations_path = path / "revoked-certificates.bin"
         self.peers_path = path / "peers.pem"
         self.owner_path = path / "owner"
         # Outside `owner_path`, so that restoring that directory leaves it current.
@@ -53,6 +56,7 @@ class RunDirectory:
         paths = (
             self.peers_path,
             self.authority_path,
+            self.revocations_path,
             self.urls_path,
             self.nodes_path,
             self.shards_path,
@@ -88,7 +92,18 @@ class RunDirectory:
                 self.ephemeral_urls_path.unlink(missing_ok=True)
 
     def read_trust(self) -> ServerTrust:
-        return ServerTrust(self.read_run().manifest.owner_key, self.read_urls().own_certificates)
+        owner_key = self.read_run().manifest.owner_key
+        return ServerTrust(owner_key, self.read_urls().own_certificates, self.read_revocations())
+
+    def read_revocations(self) -> frozenset[CertificateId]:
+        if not self.revocations_path.exists():
+            return frozenset()
+        path = self.revocations_path
+        return frozenset(read_record_file(path, _REVOCATIONS_KIND, list[CertificateId]))
+
+    def revoke_certificates(self, certificate_ids: Iterable[CertificateId]) -> None:
+        if revoked := sorted(self.read_revocations().union(certificate_ids)):
+            write_record_file(self.revocations_path, _REVOCATIONS_KIND, revoked)
 
     def get_node_directory(self, node_name: str) -> NodeDirectory:
         return NodeDirectory(self.nodes_path / node_name)

@@ -1,0 +1,78 @@
+"""Who refuses a server certificate that `amend keys` has replaced."""
+
+import shutil
+from contextlib import suppress
+
+import pytest
+
+from roundledger.network.tls import create_server_context
+from roundledger.owner.credentials import reissue_server_identity, rotate_node_keys
+from roundledger.owner.directory import RunDirectory
+from roundledger.protocol.replies import UnavailableError
+from roundledger.server.config import SERVER_IDENTITY_FILE
+from tests.network.test_tls import call_server
+from tests.support.commands import create_small_run, run_command, run_json, start_cluster
+
+
+def load_context(directory, node_name):
+    path = directory.get_node_directory(node_name).path / SERVER_IDENTITY_FILE
+    return create_server_context(path, path)
+
+
+def check_refusal(context, directory):
+    with pytest.raises(UnavailableError, match="`amend keys` has replaced this certificate"):
+        call_server(context, directory.read_trust())
+
+
+def test_owner_refuses_every_earlier_certificate_of_that_node_and_no_other(tmp_path):
+    owner = create_small_run(tmp_path, replica_count=1)
+    directory = owner.directory
+    stolen_contexts = [load_context(directory, "referee-0")]
+    reissue_server_identity(owner, "referee-0")
+    stolen_contexts.append(load_context(directory, "referee-0"))
+    call_server(stolen_contexts[0], directory.read_trust())
+    shutil.rmtree(directory.get_node_directory("referee-0").path / "keys")
+    for node_name in ("referee-0", "aggregator-0"):
+        rotate_node_keys(owner, node_name)
+    for context in stolen_contexts:
+        check_refusal(context, directory)
+    for node_name in ("referee-0", "aggregator-0", "replica-0"):
+        call_server(load_context(directory, node_name), directory.read_trust())
+
+
+def test_rotation_revokes_without_the_file_of_roots(tmp_path):
+    owner = create_small_run(tmp_path, replica_count=1)
+    stolen_context = load_context(owner.directory, "replica-0")
+    owner.directory.authority_path.unlink()
+    rotate_node_keys(owner, "replica-0")
+    check_refusal(stolen_context, owner.directory)
+
+
+def test_rotated_run_continues_and_its_successor_keeps_the_revocation(tmp_path):
+    path, order_path = tmp_path / "run", tmp_path / "rotation.order"
+    owner = create_small_run(path, last_round=1, replica_count=1, tls_on_loopback=True)
+    (path / "text").write_bytes(b"text " * 2000)
+    stolen_context = load_context(owner.directory, "replica-0")
+    run_json("amend", "keys", path, "replica-0", "--output", order_path)
+    with start_cluster(path):
+        run_json("submit", path, order_path)
+        run_json("join", run_command("invite", path).stdout, "--state-directory", path / "host")
+        run_json("hand-over", path, tmp_path / "next", "--draft")
+        run_file_path = tmp_path / "next" / "run.toml"
+        text_line = f'[training]\ntext_file = "{path / "text"}"'
+        run_file_path.write_text(run_file_path.read_text().replace("[training]", text_line))
+        run_json("hand-over", path, tmp_path / "next")
+    check_refusal(stolen_context, RunDirectory(tmp_path / "next"))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an invite holds the owner's key, and no revocation"
+)
+def test_volunteer_refuses_a_replaced_certificate(tmp_path):
+    owner = create_small_run(tmp_path, replica_count=1)
+    [invitation] = owner.create_invitations(1)
+    stolen_context, reply = load_context(owner.directory, "referee-0"), None
+    rotate_node_keys(owner, "referee-0")
+    with suppress(UnavailableError):
+        reply = call_server(stolen_context, invitation.trust)
+    assert reply is None
