@@ -34,9 +34,7 @@ The first design restarted only if the new list did not extend the old one. That
 excludes data for the first time just after the restore: the list grows, but for rounds that the client
 has already computed. The test is now whether any confirmed round reads other data.
 
-What remains needs `pardon`: somebody who kept a header of the lost history can still prove an
-equivocation if its slot recurs under other exclusions. So can an aggregator that received the header
-before the owner added such an exclusion. A header does not name its exclusions, and its format is signed.
+Anybody could remove the digest from a kept upload, so it later [moved into the signature](signed-exclusions.md).
 
 Readers do not reset. They fail with `UnavailableError` until the ledger reaches their position.
 

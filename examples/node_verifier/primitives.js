@@ -29,8 +29,8 @@ export const hashValues = (domain, ...values) => hashBytes(domain, encode(values
 export function verifySigned(runId, domain, [body, signature], publicKey) {
   const x = Buffer.from(publicKey).toString("base64url");
   const key = createPublicKey({ format: "jwk", key: { kty: "OKP", crv: "Ed25519", x } });
-  const message = addPrefix(domain, [runId, encode(body)]);
-  ensure(verify(null, message, key, signature), `invalid ${domain} signature`);
+  const message = addPrefix(domain, [runId, encode(body), signature.subarray(64)]);
+  ensure(verify(null, message, key, signature.subarray(0, 64)), `invalid ${domain} signature`);
   return body;
 }
 

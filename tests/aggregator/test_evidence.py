@@ -72,3 +72,17 @@ async def test_an_undecodable_header_blocks_no_other():
     get_detector(cluster, 1).add_headers([second])
     await asyncio.sleep(5)
     assert CHEATER in cluster.state.convictions
+
+
+@run_simulated
+async def test_a_header_under_other_exclusions_is_no_equivocation_and_hides_none():
+    cluster = await Cluster().start()
+    first, second = build_conflict(cluster, 2)
+    key = cluster.keyed_run.get_participant_key(CHEATER)
+    lost = key.sign(cluster.state.run_id, first.body, bytes(32))
+    get_detector(cluster, 0).add_headers([lost, second, lost])
+    await asyncio.sleep(5)
+    assert not cluster.state.convictions
+    get_detector(cluster, 0).add_headers([first])
+    await asyncio.sleep(5)
+    assert CHEATER in cluster.state.convictions

@@ -112,23 +112,13 @@ def test_host_trains_on_the_exclusions_of_the_restored_ledger(before, after, is_
     cluster.loop.run(run_scenario())
 
 
-@pytest.mark.parametrize(
-    "arrival",
-    [
-        "at the start",
-        "before the round",
-        "in the round",
-        pytest.param(
-            "without its digest",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="a header does not name its exclusions, so whoever kept one can submit it",
-            ),
-        ),
-    ],
-)
-def test_upload_in_flight_across_a_restore_is_neither_a_fake_nor_an_equivocation(arrival):
+@pytest.mark.parametrize("is_exclusion_lost", [True, False])
+@pytest.mark.parametrize("is_digest_removed", [False, True])
+@pytest.mark.parametrize("arrival", ["at the start", "before the round", "in the round"])
+def test_header_of_a_lost_history_is_neither_a_fake_nor_an_equivocation(
+    arrival, is_digest_removed, is_exclusion_lost
+):
+    """Round 4 has exclusions in one history only. Anybody can submit its lost upload again."""
     run, uploads = RestorableRun(build_decoder_recipe()), []
     cluster, dispatch = run.cluster, Service.dispatch
 
@@ -137,27 +127,37 @@ def test_upload_in_flight_across_a_restore_is_neither_a_fake_nor_an_equivocation
             uploads.append(request)
         return await dispatch(service, endpoint, request)
 
+    async def submit_upload(upload, moment):
+        if moment != arrival:
+            return
+        request = replace(upload, min_log_index=0)
+        if is_digest_removed:
+            header = replace(upload.header, signature=upload.header.signature[:64])
+            request = replace(request, header=header)
+        await asyncio.sleep(0.02)
+        with suppress(RequestError):
+            transport = cluster.network.create_transport("late")
+            await transport.call("aggregator-0", UPLOAD_STRIPE, request, timeout_ms=ROUND_MS)
+
     async def run_scenario():
         await run.start_run()
         await cluster.wait_for_state(lambda state: state.last_opened_round == 3)
-        await run.exclude_data()
+        if is_exclusion_lost:
+            await run.exclude_data()
         await cluster.wait_for_state(lambda state: state.head_round == 4)
         cluster.kill_process("participant-0")
         run.restore_backup()
-        upload, transport = uploads[0], cluster.network.create_transport("late")
-        if arrival != "at the start":
-            cluster.start_participant(0)
-            await cluster.wait_for_state(lambda state: state.last_opened_round == 3)
-            await asyncio.sleep(ROUND_MS / 2000)
-            cluster.kill_process("participant-0")
-        if arrival == "in the round":
-            await cluster.wait_for_state(lambda state: state.last_opened_round == 4)
-        await asyncio.sleep(0.02)
-        with suppress(RequestError):
-            request = replace(upload, min_log_index=0)
-            if arrival == "without its digest":
-                request = replace(request, exclusions_digest=None)
-            await transport.call("aggregator-0", UPLOAD_STRIPE, request, timeout_ms=ROUND_MS)
+        upload = uploads[0]
+        await submit_upload(upload, "at the start")
+        cluster.start_participant(0)
+        await cluster.wait_for_state(lambda state: state.last_opened_round == 3)
+        await asyncio.sleep(ROUND_MS / 4000)
+        cluster.kill_process("participant-0")
+        await submit_upload(upload, "before the round")
+        if not is_exclusion_lost:
+            await run.exclude_data()
+        await cluster.wait_for_state(lambda state: state.last_opened_round == 4)
+        await submit_upload(upload, "in the round")
         cluster.start_participant(0)
         await run.wait_for_credit(0, 5)
         old, new = upload.header.body, uploads[-1].header.body
@@ -167,21 +167,21 @@ def test_upload_in_flight_across_a_restore_is_neither_a_fake_nor_an_equivocation
         cluster.loop.run(run_scenario())
 
 
-def test_client_that_counts_more_exclusions_than_the_ledger_has_is_refused():
+def test_client_of_an_earlier_release_is_refused_after_an_exclusion_and_after_its_loss():
     run = RestorableRun(build_decoder_recipe())
 
     async def run_scenario():
         await run.start_run()
-        await run.exclude_data()
         key = ParticipantSpec(run.cluster.build_invitation(0)).derive_signing_key()
         presence = key.sign(run.cluster.run.run_id, Presence(0, 0, False))
         session = run.cluster.create_session("release-0.2.0")
-        duties = await session.call_replica(POLL_DUTIES, PollRequest(presence))
-        request = PollRequest(presence, known_exclusion_count=len(duties.exclusions))
-        assert request.known_exclusion_count == 1
-        await session.call_replica(POLL_DUTIES, request)
+        await session.call_replica(POLL_DUTIES, PollRequest(presence))
+        await run.exclude_data()
+        request = PollRequest(presence, known_exclusion_count=1)
+        with pytest.raises(InvalidRequestError, match=r"needs roundledger 0\.3\.0"):
+            await session.call_replica(POLL_DUTIES, request)
         run.restore_backup()
-        with pytest.raises(InvalidRequestError, match="start the command again"):
+        with pytest.raises(InvalidRequestError, match="as after a restore"):
             await run.cluster.create_session("release-0.2.0").call_replica(POLL_DUTIES, request)
 
     run.cluster.loop.run(run_scenario())

@@ -13,7 +13,7 @@ from roundledger.protocol.api.reads import Blocker
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.orders import AmendTiming, ExcludeData, HandOver, Pause, Revoke
 from roundledger.protocol.replies import UnavailableError
-from roundledger.protocol.takedowns import ChunkRange
+from roundledger.protocol.takedowns import ChunkRange, hash_exclusions
 from roundledger.server.key_limits import BURST_REQUEST_COUNT
 from roundledger.server.replica.api.attached_deltas import AttachedDeltas
 from roundledger.server.replica.api.duties import MAX_POLLS_PER_PARTICIPANT, DutyService
@@ -98,8 +98,9 @@ async def test_duties_carry_the_owners_orders():
     replica.apply_order(AmendTiming(2_000, 4_000, 100, 2_000, 1_000))
     replica.run_rounds()
     replica.apply_order(handover := HandOver(("https://successor.invalid",), False))
-    duties = await replica.poll_duties()
-    assert (duties.exclusions, duties.round_ms) == (replica.state.exclusions, 2_000)
+    duties = await replica.poll_duties(accepts_exclusions_digest=True)
+    digest = hash_exclusions(replica.state.exclusions)
+    assert (duties.exclusions_digest, duties.round_ms) == (digest, 2_000)
     assert (duties.handover, duties.waiting_for) == (None, "the run ends with round 1")
     replica.settle_rounds()
     duties = await replica.poll_duties(known_exclusion_count=1)

@@ -276,7 +276,8 @@ class Auditor:
         if not self._unsent_passes:
             self._batch_event.clear()
             self._scope.create_task(self._submit_batch())
-        presented_pass = PresentedPass(context.sign_statement(audit_pass), step_digests)
+        signed_pass = context.sign_statement(audit_pass, task.header.exclusions_digest)
+        presented_pass = PresentedPass(signed_pass, step_digests)
         self._unsent_passes.append((presented_pass, sent_event := asyncio.Event()))
         if (
             all(audit.is_computed for audit in self._audits.values())

@@ -153,8 +153,10 @@ class ParticipantContext:
     def run(self) -> Run:
         return self.resources.run
 
-    def sign_statement(self, statement: StatementT) -> Signed[StatementT]:
-        return self.signing_key.sign(self.run.run_id, statement)
+    def sign_statement(
+        self, statement: StatementT, exclusions_digest: Digest | None = None
+    ) -> Signed[StatementT]:
+        return self.signing_key.sign(self.run.run_id, statement, exclusions_digest)
 
     async def retry_computation(self, attempt: Callable[[], Awaitable[T]]) -> T:
         """Repeat `attempt`, which loads inputs and computes, until it succeeds or is cancelled.

@@ -180,7 +180,10 @@ class Host:
         if refusal := await self._register_header(header, job):
             context.emit_event(RequestFailed(refusal))
             return SlotOutcome.INVALID
-        signed_header = context.sign_statement(header)
+        named_digest = (
+            None if job.exclusions_digest == hash_exclusions(()) else job.exclusions_digest
+        )
+        signed_header = context.sign_statement(header, named_digest)
         context.emit_event(HeaderSigned(header))
         start_ms = get_monotonic_ms()
         upload = Upload(
@@ -190,7 +193,6 @@ class Host:
             execution,
             self._get_remaining_ms,
             round_ms=context.resources.round_ms,
-            exclusions_digest=job.exclusions_digest,
             hedging=self._hedging,
         )
         try:

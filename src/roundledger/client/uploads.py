@@ -16,7 +16,6 @@ from roundledger.concurrency import get_monotonic_ms, run_concurrently
 from roundledger.protocol.api.common import MAX_WAIT_MS
 from roundledger.protocol.api.stripes import UPLOAD_STRIPE, ContributionStatus, StripeUpload
 from roundledger.protocol.contributions import SignedHeader
-from roundledger.protocol.digests import Digest
 from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.merkle import MerkleTree
 from roundledger.protocol.replies import InvalidRequestError, NotFoundError, UnavailableError
@@ -105,7 +104,6 @@ class Upload:
         get_remaining_ms: Callable[[], float],
         *,
         round_ms: int | None = None,
-        exclusions_digest: Digest | None = None,
         hedging: UploadHedging | None = None,
     ) -> None:
         """`round_ms` replaces the manifest's."""
@@ -114,7 +112,6 @@ class Upload:
         self._session = session
         self._manifest = manifest
         self._header = header
-        self._exclusions_digest = exclusions_digest
         self._payloads = execution.stripe_payloads
         self._tree = MerkleTree(execution.stripe_digests)
         self._get_remaining_ms = get_remaining_ms
@@ -160,7 +157,6 @@ class Upload:
             self._tree.build_proof(stripe_index),
             memoryview(self._payloads[stripe_index]),
             wait_ms=min(MAX_WAIT_MS, int(ACCEPTANCE_WAIT_FACTOR * hedge_ms)) if is_last else 0,
-            exclusions_digest=self._exclusions_digest,
         )
         group_names = self._manifest.list_group_names(stripe_index)
         remaining_ms, is_early = self._get_remaining_ms(), self._hedges_early

@@ -1,13 +1,15 @@
 """The rules for excluding chunks of the dataset, and for removing their bytes."""
 
 from roundledger.ledger.state import LedgerState, RejectedCommandError
-from roundledger.protocol.contributions import Slot
+from roundledger.protocol.contributions import SignedHeader, Slot
 from roundledger.protocol.orders import ExcludeData, RemoveData
 from roundledger.protocol.takedowns import (
     MAX_EXCLUDED_RANGES,
     Exclusion,
     count_kept_chunks,
+    hash_exclusions,
     merge_exclusions,
+    select_exclusions,
 )
 
 
@@ -60,6 +62,15 @@ def check_pending_rechecks(state: LedgerState, action: RemoveData) -> None:
                 f"the referee needs the data to re-execute a contribution to round "
                 f"{slot.round_number}; try again later"
             )
+
+
+def has_current_exclusions(state: LedgerState, signed_header: SignedHeader) -> bool:
+    """Return whether the signature names what its round excludes. It is no rule of the transition.
+
+    The answer can change only until the round opens.
+    """
+    exclusions = select_exclusions(state.exclusions, signed_header.body.slot.round_number)
+    return signed_header.exclusions_digest == (hash_exclusions(exclusions) if exclusions else None)
 
 
 def has_removed_data(state: LedgerState, slot: Slot) -> bool:

@@ -54,6 +54,7 @@ class AuditPass(Statement, frozen=True):
     """The auditor executed the slot and obtained the result in the header."""
 
     DOMAIN = "audit-pass"
+    NAMES_EXCLUSIONS = True
 
     auditor_index: ParticipantField
     contribution_id: ContributionField

@@ -24,6 +24,7 @@ class Header(Statement, frozen=True):
     """An executor's claim about the result of a slot."""
 
     DOMAIN = "header"
+    NAMES_EXCLUSIONS = True
 
     slot: Slot
     executor_index: ParticipantField

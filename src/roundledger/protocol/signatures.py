@@ -14,7 +14,11 @@ from roundledger.protocol.errors import ConfigurationError, VerificationError
 KEY_SEED_BYTES = 32
 KeySeed = Annotated[bytes, msgspec.Meta(min_length=KEY_SEED_BYTES, max_length=KEY_SEED_BYTES)]
 PublicKey = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
-Signature = Annotated[bytes, msgspec.Meta(min_length=64, max_length=64)]
+SIGNATURE_BYTES = 64
+Signature = Annotated[bytes, msgspec.Meta(min_length=SIGNATURE_BYTES, max_length=SIGNATURE_BYTES)]
+# A signature, and optionally a digest that it covers too. Records are positional, so a released
+# statement cannot gain a field.
+ExtendedSignature = Annotated[bytes, msgspec.Meta(min_length=SIGNATURE_BYTES, max_length=96)]
 
 
 def parse_public_key(key: PublicKey | str, parameter_name: str = "owner_key") -> PublicKey:
@@ -29,6 +33,8 @@ class Statement(Record, frozen=True):
     """A record that can be signed. Each subclass has its own `DOMAIN`."""
 
     DOMAIN: ClassVar[str]
+    # Whether its signature may name the exclusions of its round.
+    NAMES_EXCLUSIONS: ClassVar[bool] = False
 
 
 StatementT = TypeVar("StatementT", bound=Statement)
@@ -38,7 +44,12 @@ class Signed(Record, Generic[StatementT], frozen=True):
     """A statement and a signature that the receiver has yet to pass to `verify_signature`."""
 
     body: StatementT
-    signature: Signature
+    signature: ExtendedSignature
+
+    @property
+    def exclusions_digest(self) -> Digest | None:
+        """After a restore, a slot can recur with other exclusions and so with another result."""
+        return self.signature[SIGNATURE_BYTES:] or None
 
 
 def _build_message(run_id: Digest, statement: Statement) -> bytes:
@@ -49,20 +60,26 @@ class SigningKey:
     def __init__(self, seed: KeySeed) -> None:
         self.public_key, self._secret_key = nacl.bindings.crypto_sign_seed_keypair(seed)
 
-    def sign(self, run_id: Digest, statement: StatementT) -> Signed[StatementT]:
+    def sign(
+        self, run_id: Digest, statement: StatementT, exclusions_digest: Digest | None = None
+    ) -> Signed[StatementT]:
+        suffix = exclusions_digest or b""
         signed_message = nacl.bindings.crypto_sign(
-            _build_message(run_id, statement), self._secret_key
+            _build_message(run_id, statement) + suffix, self._secret_key
         )
-        return Signed(statement, signed_message[: nacl.bindings.crypto_sign_BYTES])
+        return Signed(statement, signed_message[:SIGNATURE_BYTES] + suffix)
 
 
 def verify_signature(
     run_id: Digest, signed: Signed[StatementT], public_key: PublicKey
 ) -> StatementT:
     """Return the statement, or raise unless `public_key` signed it for `run_id`."""
-    message = _build_message(run_id, signed.body)
+    signature, suffix = signed.signature[:SIGNATURE_BYTES], signed.signature[SIGNATURE_BYTES:]
+    if suffix and not signed.body.NAMES_EXCLUSIONS:
+        raise VerificationError(f"{signed.body.DOMAIN} signature exceeds {SIGNATURE_BYTES} bytes")
+    message = _build_message(run_id, signed.body) + suffix
     try:
-        nacl.bindings.crypto_sign_open(signed.signature + message, public_key)
+        nacl.bindings.crypto_sign_open(signature + message, public_key)
     except nacl.exceptions.BadSignatureError as error:
         raise VerificationError(
             f"{signed.body.DOMAIN} signature is not valid for key {public_key.hex()} "

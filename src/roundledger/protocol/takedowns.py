@@ -75,13 +75,6 @@ def hash_exclusions(exclusions: tuple[Exclusion, ...]) -> Digest:
     return hash_values("exclusions", exclusions)
 
 
-def is_digest_of_round(
-    digest: Digest | None, exclusions: Iterable[Exclusion], round_number: int
-) -> bool:
-    """Return whether `digest` is None, or that of the exclusions which the round applies."""
-    return digest is None or digest == hash_exclusions(select_exclusions(exclusions, round_number))
-
-
 def contains_chunk(ranges: Iterable[ChunkRange], chunk_index: int) -> bool:
     return any(item.start <= chunk_index < item.stop for item in ranges)
 

@@ -16,6 +16,7 @@ from roundledger.client.runner import SlotRunner
 from roundledger.client.session import Session
 from roundledger.harness.observer import LedgerObserver
 from roundledger.protocol.contributions import Header, Slot
+from roundledger.protocol.digests import Digest
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
@@ -68,8 +69,10 @@ class BehaviorContext:
     def run(self) -> Run:
         return self.resources.run
 
-    def sign_statement(self, statement: StatementT) -> Signed[StatementT]:
-        return self.signing_key.sign(self.run.run_id, statement)
+    def sign_statement(
+        self, statement: StatementT, exclusions_digest: Digest | None = None
+    ) -> Signed[StatementT]:
+        return self.signing_key.sign(self.run.run_id, statement, exclusions_digest)
 
     def create_session(self) -> Session:
         return Session(self.transport, self.run.manifest.list_replica_names(), self.random)

@@ -59,7 +59,8 @@ class _UploadForger(TransportWrapper):
         commitment = hash_bytes("false-commitment", upload.header.body.trace_commitment)
         fake = structs.replace(upload.header.body, trace_commitment=commitment)
         self.context.emit_event(FakeCreated(fake))
-        await self.send_upload("conflict", upload, self.context.sign_statement(fake), avoided_name)
+        signed = self.context.sign_statement(fake, upload.header.exclusions_digest)
+        await self.send_upload("conflict", upload, signed, avoided_name)
 
 
 class _UploadBehavior(RoundRangeBehavior, frozen=True):
@@ -139,7 +140,8 @@ class SignOtherSlot(_UploadBehavior, frozen=True, tag="sign_other_slot"):
             ("other_executor", self.host_index),
         ):
             header = structs.replace(own_header, slot=slot, executor_index=index)
-            await forger.send_upload(description, upload, forger.context.sign_statement(header))
+            signed = forger.context.sign_statement(header, upload.header.exclusions_digest)
+            await forger.send_upload(description, upload, signed)
 
 
 class ReplayUploads(_UploadBehavior, frozen=True, tag="replay_uploads"):

@@ -34,8 +34,6 @@ class StripeUpload(Message, frozen=True):
     wait_ms: Unsigned = 0
     # A retry with an empty `payload`. The answer is not_found if this aggregator needs the bytes.
     omits_payload: bool = False
-    # Of the exclusions under which the update was computed. Another digest gets unavailable.
-    exclusions_digest: Digest | None = None
 
 
 class UploadReply(Reply, frozen=True):

@@ -188,7 +188,7 @@ class Aggregator:
         async def handle_request(request: RequestT) -> ReplyT:
             if not self._is_started:
                 if isinstance(request, stripes.StripeUpload):
-                    await self._spool.keep_header(request.header, request.exclusions_digest)
+                    await self._spool.keep_header(request.header)
                 raise UnavailableError("this aggregator is catching up", retry_after_ms=retry_ms)
             try:
                 return await handler(request)

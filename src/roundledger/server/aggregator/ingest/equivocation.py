@@ -12,6 +12,7 @@ from contextlib import suppress
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.ledger.admission import Admission, is_eligible, judge_header
 from roundledger.ledger.audits.pardons import can_convict_equivocator
+from roundledger.ledger.takedowns import has_current_exclusions
 from roundledger.ledger.transition import Outcome
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.api.reads import Phase
@@ -160,6 +161,12 @@ class EquivocationDetector:
         header = signed.body
         kept = self._headers.get(header.executor_index)
         if not kept or (other := kept.get(header.slot)) is None:
+            return False
+        if other.exclusions_digest != signed.exclusions_digest:
+            # An exclusion was logged after one of them arrived. That one must hide no later pair.
+            if has_current_exclusions(self._ledger.state, other):
+                return True
+            del kept[header.slot]
             return False
         if other.body != header and (header.executor_index, header.slot) not in self._proofs:
             self._proofs[header.executor_index, header.slot] = EquivocationProof(other, signed)

@@ -7,8 +7,8 @@ its previous process stored, and hands them to the detector once it has caught u
 import asyncio
 from contextlib import suppress
 
+from roundledger.ledger.takedowns import has_current_exclusions
 from roundledger.protocol.contributions import Header, SignedHeader
-from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Record, encode
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.identifiers import (
@@ -17,7 +17,6 @@ from roundledger.protocol.identifiers import (
 )
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.signatures import PublicKey, verify_signature
-from roundledger.protocol.takedowns import is_digest_of_round
 from roundledger.server.aggregator.ingest.equivocation import (
     MAX_HEADERS_PER_EXECUTOR,
     EquivocationDetector,
@@ -49,8 +48,6 @@ class HeaderSpool:
         # Both by participant index.
         self._keys: dict[ParticipantIndex, PublicKey] = {}
         self._headers: dict[int, dict[Header, SignedHeader]] = {}
-        # A header under other exclusions than the ledger's is from before a restore.
-        self._exclusions_digests: dict[Header, Digest | None] = {}
         self._is_recovered = False
 
     async def recover(self) -> None:
@@ -65,7 +62,7 @@ class HeaderSpool:
             self._keys = dict(decode_stored(payload, _StoredKeys).keys)
         self._is_recovered = True
 
-    async def keep_header(self, signed: SignedHeader, exclusions_digest: Digest | None) -> None:
+    async def keep_header(self, signed: SignedHeader) -> None:
         """Make `signed` durable, if a known key signed it and is within its limit."""
         header = signed.body
         if header.executor_index not in self._keys:
@@ -76,7 +73,7 @@ class HeaderSpool:
                 verify_signature(
                     self._ledger.state.run_id, signed, self._keys[header.executor_index]
                 )
-                kept[header], self._exclusions_digests[header] = signed, exclusions_digest
+                kept[header] = signed
                 self.log.add_header(signed)
             await self.log.flush()
 
@@ -100,15 +97,12 @@ class HeaderSpool:
 
     async def _transfer_headers(self) -> None:
         if headers := [kept.header for kept in self._list_kept_headers()]:
-            self._detector.add_headers(filter(self._has_current_exclusions, headers))
+            state = self._ledger.state
+            self._detector.add_headers(i for i in headers if has_current_exclusions(state, i))
             await self._detector.flush_headers()
             await self.log.flush()
             await asyncio.to_thread(self._disk.delete_file, SPOOL_FILE_NAME)
-            self._headers, self._exclusions_digests = {}, {}
-
-    def _has_current_exclusions(self, signed: SignedHeader) -> bool:
-        digest, slot = self._exclusions_digests.get(signed.body), signed.body.slot
-        return is_digest_of_round(digest, self._ledger.state.exclusions, slot.round_number)
+            self._headers = {}
 
     async def _store_keys(self) -> None:
         keys = {index: item.public_key for index, item in self._ledger.state.participants.items()}

@@ -6,6 +6,7 @@ from typing import NoReturn
 
 from roundledger.concurrency import compute_by_size
 from roundledger.ledger.admission import Admission, judge_upload
+from roundledger.ledger.takedowns import has_current_exclusions
 from roundledger.protocol.api.common import MAX_WAIT_MS
 from roundledger.protocol.api.stripes import ContributionStatus, StripeUpload, UploadReply
 from roundledger.protocol.contributions import Header, SignedHeader
@@ -19,7 +20,6 @@ from roundledger.protocol.replies import (
     UnavailableError,
 )
 from roundledger.protocol.signatures import verify_signature
-from roundledger.protocol.takedowns import is_digest_of_round
 from roundledger.server.aggregator.ingest.equivocation import EquivocationDetector
 from roundledger.server.aggregator.ingest.pending import PendingUpdates, Stage
 from roundledger.server.aggregator.ingest.replication import Replicator
@@ -72,7 +72,7 @@ class UploadHandler:
 
     async def _answer_upload(self, upload: StripeUpload, tracked: TrackedRequest) -> UploadReply:
         await self._verify_header(upload.header)
-        await self._verify_exclusions(upload)
+        await self._verify_exclusions(upload.header)
         try:
             status = await self._process_upload(upload, tracked)
         except asyncio.CancelledError:
@@ -97,17 +97,14 @@ class UploadHandler:
         if accepted is None or accepted.signed_header != signed_header:
             verify_signature(ledger.state.run_id, signed_header, executor.public_key)
 
-    async def _verify_exclusions(self, upload: StripeUpload) -> None:
-        """An upload from before a restore may apply other exclusions than the same slot does now.
-
-        Accepted, it would be a fake. Kept as evidence, it would make the right one an equivocation.
-        """
-        digest, round_number = upload.exclusions_digest, upload.header.body.slot.round_number
-        if not is_digest_of_round(digest, self._ledger.state.exclusions, round_number):
+    async def _verify_exclusions(self, signed_header: SignedHeader) -> None:
+        """A header from before a restore would be a fake if its slot has other exclusions now."""
+        if not has_current_exclusions(self._ledger.state, signed_header):
             await self._ledger.synchronize()
-            if not is_digest_of_round(digest, self._ledger.state.exclusions, round_number):
+            if not has_current_exclusions(self._ledger.state, signed_header):
                 raise UnavailableError(
-                    f"round {round_number} has other exclusions than the update applies",
+                    f"round {signed_header.body.slot.round_number} has other exclusions than "
+                    "the header's signature names",
                     retry_after_ms=self._stripe.settings.retry_interval_ms,
                 )
 
@@ -131,6 +128,7 @@ class UploadHandler:
             update = await compute_by_size(payload_bytes, partial(self._verify_payload, upload))
         admission = await self._judge_header(header)
         if admission is Admission.ADMISSIBLE:
+            await self._verify_exclusions(upload.header)  # The round may have opened meanwhile.
             tracked.has_effect = not self._replicator.has_payload(header)
             if tracked.has_effect and not update:
                 self._request_payload(header)

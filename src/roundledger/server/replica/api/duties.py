@@ -93,6 +93,7 @@ class DutyService:
             await self._applier.wait_for_index(request.min_log_index)
             await self._verify_presence(request.presence)
         await self._verify_exclusion_count(request.known_exclusion_count)
+        self._check_release(request)
         await self._applier.wait_for_index(request.min_log_index)
         self._liveness.start_poll(presence)
         try:
@@ -110,6 +111,15 @@ class DutyService:
             raise InvalidRequestError(
                 f"known_exclusion_count={known_count}, but the ledger has {count} exclusions, as "
                 "after a restore from a backup; start the command again"
+            )
+
+    def _check_release(self, request: PollRequest) -> None:
+        """Earlier releases neither sign a round's exclusions nor decode such signatures."""
+        state = self._state
+        if state.exclusions and not (request.accepts_exclusions_digest or state.is_run_complete):
+            raise InvalidRequestError(
+                "the owner has excluded data, so this run needs roundledger 0.3.0 or later; "
+                "upgrade, and start the command again"
             )
 
     async def _verify_presence(self, presence: Signed[Presence]) -> None:

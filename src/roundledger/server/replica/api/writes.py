@@ -5,7 +5,7 @@ therefore never based on stale state, and a refused or repeated request logs not
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 
 from roundledger.concurrency import get_monotonic_ms
@@ -21,7 +21,7 @@ from roundledger.protocol.api import participation
 from roundledger.protocol.api.common import Reply
 from roundledger.protocol.api.nodes import ProposeReply, ProposeRequest
 from roundledger.protocol.audits import AuditPass, Challenge, compute_knowledge_digest
-from roundledger.protocol.contributions import Header, compute_trace_commitment
+from roundledger.protocol.contributions import Header, SignedHeader, compute_trace_commitment
 from roundledger.protocol.entries import Command
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.manifest import Run
@@ -121,6 +121,7 @@ class WriteService:
             final_slot = None
             try:
                 final_slot = await self.load_final_slot(header)
+                await self._check_exclusions(challenge.body.header)
                 command = entries.OpenDispute(challenge, final_slot)
                 check_request(self._state, command, self._cluster.context.node_urls)
             except RejectedCommandError as error:
@@ -214,6 +215,18 @@ class WriteService:
         await self._applier.wait_for_index(reply.position.log_index, PEER_TIMEOUT_MS)
         return reply.rejection
 
+    async def _check_exclusions(self, challenged: SignedHeader) -> None:
+        """An executor could sign a header of a lost history again, and replay its challenge."""
+        slot = challenged.body.slot
+        held: Sequence[SignedHeader] = ()
+        if round_ := self._state.rounds.get(slot.round_number):
+            held = [item.signed_header for item in round_.list_records(slot.host_index)]
+        elif slot.round_number <= self._state.final_round:
+            held = (await self._final_rounds.get_round(slot.round_number)).headers
+        digests = {item.exclusions_digest for item in held if item.body == challenged.body}
+        if digests and challenged.exclusions_digest not in digests:
+            raise RejectedCommandError("the ledger holds the header under other exclusions")
+
     def _is_open_or_settled(self, challenge: Challenge, is_in_final_round: bool) -> bool:
         state, header = self._state, challenge.header.body
         own_conviction = state.convictions.get(challenge.challenger_index)
@@ -255,6 +268,8 @@ class WriteService:
             commitment = compute_trace_commitment(run_id, header.slot, step_digests)
             if commitment != header.trace_commitment:
                 raise InvalidRequestError(f"{subject} do not open the trace commitment")
+            if presented.audit_pass.exclusions_digest != audit.signed_header.exclusions_digest:
+                raise InvalidRequestError(f"{subject} are signed under other exclusions")
         return audit
 
     async def _record_passes(self, requests: list[list[Signed[AuditPass]]]) -> None:

@@ -1,0 +1,31 @@
+# A header of a lost history convicted its honest signer (the rest of N8 and K5)
+
+**Found by** the model that [fixed N8](volunteers-after-restore.md), which left it as an expected failure.
+
+**Symptom.** Training is deterministic, so after a restore a slot can recur with the same base and other exclusions. Its result then
+differs. Anybody who had read the lost header could upload it again: it was accepted as a fake, or proved an equivocation. Without
+any attacker, an aggregator kept a late header of a round that had not opened, and the owner then excluded data.
+
+**Cause.** The exclusions are an input of a slot, and no signature covered them. The upload named them, but anybody could remove that field.
+
+**Fix.** In a round with exclusions, the signature of a header or a pass also covers their digest, which follows its 64 bytes.
+
+- Aggregators refuse a header that does not name its round's exclusions. They check again once the round is open.
+- Two headers conflict only if they name the same exclusions. A kept header with outdated ones gives way, or it would hide a real pair.
+- Replicas refuse a pass or a challenge that names other exclusions than the accepted header. Otherwise an executor could sign its
+  lost header again, replay its auditor's lost answer, and get that auditor convicted.
+
+Stored signatures name nothing, so no stored entry changes its effect, and this needs no revision.
+
+| Option | Outcome |
+|---|---|
+| An optional field of `Slot` | Tried: msgspec encodes the defaults of positional records, so every stored signature would break |
+| Signing the digest without sending it | Each offline proof would need it from elsewhere, and a signature's validity would depend on the ledger's state |
+| Accepting unnamed headers for the sake of 0.2.0 | A header of a lost history without exclusions names nothing either |
+| Naming the empty list too | No volunteer or verifier of 0.2.0 could work in any run |
+
+**Cost.** Once a run has an exclusion, its volunteers need 0.3.0: replicas refuse earlier ones with that message. Earlier verifiers cannot
+decode proofs about its later rounds. Each header and pass there is 32 bytes longer. Other runs keep their bytes.
+
+**Tests.** `test_header_of_a_lost_history_is_neither_a_fake_nor_an_equivocation` in `tests/client/test_restores.py`,
+`tests/replica/test_signed_exclusions.py`, and the last test of `tests/aggregator/test_evidence.py`.
