@@ -29,11 +29,20 @@ def select_without_suspension(engine):
     )
 
 
+def keep_reservation(priorities, opening_time):
+    """Treat every moment of a delay as the opening, so that no audit begins a long step."""
+    start_time = priorities._find_latest_start(opening_time + priorities.round_seconds)
+    priorities._engine.reserve_device(
+        max(opening_time, start_time), opening_time + ROUND_COUNT * priorities.round_seconds
+    )
+
+
 NO_RESERVATION = (ComputeEngine, "reserve_device", lambda engine, *_: engine.reschedule_jobs())
 SLOT_FIRST = (DevicePriorities, "_rank_job", lambda _, job: (job.purpose, job.slot.round_number))
 NO_SUSPENSION = (ComputeEngine, "_select_tasks", select_without_suspension)
 VARIANTS = {
     "all rules": [],
+    "no step during a delay": [(DevicePriorities, "expect_slot", keep_reservation)],
     "no reservation": [NO_RESERVATION],
     "slot always first": [SLOT_FIRST],
     "no suspension": [NO_RESERVATION, SLOT_FIRST, NO_SUSPENSION],
@@ -61,7 +70,10 @@ def measure_run(case):
     with ExitStack() as stack:
         for replacement in VARIANTS[variant]:
             stack.enter_context(patch.object(*replacement))
-        cluster.loop.run(run_fleet())
+        try:
+            cluster.loop.run(run_fleet())
+        except TimeoutError:
+            return f"{case}: did not finish"
     rounds = cluster.observer.final_rounds
     filled_share = statistics.mean(len(item.contributions) for item in rounds) / len(fleet)
     round_rate = ROUND_COUNT * ROUND_MS / rounds[-1].commit.committed_ms

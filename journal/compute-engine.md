@@ -34,7 +34,9 @@ slow one for 0.75. Cells are the share of slots filled, the round rate, and the 
   slow fleet's rate and a round of finality lag. We keep it, because the promise is about the deadline.
 - A round that opens after a delay cannot be predicted. A host whose single step exceeds its slack can
   then still be late: the 1.9% in the last column. Refusing such steps would stop all audits at the backlog
-  bound, which is when they are needed.
+  bound, which is when they are needed. We built that later, as the experiment's variant `no step during a delay`:
+  the slow fleet with 2 steps never finished its 24 rounds, and the mixed one's finality lag rose from 1.6 to 2.2 rounds.
+  Running the slot beside the displaced step would exceed the CPU limit and hold two training states on one device.
 - We expected older audits before the slot to shorten the finality lag. They did not. The rule stays because it
   is meant to shorten a fake's time to its verdict, which this experiment does not measure.
 
