@@ -37,6 +37,7 @@ from roundledger.client.weights_cache import DEFAULT_CACHE_BYTES, WeightsCache
 from roundledger.client.weights_files import WeightsFiles
 from roundledger.concurrency import TaskScope
 from roundledger.network.http_transport import HttpTransport
+from roundledger.network.runtime import limit_loaded_thread_pools
 from roundledger.network.tls import normalize_url
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.enrollment import build_enrollment
@@ -103,6 +104,7 @@ async def join_run(
     invitation = parse_invitation(invitation) if isinstance(invitation, str) else invitation
     state_directory = Path(state_directory)
     limits = limits or ResourceLimits()
+    limit_loaded_thread_pools()  # `ComputeEngine` counts each computation as one thread.
     with ExitStack() as lock:
         lock.enter_context(lock_state_directory(state_directory))
         while True:

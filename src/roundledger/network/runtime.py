@@ -30,6 +30,19 @@ def limit_blas_threads() -> None:
     os.environ.update(SINGLE_THREAD_ENVIRONMENT)
 
 
+def limit_loaded_thread_pools() -> None:
+    """Like `limit_blas_threads`, in a process that may have loaded the libraries without it."""
+    if SINGLE_THREAD_ENVIRONMENT.items() <= os.environ.items():
+        return
+    from threadpoolctl import threadpool_limits  # type: ignore[import-untyped]
+
+    limit_blas_threads()
+    threadpool_limits(1)
+    # OpenMP's limit holds only for the calling thread. PyTorch applies its own to each new one.
+    if torch := sys.modules.get("torch"):
+        torch.set_num_threads(1)
+
+
 def limit_malloc_arenas() -> None:
     """Call before threads start. Otherwise glibc gives each a heap that keeps its own peak size.
 
