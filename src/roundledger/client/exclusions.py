@@ -56,6 +56,10 @@ class KnownExclusions:
         """Confirm every round again, because the ledger went back."""
         self._confirmed_round, self._latest_report = 0, None
 
+    def request_confirmation(self) -> None:
+        """Trust no earlier report. Without polls, nothing would show a restore."""
+        self.is_contradicted, self._latest_report = self._can_exist, None
+
     async def fetch_chunk_map(self, session: Session, round_number: int) -> ChunkMap:
         if self._can_exist:
             self.is_contradicted |= hash_exclusions(self._exclusions) != self._digest

@@ -159,6 +159,7 @@ class Participant:
 
         async def audit_slot() -> bool:
             await self._verify_release(is_required=True)
+            self._context.resources.exclusions.request_confirmation()
             return await audit_contribution(self._context, round_number, host_index)
 
         return await self._watcher.repeat_after_restores(audit_slot)
