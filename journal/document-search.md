@@ -50,9 +50,7 @@ the parent's seed was no longer refused; for shards that check now compares the 
 ## What remains of K15
 
 - A fraud proof that release 0.2.0 logged can hold chunks, and is signed history. `data remove` names the entries.
-- The ledger names chunks, not documents. A document is missed if other text in each of its chunks has changed. Fingerprints of
-  documents in the ledger would let anybody confirm a guess of the removed text.
-- A checkpoint says nothing of exclusions, so `init --from` needs `--parent-url`, and says what it did not check without it.
+- [Documents among other text, and `init --from`](excluded-documents.md) have their own entry.
 - A slot that read removed data cannot be challenged: a verdict needs the bytes that the removal erases.
 
 **Tests.** `tests/owner/test_dataset_search.py`, `tests/owner/test_hand_over.py` and `tests/integration/llama/test_model_fidelity.py`.

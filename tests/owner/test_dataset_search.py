@@ -7,9 +7,10 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from roundledger.owner import dataset_search
+from roundledger.owner import dataset_search, fingerprints
 from roundledger.owner.dataset_search import find_occurrences
 from roundledger.owner.excluded_data import ExcludedData
+from roundledger.owner.fingerprints import build_fingerprint, find_fingerprints
 from roundledger.owner.takedowns import TakedownPlanner
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.errors import ConfigurationError
@@ -94,12 +95,27 @@ def test_removal_names_the_verdicts_that_can_hold_the_text(tmp_path):
 
 
 @pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the ledger names chunks, not documents"
+    strict=True, raises=pytest.fail.Exception, reason="a public hash would reveal a short document"
 )
-def test_an_excluded_document_is_recognized_among_other_text():
+def test_an_excluded_document_is_recognized_without_the_owner_directory():
     excluded = ExcludedData(WholeDataset(TEXT), [1], RemovedChunks())
     with pytest.raises(ConfigurationError, match="excluded data"):
         excluded.check_dataset(WholeDataset(b"Other text. " + TEXT[5000:5500]))
+
+
+@pytest.mark.parametrize("is_decoded", [False, True])
+def test_fingerprints_of_any_length_are_found_at_any_offset(monkeypatch, is_decoded):
+    monkeypatch.setattr(fingerprints, "SEARCH_BATCH_CHUNKS", 2)
+    generator, dataset = random.Random(2), WholeDataset(TEXT[:1001], 24)
+    decode_chunk = (lambda _, data: data) if is_decoded else None
+    for length in range(1, 200):
+        start = generator.choice([0, 1001 - length, generator.randrange(1001 - length)])
+        document = TEXT[start : start + length]
+        items = [build_fingerprint(document), build_fingerprint(b"x" * generator.randrange(1, 99))]
+        expected = [index for index in range(1001) if dataset.text.startswith(document, index)]
+        if is_decoded:
+            expected = [index // 24 * 24 for index in expected]
+        assert sorted(find_fingerprints(dataset, items, decode_chunk)) == expected
 
 
 def test_many_patterns_are_searched_only_in_the_batches_that_can_hold_them(monkeypatch):

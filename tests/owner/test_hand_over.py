@@ -22,6 +22,7 @@ from roundledger.owner.takedowns import build_exclusion
 from roundledger.protocol.api.browsing import LIST_DISPUTES, LIST_PARTICIPANTS
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.orders import Probation, Withdraw
+from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.takedowns import ChunkRange
 from tests.support.commands import (
     run_command,
@@ -240,3 +241,57 @@ def test_the_exclusions_of_a_grandparent_still_hold(old, new, tmp_path):
     (tmp_path / "text").write_text(TEXT)
     with start_cluster(new):
         assert_refused_before_the_end(new, tmp_path / "third", "excluded data")
+
+
+def fetch_parent(path, output):
+    """Return the options of `init` that continue its latest checkpoint."""
+    owner = Owner(path)
+    url, key = owner.directory.read_urls().urls["replica-0"], owner.key.public_key.hex()
+    run_json("fetch", url, "--owner-key", key, "--output", output)
+    return "--from", output, "--owner-key", key, "--text", output.parent / "text"
+
+
+@pytest.mark.parametrize(("byte_count", "is_removed"), [(12, True), (100, False), (100, True)])
+def test_a_document_is_recognized_among_other_text(old, new, tmp_path, byte_count, is_removed):
+    options = *fetch_parent(old, tmp_path / "checkpoint"), "--parent-directory", old
+    (tmp_path / "document").write_text(document := DOCUMENT[:byte_count])
+    run_json("data", "exclude", old, "--document", tmp_path / "document")
+    run_json("data", "exclude", old, "--bytes", "20000-20099")
+    if is_removed:
+        run_json("data", "remove", old)
+    # An order that was never submitted excludes nothing.
+    run_json("data", "exclude", old, "--bytes", "100-199", "--output", tmp_path / "order")
+    for copy in (document, TEXT[20_000:20_100]):
+        (tmp_path / "text").write_text(f"{TEXT[:8000]} {copy} {TEXT[30_000:]}")
+        assert_refused_before_the_end(old, new, "excluded data")
+        assert "excluded data" in run_failing("init", tmp_path / "next", *options)
+    (tmp_path / "text").write_text(TEXT.replace(document, "").replace(TEXT[20_000:20_100], ""))
+    run_json("init", tmp_path / "next", *options)
+    run_json("hand-over", old, new)
+    (tmp_path / "text").write_text(f"{TEXT[:8000]} {document} {TEXT[30_000:]}")
+    with start_cluster(new):
+        assert_refused_before_the_end(new, tmp_path / "third", "excluded data")
+
+
+def test_continuation_asks_the_source_of_its_checkpoint(old, new, tmp_path, monkeypatch):
+    before = fetch_parent(old, tmp_path / "before")
+    run_json("data", "exclude", old, "--bytes", "9000-9099")
+    after = fetch_parent(old, tmp_path / "after")
+    assert "would publish and train on" in run_failing("init", new, *before)
+
+    monkeypatch.setattr(Session, "select_replica", Mock(side_effect=UnavailableError("stopped")))
+    assert "no replica lists that data now" in run_failing("init", new, *after)
+    for path, options in ((new, before), (tmp_path / "next", (*after, "--skip-exclusions"))):
+        result = run_command("init", path, *options)
+        assert result.returncode == 0 and "Not checked: the data that run" in result.stderr
+
+
+def test_continuation_asks_the_grandparent(old, new, tmp_path):
+    run_json("hand-over", old, new)
+    run_json("data", "exclude", old, "--bytes", "9000-9099")
+    with start_cluster(new):
+        join = ("join", run_command("invite", new).stdout, "--state-directory", tmp_path / "host")
+        with start_command(tmp_path / "next-host.log", *join):
+            wait_for_status(new, lambda status: status["final_round"])
+        options = fetch_parent(new, tmp_path / "checkpoint")
+        assert "excluded data" in run_failing("init", tmp_path / "third", *options)

@@ -17,7 +17,7 @@ from roundledger.cli.options import (
     check_new_file,
     parse_owner_key,
 )
-from roundledger.cli.orders import refresh_restored_counters
+from roundledger.cli.orders import print_notes, refresh_restored_counters
 from roundledger.cli.output import print_report
 from roundledger.protocol.errors import ConfigurationError
 
@@ -27,8 +27,7 @@ if TYPE_CHECKING:
     from roundledger.protocol.manifest import Manifest
 
 _UNCHECKED_PARENT = (
-    "Not checked: the data that the parent run has excluded, and the advisories that it logged "
-    "after the download (--parent-url). "
+    "Not checked: the advisories that the parent run logged after the download (--parent-url). "
     "`fetch` and `verify` will say that they cannot account for that run."
 )
 
@@ -80,6 +79,12 @@ def initialize_run(
         list[str] | None,
         typer.Option("--parent-url", help="With --from: a replica to ask for newer advisories."),
     ] = None,
+    parent_directory: Annotated[
+        Path | None, typer.Option(help="With --from: that run's directory, for its exclusions.")
+    ] = None,
+    skip_exclusions: Annotated[
+        bool, typer.Option("--skip-exclusions", help="With --from: go on if those cannot be read.")
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Create keys, the signed manifest and one directory per node from DIRECTORY/run.toml.
@@ -94,10 +99,17 @@ def initialize_run(
 
     if (checkpoint is None) != (owner_key is None):
         raise ConfigurationError("--from and --owner-key must be given together")
-    if parent_urls and checkpoint is None:
-        raise ConfigurationError("--parent-url needs --from")
+    if (parent_urls or parent_directory or skip_exclusions) and checkpoint is None:
+        raise ConfigurationError(
+            "--skip-exclusions, --parent-directory or --parent-url needs --from"
+        )
     text_files = [str(path.absolute()) for path in text or ()]
-    parent = {"owner_key": owner_key, "urls": parent_urls or []}
+    parent = {
+        "owner_key": owner_key,
+        "urls": parent_urls or [],
+        "directory": parent_directory and str(parent_directory.absolute()),
+        "skip_exclusions": skip_exclusions,
+    }
     defaults = _build_defaults(checkpoint, owner_key)
     if checkpoint and defaults.training.program == "llama":
         model = model or str(checkpoint)
@@ -145,7 +157,7 @@ def initialize_run(
         message = f"Wrote {run_file_path}. Edit it, then run: {command}"
         print_report({"run_file": str(run_file_path)}, message, as_json=as_json)
     else:
-        report_run(create_run(directory, settings), as_json)
+        report_run(create_run(directory, settings, report_note=print_notes), as_json)
 
 
 def _resolve_source(name: str | None) -> str | None:

@@ -23,6 +23,7 @@ from roundledger.protocol.errors import ConfigurationError
 
 if TYPE_CHECKING:
     from roundledger.client.session import Session
+    from roundledger.owner.fingerprints import Fingerprint
     from roundledger.owner.takedowns import TakedownPlanner
     from roundledger.protocol.takedowns import ChunkRange
 
@@ -49,7 +50,7 @@ def list_reading_rounds(
     as_json: JsonOption = False,
 ) -> None:
     """List the committed rounds that read the chunks of some documents."""
-    ranges = _locate_chunks(directory, documents or [], byte_ranges or [], text_field)
+    ranges, _ = _locate_chunks(directory, documents or [], byte_ranges or [], text_field)
     readers = _query_planner(directory, lambda planner: planner.list_readers(ranges))
     print_report(
         {"chunks": ranges, "rounds": readers},
@@ -73,12 +74,16 @@ def exclude_data(
     as_json: JsonOption = False,
 ) -> None:
     """Keep documents out of the rounds that have not opened. This cannot be undone."""
-    ranges = _locate_chunks(directory, documents or [], byte_ranges or [], text_field)
-    from roundledger.owner.directory import RunDirectory
+    ranges, fingerprints = _locate_chunks(directory, documents or [], byte_ranges or [], text_field)
+    from roundledger.owner.excluded_documents import save_documents
+    from roundledger.owner.signing import Owner
     from roundledger.owner.takedowns import build_exclusion
 
-    action = build_exclusion(RunDirectory(directory).read_run().manifest.recipe, ranges)
+    owner = Owner(directory)
+    action = build_exclusion(owner.run.manifest.recipe, ranges)
     confirm_action(f"Exclude {sum(item.stop - item.start for item in ranges)} chunks", is_confirmed)
+    named_ranges = list(map(_parse_byte_range, byte_ranges or []))
+    save_documents(owner.directory.owner_path, ranges, fingerprints, named_ranges)
     issue_order(directory, action, output, as_json)
 
 
@@ -113,13 +118,17 @@ def _parse_byte_range(text: str) -> range:
 
 def _locate_chunks(
     directory: Path, documents: list[Path], range_texts: list[str], text_field: str
-) -> tuple[ChunkRange, ...]:
+) -> tuple[tuple[ChunkRange, ...], list[Fingerprint]]:
     if not (documents or range_texts):
         raise ConfigurationError("name the data with --document or --bytes")
     byte_ranges = list(map(_parse_byte_range, range_texts))
-    return _query_planner(
-        directory, lambda planner: planner.locate_chunks(byte_ranges, documents, text_field)
-    )
+
+    async def locate_data(
+        planner: TakedownPlanner,
+    ) -> tuple[tuple[ChunkRange, ...], list[Fingerprint]]:
+        return await planner.locate_chunks(byte_ranges, documents, text_field), planner.fingerprints
+
+    return _query_planner(directory, locate_data)
 
 
 def _query_planner(directory: Path, query: Callable[[TakedownPlanner], Awaitable[T]]) -> T:

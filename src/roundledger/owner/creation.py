@@ -1,9 +1,10 @@
 """Creates a run: its keys, its signed manifest and one self-contained directory per node."""
 
+import asyncio
 import codecs
 import os
 import shutil
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
 
@@ -19,6 +20,7 @@ from roundledger.owner.handover import Predecessor, Successor
 from roundledger.owner.inheritance import write_inherited_invites
 from roundledger.owner.models import prepare_model
 from roundledger.owner.parent import ParentCheckpoint, ParentRun, load_parent_checkpoint
+from roundledger.owner.parent_exclusions import ParentExclusions
 from roundledger.owner.placement import Placement, plan_placement
 from roundledger.owner.program_trial import verify_plugin
 from roundledger.owner.settings import RunSettings
@@ -97,6 +99,7 @@ def create_run(
     *,
     text: bytes | None = None,
     predecessor: Predecessor | None = None,
+    report_note: Callable[[str], None] = lambda note: None,
 ) -> Owner:
     """Create a run in the directory `path`. `text` overrides `training.text_file`.
 
@@ -107,12 +110,14 @@ def create_run(
     directory.check_unused()
     settings = convert_settings(msgspec.to_builtins(settings), RunSettings, "run settings")
     settings.check_schedule()
-    parent = None
+    parent, exclusions = None, None
     if settings.parent:
         parent_key = parse_public_key(settings.parent.owner_key, "parent.owner_key")
         parent = load_parent_checkpoint(
             path / settings.parent.checkpoint, parent_key, settings.parent.urls
         )
+        exclusions = ParentExclusions(settings.parent)
+        asyncio.run(exclusions.collect_exclusions(path, parent))
     parent_run = ParentRun(predecessor.owner.run.manifest) if predecessor else parent
     if predecessor and parent:
         raise ConfigurationError("a run that takes over from another has no [parent] table")
@@ -155,11 +160,11 @@ def create_run(
     verify_plugin(manifest)
     fingerprints: list[Fingerprint] = []
     if predecessor:
-        successor = Successor(settings, placement, _open_dataset(recipe, shards_path, text))
+        successor = Successor(settings, placement, recipe, _open_dataset(recipe, shards_path, text))
         parent = predecessor.end_run(successor)
         fingerprints += successor.fingerprints
-    elif parent and parent.excluded_data:
-        parent.excluded_data.check_dataset(_open_dataset(recipe, shards_path, text))
+    elif exclusions and (exclusions.excluded or exclusions.saved):
+        fingerprints += exclusions.check_dataset(_open_dataset(recipe, shards_path, text), recipe)
     pretrained = model.select_weights(recipe) if model and not parent else None
     get_stripe = pretrained or _select_initial_weights(recipe, parent)
     manifest = replace(manifest, initial_checkpoint=compute_initial_checkpoint(recipe, get_stripe))
@@ -197,6 +202,8 @@ def create_run(
         if participants:
             write_inherited_invites(staged, run, owner_key, participants)
         write_manifest(staging_path, run)
+    for note in exclusions.notes if exclusions else ():
+        report_note(note)
     return Owner(path)
 
 

@@ -1,6 +1,6 @@
 """Looks for a run's excluded chunks, at any offset, in the dataset of a run that continues it."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -9,12 +9,15 @@ from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
 from roundledger.owner.dataset_search import find_occurrences
+from roundledger.owner.excluded_documents import iterate_document_fingerprints
 from roundledger.owner.fingerprints import Fingerprint, find_fingerprints
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.manifest import Manifest
+from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.replies import NotFoundError
 from roundledger.protocol.takedowns import (
     ChunkRange,
+    Exclusion,
     RemovedChunks,
     contains_chunk,
     list_range_indexes,
@@ -37,8 +40,16 @@ def _refuse_copies(dataset: Dataset, offsets: Iterator[int]) -> None:
         )
 
 
-def check_fingerprints(dataset: Dataset, fingerprints: Sequence[Fingerprint]) -> None:
-    _refuse_copies(dataset, find_fingerprints(dataset, fingerprints))
+def check_fingerprints(
+    dataset: Dataset, recipe: Recipe, fingerprints: Collection[Fingerprint]
+) -> None:
+    stored = [item for item in fingerprints if not item.is_decoded]
+    _refuse_copies(dataset, find_fingerprints(dataset, stored))
+    if recipe.shards and (decoded := [item for item in fingerprints if item.is_decoded]):
+        from roundledger.owner.models.token_text import TokenText
+
+        decode_chunk = TokenText(recipe, dataset).decode_chunk
+        _refuse_copies(dataset, find_fingerprints(dataset, decoded, decode_chunk))
 
 
 @dataclass(frozen=True)
@@ -47,6 +58,11 @@ class ExcludedData:
     chunks: PartialDataset
     served_indexes: list[int]
     removed: RemovedChunks
+    exclusions: tuple[Exclusion, ...] = ()
+
+    def list_document_fingerprints(self, owner_path: Path) -> list[Fingerprint]:
+        ranges = merge_exclusions(self.exclusions)
+        return list(iterate_document_fingerprints(owner_path, ranges, self.chunks))
 
     def check_dataset(self, dataset: Dataset) -> None:
         _refuse_copies(dataset, self._find_copies(dataset))
@@ -135,4 +151,6 @@ async def fetch_excluded_data(
         removed = RemovedChunks(merge_ranges((*removed.ranges, *ranges)))
     neighbours = {index for item in removed.ranges for index in (item.start - 1, item.stop)}
     await downloader.fill_chunks(chunks, sorted(neighbours - {-1, count_chunks(chunks.spec)}))
-    return ExcludedData(chunks, list(filter(chunks.has_chunk, indexes)), removed)
+    return ExcludedData(
+        chunks, list(filter(chunks.has_chunk, indexes)), removed, takedowns.exclusions
+    )

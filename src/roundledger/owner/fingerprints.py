@@ -1,17 +1,22 @@
-"""Hashes with which the owner recognizes an erased chunk at any offset of another dataset."""
+"""Hashes with which the owner recognizes a chunk or a document at any offset of another dataset."""
 
+from array import array
+from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from pathlib import Path
 
 from xxhash import xxh3_64_intdigest
 
+from roundledger.owner.dataset_search import SEARCH_BATCH_CHUNKS, ChunkDecoder
 from roundledger.protocol.digests import Digest, hash_values
-from roundledger.protocol.encoding import MEBIBYTE, Record, Unsigned
+from roundledger.protocol.encoding import Record, Unsigned
 from roundledger.storage.local_files import read_record_file, write_record_file
-from roundledger.training.dataset import Dataset, hash_chunk
+from roundledger.training.dataset import Dataset, count_chunks, hash_chunk
 
 BLOCK_BYTES = 32
+# A shorter piece of a dataset, such as its last chunk, can also occur by chance.
+MIN_CHUNK_BYTES = 64
 # Keeps a file below the limit of `read_record_file`.
 FINGERPRINTS_PER_FILE = 16_384
 _FILE_KIND = "fingerprints"
@@ -22,21 +27,27 @@ class Fingerprint(Record, frozen=True):
     digest: Digest
     # The hashes of the blocks at consecutive offsets from `offset`. In any copy, one is aligned.
     offset: Unsigned
+    # There are as many as a block has bytes.
     block_hashes: tuple[int, ...]
+    # It is of the text that tokens spell, and not of the dataset's bytes.
+    is_decoded: bool = False
 
 
-def _build_fingerprint(chunk: bytes) -> Fingerprint:
-    span = 2 * BLOCK_BYTES
+def build_fingerprint(data: bytes, is_decoded: bool = False) -> Fingerprint:
+    # A power of two, so that few sizes must be searched for.
+    block_bytes = min(BLOCK_BYTES, 1 << (((len(data) + 1) // 2).bit_length() - 1))
+    span = 2 * block_bytes - 1
     # Blocks with few distinct bytes, such as indentation, would match everywhere.
-    offsets = range(0, len(chunk) - span + 1, span)
-    offset = max(offsets, key=lambda start: len(set(chunk[start : start + span])), default=0)
-    starts = range(offset, offset + BLOCK_BYTES) if offsets else ()
-    hashes = tuple(xxh3_64_intdigest(chunk[start : start + BLOCK_BYTES]) for start in starts)
-    return Fingerprint(len(chunk), hash_chunk(chunk), offset, hashes)
+    offsets = range(0, len(data) - span + 1, span)
+    offset = max(offsets, key=lambda start: len(set(data[start : start + span])))
+    starts = range(offset, offset + block_bytes)
+    hashes = tuple(xxh3_64_intdigest(data[start : start + block_bytes]) for start in starts)
+    return Fingerprint(len(data), hash_chunk(data), offset, hashes, is_decoded)
 
 
 def build_fingerprints(dataset: Dataset, chunk_indexes: Sequence[int]) -> list[Fingerprint]:
-    return [_build_fingerprint(dataset.get_chunk(index).data) for index in chunk_indexes]
+    chunks = (dataset.get_chunk(index).data for index in chunk_indexes)
+    return [build_fingerprint(data) for data in chunks if len(data) >= MIN_CHUNK_BYTES]
 
 
 def save_fingerprints(directory: Path, fingerprints: Sequence[Fingerprint]) -> None:
@@ -53,20 +64,39 @@ def read_fingerprints(directory: Path) -> list[Fingerprint]:
     ]
 
 
-def find_fingerprints(dataset: Dataset, fingerprints: Sequence[Fingerprint]) -> Iterator[int]:
-    """Yield the offset of each copy of a chunk."""
-    table: defaultdict[int, list[tuple[int, Fingerprint]]] = defaultdict(list)
+def find_fingerprints(
+    dataset: Dataset,
+    fingerprints: Collection[Fingerprint],
+    decode_chunk: ChunkDecoder | None = None,
+) -> Iterator[int]:
+    """Yield the offset of each copy. With `decode_chunk`, it is that of the copy's first chunk."""
+    # By block size, then by block hash.
+    tables = defaultdict[int, dict[int, list[tuple[int, Fingerprint]]]](dict)
     for item in fingerprints:
         for offset, block_hash in enumerate(item.block_hashes, item.offset):
-            table[block_hash].append((offset, item))
-    byte_count = dataset.spec.byte_count
-    for batch_start in range(0, byte_count if table else 0, MEBIBYTE):
-        data = dataset.read_range(range(batch_start, min(batch_start + MEBIBYTE, byte_count)))
-        for block_start in range(0, len(data), BLOCK_BYTES):
-            block_hash = xxh3_64_intdigest(data[block_start : block_start + BLOCK_BYTES])
-            for offset, item in table.get(block_hash, ()):
-                start = batch_start + block_start - offset
-                if 0 <= start <= byte_count - item.byte_count:
-                    chunk = dataset.read_range(range(start, start + item.byte_count))
-                    if hash_chunk(chunk) == item.digest:
-                        yield start
+            tables[len(item.block_hashes)].setdefault(block_hash, []).append((offset, item))
+    margin_bytes = max((item.byte_count for item in fingerprints), default=0)
+    indexes = range(count_chunks(dataset.spec) if tables else 0)
+    # `data` has the stream from `data_start` on, and `ends` the end of each chunk in the stream.
+    data, data_start, searched_stop, ends = bytearray(), 0, 0, array("q")
+    for batch_start in indexes[::SEARCH_BATCH_CHUNKS]:
+        for index in indexes[batch_start:][:SEARCH_BATCH_CHUNKS]:
+            chunk = dataset.get_chunk(index).data
+            data += decode_chunk(index, chunk) if decode_chunk else chunk
+            ends.append(data_start + len(data))
+        stop = ends[-1]
+        if len(ends) < len(indexes):
+            stop = max(searched_stop, (stop - margin_bytes) // BLOCK_BYTES * BLOCK_BYTES)
+        for block_bytes, table in tables.items():
+            for block_start in range(searched_stop - data_start, stop - data_start, block_bytes):
+                block_hash = xxh3_64_intdigest(data[block_start : block_start + block_bytes])
+                for offset, item in table.get(block_hash, ()):
+                    start = block_start - offset
+                    copy = bytes(data[start : start + item.byte_count]) if start >= 0 else b""
+                    if hash_chunk(copy) == item.digest:
+                        start += data_start
+                        chunk_offset = bisect_right(ends, start) * dataset.spec.chunk_bytes
+                        yield chunk_offset if decode_chunk else start
+        dropped_bytes = max(0, stop - margin_bytes - data_start)
+        del data[:dropped_bytes]
+        data_start, searched_stop = data_start + dropped_bytes, stop

@@ -36,6 +36,7 @@ from roundledger.owner.successor_draft import (
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.identifiers import RoundNumber
 from roundledger.protocol.orders import ExcludeData, HandOver, Order
+from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import Signed
 from roundledger.storage.settings_files import read_settings
@@ -98,10 +99,11 @@ class Successor:
 
     settings: RunSettings
     placement: Placement
+    recipe: Recipe
     dataset: Dataset
     # The exclusions that `dataset` is known to be free of.
     checked_exclusions: set[ExcludeData] = field(default_factory=set)
-    # Of the chunks that any ancestor has excluded. Its own successor is checked against them.
+    # Of the data that any ancestor has excluded. Its own successor is checked against them.
     fingerprints: set[Fingerprint] = field(default_factory=set)
 
 
@@ -159,6 +161,8 @@ class Predecessor:
         check_later_amendments(successor.settings, run.manifest, orders)
         actions = (order.body.action for order in orders)
         exclusions = {action for action in actions if isinstance(action, ExcludeData)}
+        owner_path = self.owner.directory.owner_path
+        saved = set(read_fingerprints(owner_path))
         # Nobody trains during a search after the end, so it runs only for a new exclusion.
         if exclusions - successor.checked_exclusions:
             shards_path = self.owner.directory.shards_path
@@ -167,10 +171,10 @@ class Predecessor:
                 successor.fingerprints.update(
                     build_fingerprints(excluded.chunks, excluded.served_indexes)
                 )
+                saved.update(excluded.list_document_fingerprints(owner_path))
             successor.checked_exclusions.update(exclusions)
-        saved = read_fingerprints(self.owner.directory.owner_path)
-        unchecked = [item for item in saved if item not in successor.fingerprints]
-        await asyncio.to_thread(check_fingerprints, successor.dataset, unchecked)
+        unchecked = saved - successor.fingerprints
+        await asyncio.to_thread(check_fingerprints, successor.dataset, successor.recipe, unchecked)
         successor.fingerprints.update(unchecked)
         return orders
 

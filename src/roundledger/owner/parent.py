@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import numpy as np
@@ -12,7 +12,6 @@ from numpy.typing import NDArray
 from roundledger.client.connection import connect_run
 from roundledger.client.session import Session
 from roundledger.network.tls import normalize_url
-from roundledger.owner.excluded_data import ExcludedData, fetch_excluded_data
 from roundledger.owner.inheritance import InheritedParticipant
 from roundledger.owner.settings import CodecSettings, ScheduleSettings, TrainingSettings
 from roundledger.protocol.api.browsing import LIST_DISPUTES
@@ -122,8 +121,7 @@ class ParentCheckpoint(ParentRun):
     link: ParentLink
     weights: NDArray[np.int32]
     urls: tuple[str, ...]
-    # None also if nobody asked the parent's replicas.
-    excluded_data: ExcludedData | None = None
+    ancestry: Ancestry = field(default_factory=Ancestry)
     # The remaining fields are set only when the owner hands a run over.
     optimizer_rows: NDArray[np.int16] | None = None
     step_count: int = 0
@@ -154,14 +152,13 @@ async def check_undisputed(session: Session, last_round: int) -> None:
 
 async def _ask_parent(
     known: VerifiedCertificate, stored: Ancestry, urls: Sequence[str]
-) -> tuple[VerifiedCertificate, Ancestry, ExcludedData | None]:
+) -> tuple[VerifiedCertificate, Ancestry]:
     manifest = known.run.manifest
     async with connect_run(urls, manifest.owner_key, system_roots=True) as connection:
         session = connection.session
-        excluded_data = await fetch_excluded_data(session, manifest)
         await check_undisputed(session, known.finalization.round_number)
         current = await refresh_certificate(session, known)
-    return current, await fetch_ancestry(manifest, AncestorSources(), stored), excluded_data
+    return current, await fetch_ancestry(manifest, AncestorSources(), stored)
 
 
 def build_parent_link(certificate: VerifiedCertificate, ancestry: Ancestry) -> ParentLink:
@@ -189,9 +186,9 @@ def load_parent_checkpoint(
     """Verify a fetched, final checkpoint, and ask the replicas at `urls` for newer advisories."""
     loaded, urls = load_checkpoint(path, owner_key), tuple(map(normalize_url, urls))
     certificate, manifest = loaded.get_certificate(), loaded.run.manifest
-    ancestry, excluded_data = loaded.ancestry, None
+    ancestry = loaded.ancestry
     if urls:
-        certificate, ancestry, excluded_data = asyncio.run(_ask_parent(certificate, ancestry, urls))
+        certificate, ancestry = asyncio.run(_ask_parent(certificate, ancestry, urls))
     weights = np.concatenate(list(loaded.weights.get_stripes()))
     link = build_parent_link(certificate, ancestry)
-    return ParentCheckpoint(manifest, link, weights, urls, excluded_data)
+    return ParentCheckpoint(manifest, link, weights, urls, ancestry)

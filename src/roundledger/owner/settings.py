@@ -303,6 +303,10 @@ class ParentSettings(Struct, frozen=True, forbid_unknown_fields=True):
     owner_key: str
     # Replicas of that run. `init`, and later `fetch` and `verify`, ask them for newer advisories.
     urls: Annotated[tuple[str, ...], Meta(max_length=MAX_REPLICA_COUNT)] = ()
+    # That run's directory, if it is yours. Its owner/ recognizes the documents that it excluded.
+    directory: str | None = None
+    # Go on although that run has excluded data which its servers no longer list or serve.
+    skip_exclusions: bool = False
 
 
 class RunSettings(Struct, frozen=True, forbid_unknown_fields=True):

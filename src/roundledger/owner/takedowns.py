@@ -10,7 +10,13 @@ from roundledger.client.transfers import Downloader
 from roundledger.owner.dataset_search import find_occurrences, normalize_text
 from roundledger.owner.directory import RunDirectory
 from roundledger.owner.excluded_data import collect_chunks
-from roundledger.owner.fingerprints import build_fingerprints, save_fingerprints
+from roundledger.owner.excluded_documents import iterate_document_fingerprints
+from roundledger.owner.fingerprints import (
+    Fingerprint,
+    build_fingerprint,
+    build_fingerprints,
+    save_fingerprints,
+)
 from roundledger.protocol.api.stripes import GET_SUM, GET_UPDATES, ObjectRead, UpdatesRead
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.history import Offence
@@ -50,6 +56,8 @@ def build_exclusion(recipe: Recipe, ranges: tuple[ChunkRange, ...]) -> ExcludeDa
 class TakedownPlanner:
     def __init__(self, directory: RunDirectory, session: Session) -> None:
         self.report_note: Callable[[str], None] = lambda note: None
+        # Of the documents that `locate_chunks` has searched for.
+        self.fingerprints: list[Fingerprint] = []
         self._directory = directory
         self._session = session
         self._reader = Reader(session)
@@ -108,6 +116,7 @@ class TakedownPlanner:
             )
         for index in absent:
             self.report_note(f"Not found: {names[index]} is erased already, or does not match.")
+        self.fingerprints += (build_fingerprint(item, bool(decode_chunk)) for item in patterns)
         return [byte_range for _, byte_range in occurrences]
 
     async def list_readers(self, ranges: Sequence[ChunkRange]) -> list[RoundReaders]:
@@ -150,6 +159,7 @@ class TakedownPlanner:
                 "by the data next to them."
             )
         fingerprints = build_fingerprints(dataset, list(filter(dataset.has_chunk, new_indexes)))
+        fingerprints += iterate_document_fingerprints(self._directory.owner_path, ranges, dataset)
         save_fingerprints(self._directory.owner_path, fingerprints)
         if self._manifest.recipe.shards:
             return RemoveData(RemovedChunks(ranges), tuple(readers))

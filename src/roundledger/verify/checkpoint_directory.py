@@ -9,6 +9,7 @@ from roundledger.protocol.recipe import Recipe
 from roundledger.storage.local_files import MAX_RECORD_FILE_BYTES, read_file, write_file
 from roundledger.storage.staging import stage_files
 from roundledger.verify.checkpoint_files import WEIGHTS_NAME, LoadedCheckpoint, save_checkpoint
+from roundledger.verify.checkpoint_source import CheckpointSource, write_source
 from roundledger.verify.model_card import format_model_card, is_model_card
 from roundledger.verify.proof_files import (
     CERTIFICATE_NAME,
@@ -31,10 +32,13 @@ def write_checkpoint_directory(
     loaded: LoadedCheckpoint,
     model_files: Sequence[bytes] = (),
     notices: Sequence[str] = (),
+    source: CheckpointSource | None = None,
 ) -> None:
     """`model_files` has the content of each of the recipe's `files`."""
     recipe = loaded.run.manifest.recipe
     with stage_files(directory, list_file_names(recipe)) as staging_path:
+        # Not staged: `rm DIR/*` leaves a hidden file, which must not refuse the next download.
+        write_source(directory, source)
         for file, content in zip(recipe.files, model_files, strict=True):
             write_file(staging_path / file.name, content)
         save_checkpoint(staging_path / WEIGHTS_NAME, loaded)

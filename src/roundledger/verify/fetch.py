@@ -27,6 +27,7 @@ from roundledger.verify.ancestry import AncestorSources, Ancestry, fetch_ancestr
 from roundledger.verify.certificates import VerifiedCertificate
 from roundledger.verify.checkpoint_directory import list_file_names, write_checkpoint_directory
 from roundledger.verify.checkpoint_files import LoadedCheckpoint
+from roundledger.verify.checkpoint_source import fetch_source
 from roundledger.verify.downloads import fetch_newest_certificate, fetch_verified_certificate
 from roundledger.verify.model_card import (
     describe_advisory,
@@ -126,7 +127,10 @@ async def fetch_checkpoint(
     fetched = FetchedCheckpoint(
         run, round_number, checkpoint, certificate, weights, ancestry, notices
     )
-    await asyncio.to_thread(write_checkpoint_directory, output_directory, fetched, files, notices)
+    source = await fetch_source(session, certificate)
+    await asyncio.to_thread(
+        write_checkpoint_directory, output_directory, fetched, files, notices, source
+    )
     return fetched
 
 

@@ -110,3 +110,22 @@ def test_a_document_is_found_in_the_shards_and_a_chunk_is_removed(finished_run, 
     for directory in (tmp_path / "export", run_path / "nodes" / "aggregator-0"):
         assert not min((directory / "shards").iterdir()).read_bytes().startswith(first_bytes)
     assert run_json("replay", tmp_path / "export")["final_rounds"] == 4
+
+
+def test_a_hand_over_finds_an_excluded_document_in_other_tokens(finished_run, tmp_path):
+    path, _, _ = finished_run
+    run_path, text = (
+        shutil.copytree(path / "run", tmp_path / "run"),
+        (path / "text.txt").read_text(),
+    )
+    (tmp_path / "document.txt").write_text(document := text[5000:5200])
+    with start_cluster(run_path):
+        run_json("data", "exclude", run_path, "--document", tmp_path / "document.txt")
+        run_json("hand-over", run_path, tmp_path / "next", "--draft")
+        run_file = tmp_path / "next" / "run.toml"
+        run_file.write_text(run_file.read_text().replace(str(path), str(tmp_path)))
+        other_text = text[::-1][:50_000]
+        (tmp_path / "text.txt").write_text(f"{other_text}{document}{other_text}")
+        assert "excluded data" in run_failing("hand-over", run_path, tmp_path / "next")
+        (tmp_path / "text.txt").write_text(other_text)
+        run_json("hand-over", run_path, tmp_path / "next")

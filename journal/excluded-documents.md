@@ -1,0 +1,32 @@
+# A successor trained on an excluded document (the rest of K15)
+
+**Found by** the [first fix](document-search.md), which left it as an expected failure.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A document among other text, as in a reordered corpus, passed `hand-over` | Only whole chunks were searched for | `data exclude` keeps a fingerprint of each document in `owner/`, and the bounds of each `--bytes` |
+| `init --from` without `--parent-url` checked nothing | A checkpoint did not say where its run is | `fetch` records the URLs and the number of exclusions, and `init` asks there by default |
+| `init --from` ignored a grandparent's exclusions | It asked only the parent | It asks each ancestor |
+
+The fingerprint of a Llama run's document is of its decoded text, so other neighbours, which change its tokens, do not hide it.
+Blocks shrink with a short document, down to one byte. The file is written before the order, whose outcome can be unknown, and counts
+only once the ledger excludes its chunks.
+
+The default query asks only for exclusions. The documented recovery continues from a checkpoint while a restored, forked parent may still
+answer, and must not be refused for that.
+
+| Rejected | Why |
+|---|---|
+| Refuse any piece of an excluded chunk | The neighbours of a deleted document are such pieces, so a correct dataset would be refused |
+| Require `--parent-url` | It breaks the released command for runs that never excluded anything |
+| The URLs in the weights file | Every byte of that file is verified, and these are not signed |
+
+**No fix exists** for two cases. Whatever lets a stranger recognize a document among any other text also lets that stranger test guesses
+of it, and so recover a short one, such as a phone number, from a ledger that can never be erased. So `init --from` needs the parent's `owner/` for
+that, and otherwise says that it searched only for chunks. And an exclusion after the download cannot be known while no replica answers.
+
+**Tests.** `test_a_document_is_recognized_among_other_text` and `test_continuation_asks_*` in `tests/owner/test_hand_over.py`,
+`test_fingerprints_of_any_length_are_found_at_any_offset`, and `test_a_hand_over_finds_an_excluded_document_in_other_tokens`.
+
+**Cost.** Two more requests per `fetch`, and a hidden file. `init --from` waits 2 s for each silent ancestor. Each block size in use costs one pass
+over the new dataset, in blocks of that size.

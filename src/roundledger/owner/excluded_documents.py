@@ -1,0 +1,58 @@
+"""What `data exclude` named. The ledger has only its chunks, which also hold other text.
+
+This stays in `owner/`: a public hash of a short document would let anybody guess it.
+"""
+
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+from roundledger.owner.fingerprints import (
+    FINGERPRINTS_PER_FILE,
+    MIN_CHUNK_BYTES,
+    Fingerprint,
+    build_fingerprint,
+)
+from roundledger.protocol.digests import hash_values
+from roundledger.protocol.encoding import Record, Unsigned
+from roundledger.protocol.takedowns import ChunkRange, merge_ranges
+from roundledger.storage.local_files import read_record_file, write_record_file
+from roundledger.training.dataset import PartialDataset
+
+_FILE_KIND = "excluded-documents"
+
+
+class _Documents(Record, frozen=True):
+    # The file is written before the order, and applies only once the ledger excludes these.
+    ranges: Sequence[ChunkRange]
+    fingerprints: Sequence[Fingerprint]
+    # The start and stop of each `--bytes`, which an offline command cannot read.
+    byte_ranges: Sequence[tuple[Unsigned, Unsigned]]
+
+
+def save_documents(
+    directory: Path,
+    ranges: Sequence[ChunkRange],
+    fingerprints: Sequence[Fingerprint],
+    byte_ranges: Sequence[range],
+) -> None:
+    bounds = [(item.start, item.stop) for item in byte_ranges]
+    for start in range(0, max(len(fingerprints), len(bounds)), FINGERPRINTS_PER_FILE):
+        part = slice(start, start + FINGERPRINTS_PER_FILE)
+        record = _Documents(ranges, fingerprints[part], bounds[part])
+        name = hash_values("documents", record).hex()[:16]
+        write_record_file(directory / f"excluded-{name}.bin", _FILE_KIND, record)
+
+
+def iterate_document_fingerprints(
+    directory: Path, excluded_ranges: tuple[ChunkRange, ...], chunks: PartialDataset
+) -> Iterator[Fingerprint]:
+    for path in sorted(directory.glob("excluded-*.bin")):
+        record = read_record_file(path, _FILE_KIND, _Documents)
+        if merge_ranges((*excluded_ranges, *record.ranges)) != excluded_ranges:
+            continue
+        yield from record.fingerprints
+        for item in (range(*bounds) for bounds in record.byte_ranges):
+            # A longer range holds a whole chunk, which has its own fingerprint.
+            is_needed = MIN_CHUNK_BYTES <= len(item) < 2 * chunks.spec.chunk_bytes
+            if is_needed and not chunks.list_missing_chunks([item]):
+                yield build_fingerprint(chunks.read_range(item))

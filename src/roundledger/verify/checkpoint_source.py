@@ -1,0 +1,56 @@
+"""Where a checkpoint came from, so that `init --from` can ask that run for its exclusions."""
+
+from contextlib import suppress
+from pathlib import Path
+from typing import Annotated
+
+from msgspec import Meta
+
+from roundledger.client.reader import Reader
+from roundledger.client.session import Session
+from roundledger.network.tls import select_valid_urls
+from roundledger.protocol.api.common import Empty
+from roundledger.protocol.api.reads import GET_RUN
+from roundledger.protocol.encoding import Record, Unsigned
+from roundledger.protocol.manifest import MAX_REPLICA_COUNT
+from roundledger.protocol.replies import RequestError
+from roundledger.storage.local_files import read_record_file, write_record_file
+from roundledger.verify.certificates import VerifiedCertificate
+from roundledger.verify.reporting import require_regular_file
+
+# Hidden, because `verify` of release 0.2.0 must accept the directory. Nobody signs it.
+SOURCE_NAME = ".source.bin"
+
+
+class CheckpointSource(Record, frozen=True):
+    replica_urls: Annotated[tuple[str, ...], Meta(max_length=MAX_REPLICA_COUNT)] = ()
+    exclusion_count: Unsigned = 0
+
+
+async def fetch_source(
+    session: Session, certificate: VerifiedCertificate | None
+) -> CheckpointSource | None:
+    """Return None if no run can continue the checkpoint, or its run cannot exclude data."""
+    if certificate is None or certificate.run.manifest.format_version == 1:
+        return None
+    urls, exclusion_count = dict[str, str](), 0
+    with suppress(RequestError):
+        urls = select_valid_urls((await session.call_replica(GET_RUN, Empty())).node_urls)
+        if certificate.attestation:  # A mirror would only time out.
+            exclusion_count = len((await Reader(session).fetch_takedowns()).exclusions)
+    names = certificate.run.manifest.list_replica_names()
+    return CheckpointSource(tuple(urls[name] for name in names if name in urls), exclusion_count)
+
+
+def write_source(directory: Path, source: CheckpointSource | None) -> None:
+    if source:
+        write_record_file(directory / SOURCE_NAME, "source", source)
+    else:
+        (directory / SOURCE_NAME).unlink(missing_ok=True)
+
+
+def read_source(checkpoint_path: Path) -> CheckpointSource:
+    path = (checkpoint_path if checkpoint_path.is_dir() else checkpoint_path.parent) / SOURCE_NAME
+    if not require_regular_file(path).exists():
+        return CheckpointSource()
+    return read_record_file(path, "source", CheckpointSource)
