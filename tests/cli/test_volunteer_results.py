@@ -16,9 +16,9 @@ from roundledger.client import auditor, volunteer
 from roundledger.client.events import ChallengeOpened
 from roundledger.client.invitation import format_invitation
 from roundledger.client.state_directory import create_key, get_key_path, save_successor
-from roundledger.protocol.api.reads import IncidentsReply
+from roundledger.protocol.api.reads import IncidentsReply, Phase
 from roundledger.protocol.contributions import Header, Slot
-from roundledger.protocol.history import Advisory, Conviction, Offence
+from roundledger.protocol.history import Advisory, Conviction, Finding, Offence
 from roundledger.protocol.replies import Position
 from tests.support.commands import create_small_run, run_command, run_failing, run_json
 
@@ -49,7 +49,7 @@ def audit(invitation, tmp_path):
     return "audit", format_invitation(invitation), *options
 
 
-def replace_participant(monkeypatch, incidents=None):
+def replace_participant(monkeypatch, incidents=None, round_replies=None):
     """It challenges if there are `incidents`. Return the list of the runs that are joined."""
     run_ids = []
 
@@ -58,7 +58,9 @@ def replace_participant(monkeypatch, incidents=None):
         run_ids.append(run_id)
         on_event(ChallengeOpened(HEADER))
         context = Mock(participant_index=0)
-        context.session.call_replica = AsyncMock(return_value=incidents)
+        context.session.call_replica = AsyncMock(
+            side_effect=[incidents, *(round_replies or [Mock(struck=())])]
+        )
         yield AsyncMock(
             audit_contribution=AsyncMock(return_value=incidents is None),
             fetch_challenge_outcome=lambda header: auditor.fetch_challenge_outcome(context, header),
@@ -92,6 +94,32 @@ def test_audit_reports_the_ledger_s_verdict(audit, monkeypatch, convictions, adv
     result = run_command(*audit, "--json")
     report = json.loads(result.stdout)
     assert (result.returncode, report["is_correct"], report["outcome"]) == expected
+
+
+@pytest.mark.parametrize(
+    ("findings", "phase", "expected"),
+    [
+        ([Finding.FALSE], Phase.COMMITTED, False),
+        ([None, Finding.FALSE], Phase.COMMITTED, False),
+        ([Finding.CORRECT], Phase.COMMITTED, True),
+        ([Finding.VARYING], Phase.COMMITTED, None),
+        ([None], Phase.FINAL, None),
+    ],
+)
+def test_audit_reports_the_finding_on_a_host_that_was_convicted_for_another_slot(
+    audit, monkeypatch, findings, phase, expected
+):
+    conviction = Conviction(5, 9, Offence.FALSE_HEADER, OTHER_SLOT, None)
+    other = Mock(header=Mock(body=replace(HEADER, executor_index=7)), finding=Finding.FALSE)
+    replies = [
+        Mock(
+            struck=(other, Mock(header=Mock(body=HEADER), finding=finding)),
+            summary=Mock(phase=phase),
+        )
+        for finding in findings
+    ]
+    replace_participant(monkeypatch, IncidentsReply(Position(0, 9), (conviction,), (), ()), replies)
+    assert run_json(*audit)["is_correct"] is expected
 
 
 def test_audit_after_a_hand_over_needs_the_run_s_name(audit, invitation, tmp_path, monkeypatch):

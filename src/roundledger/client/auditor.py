@@ -23,6 +23,7 @@ from roundledger.protocol.api.participation import (
     PassesRequest,
     PresentedPass,
 )
+from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.audits import (
     AuditPass,
     Challenge,
@@ -32,7 +33,7 @@ from roundledger.protocol.audits import (
 from roundledger.protocol.contributions import Header, SignedHeader, hash_header
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import VerificationError
-from roundledger.protocol.history import Offence
+from roundledger.protocol.history import Finding, Offence
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
@@ -53,6 +54,7 @@ ANSWER_INTERVAL_ROUND_FRACTION = 1 / 20
 MAX_SUSPENDED_AUDITS = 3
 # A capped auditor makes up for this much lateness, so that late timers do not lower its rate.
 PACING_SLACK_MS = 50
+FINDING_POLL_INTERVAL_MS = 1_000
 _FAKE_OFFENCES = {Offence.FALSE_HEADER, Offence.FALSE_OPERATION}
 
 
@@ -147,8 +149,24 @@ async def fetch_challenge_outcome(context: ParticipantContext, header: Header) -
         is_correct = False
     elif offences.get(context.participant_index) is Offence.FALSE_CHALLENGE:
         is_correct = True  # Only this offence proves that the referee re-executed the slot.
+    else:
+        findings = {Finding.CORRECT: True, Finding.FALSE: False, Finding.VARYING: None, None: None}
+        is_correct = findings[await _fetch_finding(context, header)]
     convicted_indexes = {item.participant_index for item in incidents.convictions}
     return ChallengeOutcome(is_correct, context.participant_index in convicted_indexes)
+
+
+async def _fetch_finding(context: ParticipantContext, header: Header) -> Finding | None:
+    """A key is convicted once, so the verdict on its other slots is only in their rounds.
+
+    A fraud proof can end the dispute before the referee has checked the struck contribution.
+    """
+    while True:
+        reply = await Reader(context.session).fetch_round(header.slot.round_number)
+        findings = [item.finding for item in reply.struck if item.header.body == header]
+        if not findings or any(findings) or reply.summary.phase is Phase.FINAL:
+            return next(filter(None, findings), None)
+        await asyncio.sleep(FINDING_POLL_INTERVAL_MS / 1000)
 
 
 @dataclass(eq=False)
