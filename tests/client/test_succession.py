@@ -1,7 +1,7 @@
 """A volunteer follows any sequence of hand-overs, with nothing but its key files."""
 
 import asyncio
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, nullcontext
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -50,6 +50,7 @@ class Servers:
         self.handover_url = URL_B
         self.sign_invite = lambda run: KEYED_RUN.owner_key.sign(run.run_id, INVITE.body)
         self.failures = []
+        self.training_runs = []
 
     @asynccontextmanager
     async def connect_run(self, urls, owner_key, *, retry_timeout_ms, run_id=None, **options):
@@ -66,8 +67,9 @@ class Servers:
             return "replica-0", Mock(assignment=None, is_convicted=False, handover=handover)
 
         session = Mock(select_replica=select_replica, pause_count=0, min_hedge_ms=1)
+        fetch_status = AsyncMock(return_value=Mock(is_run_complete=run not in self.training_runs))
         yield Mock(
-            run=run, session=session, published_urls={}, reached_url="", fetch_status=AsyncMock()
+            run=run, session=session, published_urls={}, reached_url="", fetch_status=fetch_status
         )
 
     def follow_successor(self):
@@ -157,6 +159,49 @@ def test_running_volunteer_leaves_a_discarded_successor(servers, monkeypatch):
     with pytest.raises(succession.SuccessorReplacedError):
         servers.join_run(60, discard_successor)
     assert servers.find_latest_run() == SECOND.run_id
+
+
+@pytest.mark.parametrize("has_successor_nodes", [False, True])
+def test_start_returns_to_a_restored_run_only_without_its_successor(servers, has_successor_nodes):
+    servers.follow_successor()
+    servers.training_runs, servers.runs[URL_B] = [OLD_RUN, FIRST], has_successor_nodes and FIRST
+    assert servers.join_run() == (FIRST if has_successor_nodes else OLD_RUN).run_id
+    servers.runs[URL_B] = FIRST
+    assert servers.join_run() == FIRST.run_id
+
+
+@pytest.mark.parametrize(
+    ("initial_runs", "later_runs", "is_left"),
+    [
+        ({URL_B: FIRST}, {URL_A: OLD_RUN}, True),
+        ({URL_A: OLD_RUN}, {URL_B: FIRST}, True),
+        ({URL_B: FIRST}, {URL_A: OLD_RUN, URL_B: FIRST}, False),
+        ({URL_A: OLD_RUN}, {}, False),
+    ],
+)
+def test_running_volunteer_leaves_only_an_unreachable_run_for_one_that_trains(
+    servers, monkeypatch, initial_runs, later_runs, is_left
+):
+    monkeypatch.setattr(volunteer, "Participant", create := Mock(return_value=AsyncMock()))
+
+    def replace_runs():
+        servers.runs = later_runs
+        create.call_args.kwargs["on_event"](volunteer.RequestFailed("no reply"))
+
+    servers.follow_successor()
+    servers.training_runs, servers.runs = [OLD_RUN, FIRST], initial_runs
+    with pytest.raises(succession.SuccessorReplacedError) if is_left else nullcontext():
+        servers.join_run(60, replace_runs)
+
+
+def test_restored_run_can_be_handed_over_again(servers):
+    servers.follow_successor()
+    servers.runs, handover = {URL_C: SECOND}, HandOver((URL_C,), system_roots=False)
+    follow = succession.follow_successor(
+        INVITATION, servers.directory, handover, run_id=OLD_RUN.run_id
+    )
+    assert SimulatedLoop().run(asyncio.wait_for(follow, 100))
+    assert servers.join_run() == SECOND.run_id
 
 
 def test_start_finds_a_successor_that_has_taken_over_the_old_urls(servers):

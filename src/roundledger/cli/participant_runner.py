@@ -188,7 +188,7 @@ class ParticipantRunner:
                     may_restart_process=True,
                 ) as participant:
                     key_path = get_key_path(
-                        directory, find_latest_invitation(directory, invitation)
+                        directory, find_latest_invitation(directory, invitation, participant.run_id)
                     )
                     view.show_start(participant.manifest, key_path, self._limits)
                     if invitation.invite.body.is_auditor and not settings.is_auditor:
@@ -201,7 +201,7 @@ class ParticipantRunner:
                 return departure
             view.show_handover(participant.handover.replica_urls[0])
             if not await follow_successor(
-                invitation, directory, participant.handover, show_failure
+                invitation, directory, participant.handover, show_failure, run_id=participant.run_id
             ):
                 view.show_refused_claim()
                 return departure

@@ -132,8 +132,17 @@ def list_invitations(state_directory: Path, invitation: Invitation) -> list[Invi
     return invitations
 
 
-def find_latest_invitation(state_directory: Path, invitation: Invitation) -> Invitation:
-    return list_invitations(state_directory, invitation)[-1]
+def find_latest_invitation(
+    state_directory: Path, invitation: Invitation, run_id: Digest | None = None
+) -> Invitation:
+    return select_invitation(list_invitations(state_directory, invitation), run_id)
+
+
+def select_invitation(invitations: list[Invitation], run_id: Digest | None) -> Invitation:
+    """Return the one to `run_id`, or the last one if that is None."""
+    if run_id and not (invitations := [item for item in invitations if item.run_id == run_id]):
+        raise ConfigurationError(f"the invite has not led to run_id={run_id.hex()}")
+    return invitations[-1]
 
 
 def repair_links(state_directory: Path, invitations: list[Invitation]) -> None:

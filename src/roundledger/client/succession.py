@@ -1,14 +1,14 @@
 """Follows a run to its successor, with the same key and participant index."""
 
 import asyncio
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 from typing import NoReturn
 
 from msgspec.structs import replace
 
-from roundledger.client.connection import connect_run
+from roundledger.client.connection import Connection, connect_run
 from roundledger.client.invitation import Invitation
 from roundledger.client.node_urls import list_replica_urls, read_node_urls
 from roundledger.client.polling import DutyPoller
@@ -21,6 +21,7 @@ from roundledger.client.state_directory import (
 )
 from roundledger.protocol.api.ownership import CLAIM_INVITE, ClaimRequest, InviteClaim
 from roundledger.protocol.api.participation import Presence
+from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError, VerificationError
 from roundledger.protocol.orders import HandOver
 from roundledger.protocol.replies import InvalidRequestError, RequestError
@@ -38,15 +39,32 @@ class SuccessorReplacedError(RoundledgerError):
     """The owner has repeated the hand-over. The next `join_run` joins the new successor."""
 
 
+class OtherRunActiveError(SuccessorReplacedError):
+    """The volunteer's run is unreachable while another of its runs trains, as after a restore."""
+
+    def __init__(self, failed_run_id: Digest, run_id: Digest) -> None:
+        super().__init__(
+            f"run {failed_run_id.hex()} does not answer, and run {run_id.hex()} is not complete"
+        )
+        self.run_id = run_id
+
+
 async def follow_successor(
     invitation: Invitation,
     state_directory: Path | str,
     handover: HandOver,
     on_retry: Callable[[Exception], None] | None = None,
+    *,
+    run_id: Digest | None = None,
 ) -> bool:
-    """Wait for the successor to start. If it invites this key, `join_run` joins it from now on."""
+    """Wait for the successor to start. If it invites this key, `join_run` joins it from now on.
+
+    `run_id` names the run that was handed over, by default the last one that the key has followed.
+    """
     state_directory = Path(state_directory)
-    invitation = await asyncio.to_thread(find_latest_invitation, state_directory, invitation)
+    invitation = await asyncio.to_thread(
+        find_latest_invitation, state_directory, invitation, run_id
+    )
     key = await _load_key(state_directory, invitation)
     while True:
         try:
@@ -65,19 +83,26 @@ async def follow_successor(
     return True
 
 
+@asynccontextmanager
+async def _connect_saved_run(
+    invitation: Invitation, state_directory: Path
+) -> AsyncIterator[Connection]:
+    urls_path = get_key_path(state_directory, invitation).with_suffix(".urls")
+    async with connect_run(
+        list_replica_urls(invitation, await asyncio.to_thread(read_node_urls, urls_path)),
+        invitation.owner_key,
+        run_id=invitation.run_id,
+        system_roots=invitation.system_roots,
+        retry_timeout_ms=ATTEMPT_TIMEOUT_MS,
+    ) as connection:
+        yield connection
+
+
 async def fetch_handover(invitation: Invitation, state_directory: Path) -> HandOver | None:
     """Return the run's latest hand-over, or None if it has none for this key or does not answer."""
-    urls_path = get_key_path(state_directory, invitation).with_suffix(".urls")
-    urls = list_replica_urls(invitation, await asyncio.to_thread(read_node_urls, urls_path))
     with suppress(RoundledgerError):
         key = await _load_key(state_directory, invitation)
-        async with connect_run(
-            urls,
-            invitation.owner_key,
-            run_id=invitation.run_id,
-            system_roots=invitation.system_roots,
-            retry_timeout_ms=ATTEMPT_TIMEOUT_MS,
-        ) as connection:
+        async with _connect_saved_run(invitation, state_directory) as connection:
             # A poll would show this key as online in a run that still counts on it.
             if (await connection.fetch_status()).is_run_complete:
                 presence = Presence(invitation.invite.body.participant_index, 0, False)
@@ -88,22 +113,27 @@ async def fetch_handover(invitation: Invitation, state_directory: Path) -> HandO
 
 
 class SuccessorWatcher:
-    """Looks for the volunteer's run elsewhere, when the last of `invitations` fails."""
+    """Looks for the volunteer's run elsewhere, when `current`, one of `invitations`, fails."""
 
-    def __init__(self, state_directory: Path, invitations: list[Invitation]) -> None:
+    def __init__(
+        self, state_directory: Path, invitations: list[Invitation], current: Invitation
+    ) -> None:
         self.check_requested = asyncio.Event()
         self._state_directory = state_directory
-        self._current = invitations[-1]
-        self._predecessor = invitations[-2] if len(invitations) > 1 else None
+        self._current = current
+        self._others = [item for item in invitations if item != current]
+        index = invitations.index(current)
+        self._predecessor = invitations[index - 1] if index else None
 
     async def run(self, *, is_failing: bool = False) -> NoReturn:
-        """Raise `SuccessorReplacedError` once the predecessor names another successor."""
+        """Raise `SuccessorReplacedError` once another run has taken the place of `current`."""
         while True:
             if not is_failing:
                 await self.check_requested.wait()
             await asyncio.sleep(REPLACEMENT_CHECK_INTERVAL_MS / 1000)
             self.check_requested.clear()
             await self._check_predecessor()
+            await self._check_other_runs()
 
     async def check_urls(self) -> None:
         """Raise the same if the run's own URLs, which serve another run, lead to a successor."""
@@ -111,6 +141,28 @@ class SuccessorWatcher:
         own_urls = HandOver(self._current.replica_urls, system_roots=self._current.system_roots)
         for parent in filter(None, (self._current, self._predecessor)):
             await self._switch_run(parent, own_urls)
+        await self._check_other_runs()
+
+    async def _check_other_runs(self) -> None:
+        """A run that was restored from before its hand-over trains again, and names no successor.
+
+        Nothing is saved, because the successor may only have an outage.
+        """
+        if not self._others:
+            return
+        directory = self._state_directory
+        with suppress(RoundledgerError):
+            async with _connect_saved_run(self._current, directory):
+                return
+        for invitation in reversed(self._others):
+            try:
+                await _load_key(directory, invitation)
+                async with _connect_saved_run(invitation, directory) as connection:
+                    status = await connection.fetch_status()
+            except RoundledgerError:
+                continue
+            if not status.is_run_complete:
+                raise OtherRunActiveError(self._current.run_id, invitation.run_id)
 
     async def _check_predecessor(self) -> None:
         parent = self._predecessor

@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections.abc import AsyncIterator, Callable
-from contextlib import ExitStack, asynccontextmanager, suppress
+from contextlib import ExitStack, asynccontextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from random import Random
@@ -26,8 +26,10 @@ from roundledger.client.state_directory import (
     lock_state_directory,
     read_key,
     repair_links,
+    select_invitation,
 )
 from roundledger.client.succession import (
+    OtherRunActiveError,
     SuccessorReplacedError,
     SuccessorWatcher,
     fetch_handover,
@@ -185,18 +187,19 @@ async def _locate_run(
     run_id: Digest | None,
     on_event: Callable[[ParticipantEvent], None],
 ) -> _Location:
+    selected_id = run_id
     while True:
         invitations = await asyncio.to_thread(list_invitations, state_directory, first_invitation)
         await asyncio.to_thread(repair_links, state_directory, invitations)
-        if run_id and not (invitations := [item for item in invitations if item.run_id == run_id]):
-            raise ConfigurationError(f"the invite has not led to run_id={run_id.hex()}")
-        invitation, watcher = invitations[-1], SuccessorWatcher(state_directory, invitations)
+        invitation = select_invitation(invitations, selected_id)
+        candidates = [invitation] if run_id else invitations
+        watcher = SuccessorWatcher(state_directory, candidates, invitation)
         key_path = get_key_path(state_directory, invitation)
         saved_key = await asyncio.to_thread(read_key, key_path)
         # A volunteer that has reached the run before waits out an outage; a new one reports it.
         retry_timeout_ms = None if saved_key else DEFAULT_RETRY_TIMEOUT_MS
         saved_urls = await asyncio.to_thread(read_node_urls, key_path.with_suffix(".urls"))
-        with suppress(SuccessorReplacedError):
+        try:
             try:
                 async with TaskScope() as scope:
                     scope.create_task(watcher.run(is_failing=True))
@@ -206,6 +209,8 @@ async def _locate_run(
                     await watcher.check_urls()
                 raise
             return _Location(invitation, saved_key, watcher, *result)
+        except SuccessorReplacedError as error:
+            selected_id = error.run_id if isinstance(error, OtherRunActiveError) else None
 
 
 async def _follow_handover(
@@ -218,6 +223,7 @@ async def _follow_handover(
         state_directory,
         handover,
         lambda error: on_event(RequestFailed(f"waiting for the run's successor: {error}")),
+        run_id=location.run.run_id,
     )
 
 
