@@ -1,7 +1,6 @@
 """Parallel, resumable, verified downloads of immutable objects from the aggregators."""
 
 import asyncio
-import sys
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
@@ -112,10 +111,7 @@ class Downloader:
                 recipe.shards.url, ShardLayout(recipe.dataset, recipe.shards), download_limit
             )
         self._request_permits = asyncio.Semaphore(MAX_PARALLEL_REQUESTS)
-        self._max_request_bytes = sys.maxsize
-        if download_limit:
-            request_bytes = int(download_limit.bytes_per_second * LIMITED_REQUEST_SECONDS)
-            self._max_request_bytes = max(MIN_CHUNK_BYTES, request_bytes)
+        self._download_limit = download_limit
         # The owner can amend it.
         self.round_ms = manifest.policy.round_ms
         self._keeps_ranges = False
@@ -251,9 +247,13 @@ class Downloader:
 
         async def fetch_range(offset: int, rotation: int) -> None:
             stop = min(offset + download.range_bytes, download.total_bytes)
+            part_bytes = download.range_bytes
+            if limit := self._download_limit:
+                part_bytes = int(limit.bytes_per_second * LIMITED_REQUEST_SECONDS)
+                part_bytes = max(MIN_CHUNK_BYTES, part_bytes)
             parts = [
-                await fetch_part(start, min(self._max_request_bytes, stop - start), rotation)
-                for start in range(offset, stop, self._max_request_bytes)
+                await fetch_part(start, min(part_bytes, stop - start), rotation)
+                for start in range(offset, stop, part_bytes)
             ]
             download.ranges[offset] = parts[0] if len(parts) == 1 else memoryview(b"".join(parts))
 
