@@ -20,3 +20,16 @@ no longer applies to an `http://` mirror. Such a mirror is still accepted off lo
 chunk is public and verified, and the request holds no secret.
 
 **Test.** `tests/client/test_shard_mirror.py`.
+
+## A run of 0.2.0 that depends on a redirect
+
+If such a run's aggregators have deleted their shards, it stops at the upgrade. Nothing is lost, and it continues once the files are
+back. But nothing said so: volunteers reported only that a chunk was absent, and `status` showed no problem.
+
+Now a client's error includes the mirror's answer. An aggregator that is asked for a deleted shard reads one of its records from the
+mirror, and reports `dataset_damaged` with the remedy unless that works or is an outage. This also covers a mirror that has lost the file.
+
+Continuing by itself would need some machine to follow the redirect, which is the hole that this fix closed. On an aggregator, it would
+aim requests at the owner's own network.
+
+**Tests.** The last one of `tests/aggregator/test_dataset_repair.py`, and `test_error_names_the_redirect_of_the_only_source`.

@@ -2,12 +2,15 @@
 
 import asyncio
 import shutil
+from contextlib import nullcontext
 from random import Random
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
 
+from roundledger.client import shard_mirror
 from roundledger.protocol.api.stripes import GET_DATASET_CHUNK, DatasetRead
 from roundledger.protocol.manifest import PolicyV2
 from roundledger.protocol.orders import Order, RemoveData
@@ -141,8 +144,16 @@ async def test_a_removed_chunk_is_not_restored(tmp_path):
     assert cluster.list_problems() == []
 
 
+def replace_mirror(monkeypatch, status):
+    response = Mock(status=status)
+    exchange = Mock(timeout=nullcontext(), send_request=AsyncMock(return_value=response))
+    monkeypatch.setattr(shard_mirror, "create_session", lambda *_: nullcontext())
+    monkeypatch.setattr(shard_mirror, "Exchange", lambda *_: exchange)
+
+
 @run_simulated
-async def test_files_that_were_left_to_a_mirror_stay_deleted(tmp_path):
+async def test_files_that_were_left_to_a_mirror_stay_deleted(tmp_path, monkeypatch):
+    replace_mirror(monkeypatch, 503)
     cluster = DatasetCluster(tmp_path, "http://127.0.0.1/shards")
     shutil.rmtree(tmp_path / "0")
     await cluster.start()
@@ -150,3 +161,22 @@ async def test_files_that_were_left_to_a_mirror_stay_deleted(tmp_path):
         await cluster.services[0].get_chunk(DatasetRead(cluster.layout.spec.root, 0))
     await asyncio.sleep(2 * SCRUB_SECONDS)
     assert (cluster.read_files(0), cluster.list_problems()) == ({}, [])
+
+
+@pytest.mark.parametrize("status", [302, 404, 503])
+@run_simulated
+async def test_a_mirror_that_cannot_replace_deleted_files_is_reported(
+    tmp_path, monkeypatch, status
+):
+    replace_mirror(monkeypatch, status)
+    cluster = DatasetCluster(tmp_path, "http://127.0.0.1/shards")
+    shutil.rmtree(tmp_path / "0")
+    await cluster.start()
+    with pytest.raises(NotFoundError):
+        await cluster.services[0].get_chunk(DatasetRead(cluster.layout.spec.root, 0))
+    await asyncio.sleep(2 * SCRUB_SECONDS)
+    is_reported = [f"HTTP status {status}" in item.message for item in cluster.list_problems()]
+    assert is_reported == ([] if status == 503 else [True])
+    shutil.copytree(tmp_path / "source", tmp_path / "0")
+    await cluster.services[0].get_chunk(DatasetRead(cluster.layout.spec.root, 0))
+    await wait_until(lambda: not cluster.list_problems(), interval_ms=500)

@@ -148,6 +148,19 @@ def test_outage_of_the_only_source_is_retried(tmp_path, spec, status, failure_co
     assert all(map(dataset.has_chunk, INDEXES)) == (error_type is None)
 
 
+def test_error_names_the_redirect_of_the_only_source(tmp_path, spec):
+    async def redirect_request(request):
+        raise web.HTTPFound("/shards")
+
+    async def scenario():
+        async with serve_mirror(tmp_path, redirect_request) as (server, _):
+            downloader = create_downloader(server.make_url("/other"), spec)
+            await downloader.fill_chunks(PartialDataset(spec), INDEXES)
+
+    with pytest.raises(NotFoundError, match=r"absent here.*HTTP status 302.*not followed"):
+        run_without_stalls(scenario())
+
+
 def test_silent_mirror_is_left_although_no_read_reaches_its_timeout(spec):
     async def scenario():
         with socket.create_server(("127.0.0.1", 0)) as listener:

@@ -40,6 +40,8 @@ class ShardMirror:
         self._retry_time = 0.0
         # The latest failure, if another attempt may succeed.
         self.outage: UnavailableError | None = None
+        # The latest failure, if it needs the owner's attention instead.
+        self.refusal: Exception | None = None
 
     def cancel_retry_delay(self) -> None:
         self._retry_time = 0.0
@@ -54,10 +56,11 @@ class ShardMirror:
                 await run_concurrently(
                     self._read_records(session, dataset, indexes) for _ in range(MAX_PARALLEL_READS)
                 )
-            self.outage = None
+            self.outage = self.refusal = None
         except (ConfigurationError, UnavailableError, VerificationError, ValueError) as error:
             self._retry_time = loop.time() + RETRY_DELAY_SECONDS
             self.outage = error if isinstance(error, UnavailableError) else None
+            self.refusal = None if self.outage else error
             logger.warning("cannot read the dataset from %r: %r", self._url, error)
         return [index for index in chunk_indexes if not dataset.has_chunk(index)]
 
@@ -85,7 +88,8 @@ class ShardMirror:
                     error_type = (
                         UnavailableError if status in _OUTAGE_STATUSES else VerificationError
                     )
-                    raise error_type(f"{name}: HTTP status {status}, expected 206")
+                    note = "; redirects are not followed" if 300 <= status < 400 else ""
+                    raise error_type(f"{name}: HTTP status {status}, expected 206{note}")
                 record = await exchange.read_body(len(offsets), None)
         except EXCHANGE_ERRORS as error:
             raise UnavailableError(f"{name}: {exchange.describe_failure(error)}") from error

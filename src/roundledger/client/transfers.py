@@ -176,6 +176,8 @@ class Downloader:
             except NotFoundError as error:
                 if mirror:
                     mirror.cancel_retry_delay()
+                if mirror and mirror.refusal:
+                    error.args = (f"{error}, and the dataset mirror fails: {mirror.refusal}",)
                 if not (mirror and mirror.outage):
                     raise
                 if len(indexes) != failed_count:

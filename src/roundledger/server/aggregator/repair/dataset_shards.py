@@ -4,6 +4,7 @@ import asyncio
 import os
 from collections.abc import AsyncIterator, Callable, Iterable
 from contextlib import suppress
+from itertools import filterfalse, islice
 from typing import NoReturn
 
 from roundledger.client.session import Session
@@ -78,13 +79,25 @@ class ShardRepairer:
             self._damaged_shards.add(shard_index)
             self._changes.notify()
 
+    async def _is_left_to_mirror(self, shard_index: int) -> bool:
+        """The operator of a run with a mirror may delete the local files to save space."""
+        path = self._dataset.get_path(shard_index)
+        return bool(self._mirror) and not await asyncio.to_thread(os.path.exists, path)
+
+    async def _verify_mirror(self, mirror: ShardMirror, shard_index: int) -> None:
+        """A client asks for a deleted shard only after the mirror has failed it."""
+        indexes = self._dataset.layout.get_chunk_indexes(shard_index)
+        sample = list(islice(filterfalse(self._is_removed, indexes), 1))
+        mirror.cancel_retry_delay()
+        if await mirror.add_chunks(PartialDataset(self._dataset.spec), sample) and mirror.refusal:
+            raise VerificationError(
+                f"it was deleted, and dataset_url fails ({mirror.refusal}); copy the file back"
+            )
+
     async def _iterate_damage(self, shard_index: int) -> AsyncIterator[list[int]]:
         """Read a shard at the scrubber's rate, and yield batches of damaged chunks' indexes."""
         dataset = self._dataset
-        # The operator of a run with a mirror may delete the local files to save space.
-        if self._mirror and not await asyncio.to_thread(
-            os.path.exists, dataset.get_path(shard_index)
-        ):
+        if await self._is_left_to_mirror(shard_index):
             return
         indexes = dataset.layout.get_chunk_indexes(shard_index)
         for start in range(0, len(indexes), BATCH_CHUNKS):
@@ -119,6 +132,8 @@ class ShardRepairer:
         self._context.problems.clear_problem(PROBLEM_CODE)
 
     async def _repair_shard(self, shard_index: int) -> None:
+        if self._mirror and await self._is_left_to_mirror(shard_index):
+            await self._verify_mirror(self._mirror, shard_index)
         lost_indexes = []
         async for indexes in self._iterate_damage(shard_index):
             fetched = await self._fetch_chunks(indexes)
