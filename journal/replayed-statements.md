@@ -18,9 +18,8 @@ leader both call it: with only the leader's check, the client would get `unavail
 - An equivocation that would convict nobody is not logged, and displaces no other proof.
 - Aggregators and the leader refuse a header that the referee has proved false. An independent review of this fix found that a reader could
   upload a pardoned substitute's struck fake again, once that key was appointed for the same slot: the key was convicted again. Only
-  a host's own slot had been barred. Not appointing the key would stall a small run. By reading, a pardoned substitute's
-  fake that was abandoned with its base and never checked can still be replayed, but only if that base returns. That takes a colluder who
-  signs the struck fake of an earlier round again. It was not reproduced, and refusing unchecked headers would refuse correct ones too.
+  a host's own slot had been barred. Not appointing the key would stall a small run. An [unchecked fake on an abandoned
+  base](replayed-abandoned-headers.md) was fixed later.
 
 These are not rules of the transition, because stored ledgers contain such entries. Remembering each settled challenge
 instead would miss one that was logged but rejected.

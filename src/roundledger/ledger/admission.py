@@ -2,6 +2,7 @@
 
 from enum import Enum, auto
 
+from roundledger.ledger.audits.pardons import is_replayable
 from roundledger.ledger.state import LedgerState, Round
 from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.contributions import Header
@@ -24,8 +25,10 @@ class Admission(Enum):
     ROUND_FINAL = auto()
     ROUND_CLOSED = auto()
     CONVICTED = auto()
-    # The referee has proved it false. Only `judge_upload` returns this.
+    # The referee has proved it false. Only `judge_upload` returns this and the next.
     DISPROVED = auto()
+    # It is from before its executor's pardon, and the referee has yet to re-execute it.
+    UNCHECKED = auto()
     # A node that is behind the ledger can reach the remaining four wrongly.
     ROUND_NOT_OPEN = auto()
     STALE_BASE = auto()
@@ -78,7 +81,7 @@ def judge_header(state: LedgerState, header: Header) -> Admission:
 
 
 def judge_upload(state: LedgerState, header: Header) -> Admission:
-    """Also refuse a known fake, which anybody could upload again once its executor is pardoned.
+    """Also refuse an old fake, which anybody could upload again once its executor is pardoned.
 
     The transition must still accept one from a stored ledger.
     """
@@ -87,4 +90,6 @@ def judge_upload(state: LedgerState, header: Header) -> Admission:
         records = state.rounds[header.slot.round_number].list_records(header.slot.host_index)
         if any(item.header == header and item.finding is Finding.FALSE for item in records):
             return Admission.DISPROVED
+        if is_replayable(state, header):
+            return Admission.UNCHECKED
     return admission

@@ -5,6 +5,7 @@ from collections.abc import Iterable, Iterator
 from roundledger.ledger.audits import hooks as audit_hooks
 from roundledger.ledger.audits.pardons import (
     is_pardoned,
+    is_replayable,
     is_round_pardoned,
     is_slot_pardoned,
     record_disproved_pass,
@@ -266,7 +267,9 @@ def check_verdict(state: LedgerState, command: RecordVerdict) -> None:
         or (contribution.strike_index and contribution.finding is None)
         for contribution in _list_contributions(state, header)
     )
-    completes_audit |= verdict.reexecution is not None and has_recheck(state, header)
+    completes_audit |= verdict.reexecution is not None and (
+        has_recheck(state, header) or is_replayable(state, header)
+    )
     has_finding = list_convictions(state, command) or _needs_advisory(state, command)
     if not (has_finding or disputes or completes_audit):
         raise RejectedCommandError("the header is already settled")

@@ -161,7 +161,8 @@ class Round(Struct):
     substitutions: dict[ParticipantIndex, dict[ParticipantIndex, int]] = field(default_factory=dict)
     # By host index.
     contributions: dict[ParticipantIndex, Contribution] = field(default_factory=dict)
-    # By contribution id: those that left the lineage after a selection or a won challenge.
+    # By contribution id: those that left the lineage after a selection or a won challenge, and
+    # under revision 1 every substitute's.
     abandoned: dict[ContributionId, Contribution] = field(default_factory=dict)
     # By contribution id. The referee re-executes each before the round is final.
     struck: dict[ContributionId, Contribution] = field(default_factory=dict)

@@ -71,6 +71,8 @@ def record_removal(state: LedgerState, round_: Round, contribution: Contribution
         round_.abandoned[contribution.contribution_id] = contribution
     else:
         discard_audit(state, contribution.contribution_id)
+        if state.revision and contribution.is_substituted:  # See `list_replayable_records`.
+            round_.abandoned[contribution.contribution_id] = contribution
     host_index = contribution.header.slot.host_index
     round_.audits.undrawn_hosts.pop(host_index, None)
     round_.audits.unselected_hosts.pop(host_index, None)

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from functools import partial
 
 from roundledger.ledger.audits.state import DisprovedPass
-from roundledger.ledger.state import LedgerState, RejectedCommandError
+from roundledger.ledger.state import Contribution, LedgerState, RejectedCommandError, Round
 from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.history import Conviction, Offence, PardonedConviction
 from roundledger.protocol.identifiers import ParticipantIndex, RoundNumber
@@ -47,6 +47,32 @@ def record_unpardoned_header(state: LedgerState, header: Header) -> None:
     """Call when `header` is accepted."""
     if is_slot_pardoned(state, header.executor_index, header.slot):
         state.audits.unpardoned_headers.setdefault(header.executor_index, []).append(header)
+
+
+def list_replayable_records(state: LedgerState, round_: Round) -> list[Contribution]:
+    """Return the unchecked headers from before a pardon whose abandoned base has returned.
+
+    Anybody could upload one again, and a fake would then convict its executor for pardoned work.
+    Only a substitute has any, because a convicted host never returns to its own slot.
+    """
+    pardons = state.audits.pardons
+    if not (state.revision and pardons):
+        return []
+    return [
+        item
+        for item in round_.abandoned.values()
+        if item.header.executor_index in pardons
+        and item.is_substituted
+        and item.finding is None
+        and item.header.slot.base_digest == round_.base_digest
+        and item.accept_index < pardons[item.header.executor_index][-1].log_index
+    ]
+
+
+def is_replayable(state: LedgerState, header: Header) -> bool:
+    round_ = state.rounds.get(header.slot.round_number)
+    records = list_replayable_records(state, round_) if round_ else []
+    return any(item.header == header for item in records)
 
 
 def record_disproved_pass(state: LedgerState, index: ParticipantIndex, slot: Slot) -> None:

@@ -5,6 +5,7 @@ from itertools import chain, islice
 from typing import NamedTuple
 
 from roundledger.ledger.audits.duties import list_referee_audits
+from roundledger.ledger.audits.pardons import list_replayable_records
 from roundledger.ledger.duties import list_struck_checks
 from roundledger.ledger.state import LedgerState
 from roundledger.ledger.takedowns import has_removed_data
@@ -45,6 +46,11 @@ def list_cases(state: LedgerState) -> list[Case]:
         )
         for dispute in state.disputes
     ]
+    replayable = (
+        Case(item.signed_header, round_.base.stripe_weights)
+        for round_ in state.open_rounds
+        for item in list_replayable_records(state, round_)
+    )
     audits = (
         item
         for item in list_referee_audits(state)
@@ -54,6 +60,7 @@ def list_cases(state: LedgerState) -> list[Case]:
         (case for has_pass, case in struck if not has_pass),
         (case for is_discredited, case in disputed if not is_discredited),
         (case for _, case in (*disputed, *struck)),
+        replayable,
         (Case(audit.header, audit.stripe_weights) for audit in islice(audits, MAX_AUDIT_CASES)),
         islice(_iterate_skipped_audits(state), MAX_AUDIT_CASES),
     )

@@ -197,6 +197,11 @@ class UploadHandler:
                 return ContributionStatus.COMMITTED
             case Admission.ACCEPTED:
                 return ContributionStatus.ACCEPTED
+            case Admission.UNCHECKED:
+                raise UnavailableError(
+                    "the referee is checking this header, which is older than its key's pardon",
+                    retry_after_ms=self._stripe.settings.retry_interval_ms,
+                )
             case Admission.STALE_BASE if self._is_about_to_reopen(header):
                 raise UnavailableError(
                     f"round {round_number} is about to reopen on the same base",
