@@ -16,13 +16,16 @@ they used to compare only the list of convicted keys, which does not change here
 
 **Version 1** has no revision, and needs none for this: with no pardons and no rechecks, the rule changes only a certificate's counts
 and `as_of`. It always applies, and replay also accepts the counts that release 0.2.0 certified. Earlier releases refuse the corrected
-certificate of such a run. One gap stays: a version 1 `FinalSlot` must list what release 0.1.0 derives, so a pass that was voided before its
-fake became final on another colluder's pass is not held against its signer.
+certificate of such a run.
+
+A version 1 `FinalSlot` must list what release 0.1.0 derives, so it lacks a pass that was voided before its fake became final on another
+colluder's pass. That was first left open. The entry need not name it, though: the state now keeps such passes, one item each, also for
+the rounds of a version 2 run that became final before the revision.
 
 **Cost.** A fake with a voided pass needs the referee's re-execution, even if a fraud proof comes first.
 
 **Also changed.** One unreadable round no longer blocks the leader's requests to re-execute other rounds, and a wrong record
 cannot end that task. It still delays certificates until it is rebuilt from the log, because their counts cover every round.
 
-**Tests.** `test_earlier_conviction_does_not_hide_a_false_pass` in `tests/audits/test_revision.py`, and the last two of
+**Tests.** `test_earlier_conviction_does_not_hide_a_false_pass` and the last test in `tests/audits/test_revision.py`, and the last two of
 `tests/replica/test_revision.py`.

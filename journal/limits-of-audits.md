@@ -1,14 +1,13 @@
 # Where audits and disputes fall short of the brief (K19, K26, and entries G and C of the list of promises)
 
 These come from a comparison of the documents with the brief, by a model that had not written the code.
-`tests/referee/test_known_issues.py` has an expected failure for each of the first two rows.
+`tests/referee/test_known_issues.py` has an expected failure for the first row.
 
 ## Open
 
 | Entry | Gap | Why it stays |
 |---|---|---|
 | K26, G2, G3 | Colluding auditors finalize 0.35 to 0.45 fakes per attack, and a key in a run sampled at 5% about 19 | Only a re-execution tells a fake from an update, and any volunteer's pass may be false. Zero needs a trusted node to re-execute everything, which an owner gets by inviting only hosts. A fake that is proved later cannot leave a final checkpoint without breaking P3, so it gets an advisory |
-| K19, G7, C5 | A disputed slot whose result varies stops a version 1 run | Only a verdict closes a dispute there. Any verdict convicts the executor or the challenger, and both are honest. A new entry would keep release 0.1.0 from replaying the run |
 | G4 | A final contribution that lost its passes stays unverified in version 1, or once its data is removed | Version 1 has no entry for a recheck, and without the data nobody can execute the slot. Certificates then count it as not re-executed, which is true |
 | G9, C2 | Faulty hardware convicts | [No rule tells it from fraud](plugin-convictions.md) |
 
@@ -27,6 +26,7 @@ These come from a comparison of the documents with the brief, by a model that ha
 
 | Entry | Change |
 |---|---|
+| K19, G7, C5 | [A version 1 run strikes a varying slot](version-1-varying-slots.md) |
 | K19, G7 | [A copied result no longer clears a challenger](copied-challenges.md) |
 | C11, C12 | [The referee takes over](auditors-that-do-not-audit.md) after 40 round lengths. The threat model states the bound for a silent auditor |
 | C5 | [A program's error ends its dispute](program-errors-that-held-finality.md). The sentence now names its condition, a working referee |

@@ -112,7 +112,7 @@ export function findContributions(run, commands, finalizeIndexes, pardonIndexes,
     },
     variation([[[slot]]], logIndex) {
       const isVarying = ([otherSlot]) => isEqual(otherSlot, slot);
-      if (run.version > 1) rollBack(logIndex, isVarying, isVarying);
+      rollBack(logIndex, isVarying, isVarying);
     },
     verdict([[[header], fraudProofs, reexecution]], logIndex) {
       const [, executorIndex, ...headerResult] = header;

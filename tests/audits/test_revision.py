@@ -225,3 +225,24 @@ def test_earlier_conviction_hides_no_false_pass_in_version_1():
     finalization = build_finalization(script, 1)
     assert (finalization.reexecuted_count, finalization.as_of) == (0, script.state.link)
     ReadChecker(build_timeline(script))._check_lineage_claims(finalization)
+
+
+@pytest.mark.parametrize("version", [1, 2])
+def test_pass_that_was_voided_before_its_fake_became_final_unrevised_is_disproved(version):
+    script = AuditScript(2, 1, version=version)
+    script.run_rounds(hosts=[0])
+    script.settle_rounds()
+    script.run_rounds(hosts=[1], fakes=[1])
+    fake = script.get_header(2, 1)
+    script.answer_audits()
+    script.convict_participant(1000)
+    script.enroll(1001, is_host=False, is_auditor=True)
+    script.connect_auditors([1001])
+    script.settle_rounds()
+    if version == 2:
+        script.apply(REVISION)
+    assert build_finalization(script, 1).reexecuted_count == 1
+    reexecute_final_header(script, fake)
+    finalization = build_finalization(script, 1)
+    assert (finalization.reexecuted_count, finalization.as_of) == (0, script.state.link)
+    ReadChecker(build_timeline(script))._check_lineage_claims(finalization)

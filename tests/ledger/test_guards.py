@@ -226,7 +226,6 @@ def test_variation_settles_only_its_own_slot_and_only_once(script):
     script.expect_rejection(entries.RecordVariation(abandoned), "already settled")
     state, finding = script.state, script.get_contribution(2, 1).finding
     assert (state.epoch, len(state.disputes), finding) == (1, 1, None)
-    LedgerScript().expect_rejection(entries.RecordVariation(abandoned), "version 1")
 
 
 def test_variation_closes_a_dispute_about_a_final_round(script):

@@ -1,18 +1,13 @@
 """Limits of audits and disputes. Each test asserts the behaviour that the product lacks."""
 
-import asyncio
-import itertools
 
-import numpy as np
 import pytest
 
 from roundledger.protocol import entries
 from roundledger.protocol.evidence import EquivocationProof
-from roundledger.protocol.manifest import Policy
 from roundledger.protocol.orders import Pardon
 from tests.audits.script import AuditScript
-from tests.audits.test_revision import REVISION, build_finalization, reexecute_final_header
-from tests.client.scenarios import ROUND_MS
+from tests.audits.test_revision import REVISION
 from tests.referee.test_mistakes import create_audited_cluster, edit_slot, run_cluster
 
 
@@ -46,32 +41,3 @@ def test_fake_that_a_colluding_auditor_passes_does_not_become_final():
     script.run_rounds(fakes=[0])
     script.settle_rounds()
     assert script.state.final_round == 0
-
-
-@expect_failure("every entry of version 1 that closes a dispute convicts one of its parties")
-def test_version_1_run_continues_after_a_varying_slot(monkeypatch):
-    counter = itertools.count(1)
-    edit_slot(monkeypatch, lambda _, seed: seed + np.uint8(next(counter) % 256))
-
-    async def wait_for_rounds(cluster):
-        await asyncio.sleep(20 * ROUND_MS / 1000)
-        return cluster.observer.state
-
-    state, _ = run_cluster(create_audited_cluster(Policy), wait_for_rounds)
-    assert state.is_run_complete
-
-
-@expect_failure("a version 1 ledger names only the counted passes of a final contribution")
-def test_pass_that_was_voided_before_its_fake_became_final_is_disproved_in_version_1():
-    script = AuditScript(2, 1, version=1)
-    script.run_rounds(hosts=[0])
-    script.settle_rounds()
-    script.run_rounds(hosts=[1], fakes=[1])
-    fake = script.get_header(2, 1)
-    script.answer_audits()
-    script.convict_participant(1000)
-    script.enroll(1001, is_host=False, is_auditor=True)
-    script.connect_auditors([1001])
-    script.settle_rounds()
-    reexecute_final_header(script, fake)
-    assert build_finalization(script, 1).reexecuted_count == 0

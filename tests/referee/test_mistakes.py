@@ -140,10 +140,11 @@ def test_damaged_cached_input_is_reloaded(process_name, damaged_input):
     assert_final_lineage(cluster, [HOSTS] * 3)
 
 
-def test_varying_slot_is_struck_and_reported(monkeypatch):
+@ALL_VERSIONS
+def test_varying_slot_is_struck_and_reported(monkeypatch, policy_type):
     counter = itertools.count(1)
     edit_slot(monkeypatch, lambda _, seed: seed + np.uint8(next(counter)))
-    cluster = create_audited_cluster()
+    cluster = create_audited_cluster(policy_type)
     state, problems = run_cluster(cluster)
     assert not state.convictions
     assert "host 0 in round 2 gave 4 different results" in problems["varying_result"]
@@ -165,20 +166,6 @@ def test_referee_with_a_damaged_kernel_restarts_instead_of_striking_a_slot(monke
         run_cluster(cluster, is_auditor=False)
     assert caught.group_contains(CorruptMemoryError)
     assert not cluster.observer.state.variations
-
-
-def test_varying_slot_of_a_version_1_run_ends_no_volunteer_and_is_reported(monkeypatch):
-    counter = itertools.count(1)
-    edit_slot(monkeypatch, lambda _, seed: seed + np.uint8(next(counter) % 256))
-
-    async def wait_for_report(cluster):
-        await wait_until(lambda: list_problems(cluster), interval_ms=500)
-        await asyncio.sleep(ROUND_MS / 1000)
-        return cluster.observer.state
-
-    state, problems = run_cluster(create_audited_cluster(Policy), wait_for_report)
-    assert (state.convictions, state.final_round) == ({}, 1)
-    assert "continue in a successor run" in problems["varying_result"]
 
 
 def raise_error(error, spared_name=None):

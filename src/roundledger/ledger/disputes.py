@@ -241,9 +241,10 @@ def _list_false_passers(state: LedgerState, command: RecordVerdict) -> list[Part
         return []
     offences = _iterate_offences(state, command)
     indexes = [index for index, offence, _ in offences if offence is Offence.FALSE_PASS]
-    for contribution in _list_contributions(state, command.verdict.header.body):
+    header = command.verdict.header.body
+    for contribution in _list_contributions(state, header):
         indexes += contribution.audits.voided_indexes
-    return indexes
+    return indexes + [i for slot, i in state.audits.voided_final_passes if slot == header.slot]
 
 
 def _needs_advisory(state: LedgerState, command: RecordVerdict) -> bool:

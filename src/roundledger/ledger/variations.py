@@ -9,8 +9,7 @@ from roundledger.protocol.history import Finding, Variation
 
 
 def record_variation(state: LedgerState, slot: Slot) -> None:
-    if state.manifest.format_version == 1:
-        raise RejectedCommandError("a version 1 run has no rule for a varying slot")
+    """This needs no activation in version 1, where no earlier release logs the command."""
     round_ = state.rounds.get(slot.round_number)
     records = [
         contribution

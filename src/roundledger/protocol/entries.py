@@ -140,7 +140,7 @@ class RecordLateLoss(Record, frozen=True, tag="late_loss"):
 
 
 class RecordVariation(Record, frozen=True, tag="variation"):
-    """The result of the header's slot keeps varying on the referee. Version 2 only."""
+    """The result of the header's slot keeps varying on the referee."""
 
     header: SignedHeader
 

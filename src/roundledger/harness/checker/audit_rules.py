@@ -69,6 +69,7 @@ class AuditRules:
         for attempt in self._timeline.list_pending_attempts():
             for accepted in self._timeline.iterate_round_contributions(attempt.round_number):
                 accepted.auditors -= offenders
+                accepted.voided_signers |= accepted.signers & offenders
                 if not (accepted.auditors or accepted.needs_repeat):
                     accepted.needs_repeat = None
                 accepted.schedule_repeat_draw(attempt.audit_policy)

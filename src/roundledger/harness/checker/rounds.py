@@ -32,6 +32,8 @@ class AcceptedHeader:
     auditors: frozenset[int] = frozenset()
     # All whose passes answered an assignment, also uncounted and voided ones.
     signers: frozenset[int] = frozenset()
+    # Those of `signers` that were convicted before its round became final.
+    voided_signers: frozenset[int] = frozenset()
     # Whether a referee's re-execution confirmed the header.
     is_cleared: bool = False
     # The log index of the entry that drew it for the sample.

@@ -148,6 +148,7 @@ class VerdictRules:
                     is_revised = log_index > self._timeline.revision_index
                     required |= known if is_revised else accepted.auditors
                 if is_disputed or not is_final or accepted.removal_index == NEVER:
+                    known |= accepted.voided_signers
                     self._record_disproved_passes(known, header, offenders, log_index)
             else:
                 self._audits.record_referee_pass(accepted, log_index)

@@ -217,6 +217,8 @@ def record_finalization(state: LedgerState, round_: Round) -> None:
         discard_audit(state, contribution.contribution_id)  # Only best-effort audits remain.
         extend_coverage(state, contribution, is_final=True)
     for contribution in round_.contributions.values():
+        for index in () if state.revision else contribution.audits.voided_indexes:
+            state.audits.voided_final_passes.append((contribution.header.slot, index))
         if not contribution.is_reexecuted:
             index = contribution.header.executor_index
             facts = state.participants[index].audits

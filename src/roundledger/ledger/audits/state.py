@@ -228,6 +228,9 @@ class AuditState(Struct):
     # The headers that were accepted after the key's latest pardon, for slots that it covers.
     unpardoned_headers: dict[ParticipantIndex, list[Header]] = field(default_factory=dict)
     disproved_passes: dict[ParticipantIndex, list[DisprovedPass]] = field(default_factory=dict)
+    # The slots and signers of passes that were void when their round became final. Without
+    # revision 1, a `FinalSlot` does not list them.
+    voided_final_passes: list[tuple[Slot, ParticipantIndex]] = field(default_factory=list)
 
 
 def create_audit_state(manifest: Manifest) -> AuditState:

@@ -184,17 +184,8 @@ class Judge:
 
     async def _record_variation(self, case: Case, error: NoResultError) -> None:
         await self.guard.permit_convictions(self._follower.state, 0)
-        if self._run.manifest.format_version > 1:
-            self._problems.report_problem("varying_result", f"{error}; the slot is struck")
-            await self._propose_command(RecordVariation(case.header))
-            return
-        self._problems.report_problem(
-            "varying_result",
-            f"{error}; a version 1 run cannot strike the slot, so its round cannot become final: "
-            "fix the program and continue in a successor run",
-        )
-        # Further trials would end only when one of them agreed by chance.
-        await asyncio.Event().wait()
+        self._problems.report_problem("varying_result", f"{error}; the slot is struck")
+        await self._propose_command(RecordVariation(case.header))
 
     async def _propose_verdict(self, verdict: Verdict) -> None:
         claimed_result = get_claimed_result(verdict.header.body)
