@@ -1,6 +1,5 @@
 """Limits of audits and disputes. Each test asserts the behaviour that the product lacks."""
 
-
 import pytest
 
 from roundledger.protocol import entries

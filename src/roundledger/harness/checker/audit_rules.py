@@ -99,7 +99,7 @@ class AuditRules:
             yield Violation(Check.CHALLENGE_WINDOW, f"only {elapsed_ms} ms of its window elapsed")
         # A substitute of an earlier attempt still takes part, unless it was convicted.
         contributions = self._timeline.iterate_round_contributions(attempt.round_number)
-        executors = {accepted.header.executor_index for accepted in contributions}
+        executors = {item.header.executor_index for item in contributions if not item.is_own}
         executors.difference_update(self._timeline.conviction_indexes)
         executors.update(accepted.header.executor_index for accepted in attempt.slots.values())
         for header, last_round in self.held_rounds.items():

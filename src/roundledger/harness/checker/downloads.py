@@ -22,6 +22,7 @@ from roundledger.protocol.api.stripes import (
     UpdatesRead,
 )
 from roundledger.protocol.digests import Digest
+from roundledger.protocol.history import Advisory, Variation
 from roundledger.training.layout import get_update_bytes
 
 # By endpoint name: the field of `StripeResult` that names its object.
@@ -67,12 +68,18 @@ class DownloadChecker:
             raise ViolationError(Check.ERROR_MEANING, message)
 
     def _may_be_pruned(self, attempt: RoundAttempt, log_index: int) -> bool:
-        final_round = self._timeline.states[log_index].final.round_number
+        """An advisory or a variation holds a round, unless it was old enough before that entry."""
+        timeline = self._timeline
+        holds: list[Advisory | Variation] = [*timeline.advisories, *timeline.variations]
+        for item in holds:
+            if item.slot.round_number == attempt.round_number:
+                log_index = min(log_index, item.log_index - 1)
+        final_round = timeline.states[log_index].final.round_number
         return (
             self._retention_rounds is not None
             and attempt.round_number <= final_round - self._retention_rounds
             and all(item.is_reexecuted for item in attempt.slots.values())
-            and not any(item.commit for item in self._timeline.attempts[attempt.round_number][:-1])
+            and not any(item.commit for item in timeline.attempts[attempt.round_number][:-1])
         )
 
     def _check_updates(self, request: UpdatesRead, total_bytes: int) -> None:

@@ -39,12 +39,13 @@ class Draws(ABC):
     def describe_missing_audits(self, attempt: RoundAttempt, log_index: int) -> Iterator[str]:
         for accepted in self._required[attempt.round_number]:
             executor_index, host = accepted.header.executor_index, accepted.header.slot.host_index
-            is_judged = accepted.header in self._timeline.judged_headers
-            is_pardoned = self._timeline.find_pardon_index(executor_index) > accepted.accept_index
-            if is_judged or is_pardoned or self._timeline.is_convicted(executor_index, log_index):
+            if accepted.header in self._timeline.judged_headers:
                 continue
             if not accepted.auditors:
-                yield f"the selected slot of host {host} has no pass"
+                # A conviction ends a first audit, and no pardon brings the contribution back.
+                conviction_indexes = self._timeline.conviction_indexes.get(executor_index, ())
+                if not any(accepted.accept_index < i <= log_index for i in conviction_indexes):
+                    yield f"the selected slot of host {host} has no pass"
             elif accepted.awaits_repeat_draw and len(accepted.auditors) < 2:
                 yield f"the repeat of host {host} is not drawn"
             elif accepted.needs_repeat and len(accepted.auditors) < 2:

@@ -16,7 +16,7 @@ from roundledger.harness.checker.violations import Check, Violation, ViolationLo
 from roundledger.protocol import entries
 from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.encoding import decode
-from roundledger.protocol.history import CommittedRound
+from roundledger.protocol.history import CommittedRound, Variation
 from roundledger.protocol.identifiers import RoundNumber
 from roundledger.protocol.orders import Order, Pardon
 
@@ -103,6 +103,7 @@ class LedgerInterpreter:
             case entries.RecordVerdict(verdict) if is_proved_false(verdict):
                 self._rollbacks.taint_bases(verdict.header.body)
             case entries.RecordVariation(signed_header):
+                timeline.variations.append(Variation(log_index, signed_header.body.slot))
                 self._rollbacks.strike_varying_slot(signed_header.body, log_index)
             case entries.Finalize(seal_index):
                 self._finalize_round(seal_index)

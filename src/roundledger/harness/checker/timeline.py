@@ -11,7 +11,7 @@ from roundledger.harness.checker.rounds import NEVER, AcceptedHeader, RoundAttem
 from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.history import Advisory, Rollback
+from roundledger.protocol.history import Advisory, Rollback, Variation
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.signatures import PublicKey
 
@@ -74,6 +74,7 @@ class Timeline:
         self.judged_headers: set[Header] = set()
         self.rollbacks: list[Rollback] = []
         self.advisories: list[Advisory] = []
+        self.variations: list[Variation] = []
         # By contribution id. A header recurs if a second rollback restores its base.
         self.contributions: list[AcceptedHeader] = []
         self._acceptances: defaultdict[Header, list[AcceptedHeader]] = defaultdict(list)
