@@ -16,7 +16,9 @@ from roundledger.client import auditor, volunteer
 from roundledger.client.events import ChallengeOpened
 from roundledger.client.invitation import format_invitation
 from roundledger.client.state_directory import create_key, get_key_path, save_successor
+from roundledger.protocol.api.browsing import EvidenceSummary
 from roundledger.protocol.api.reads import IncidentsReply, Phase
+from roundledger.protocol.audits import SlotResult, get_claimed_result
 from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.history import Advisory, Conviction, Finding, Offence
 from roundledger.protocol.replies import Position
@@ -49,7 +51,7 @@ def audit(invitation, tmp_path):
     return "audit", format_invitation(invitation), *options
 
 
-def replace_participant(monkeypatch, incidents=None, round_replies=None):
+def replace_participant(monkeypatch, incidents=None, round_replies=None, evidence=None):
     """It challenges if there are `incidents`. Return the list of the runs that are joined."""
     run_ids = []
 
@@ -59,7 +61,11 @@ def replace_participant(monkeypatch, incidents=None, round_replies=None):
         on_event(ChallengeOpened(HEADER))
         context = Mock(participant_index=0)
         context.session.call_replica = AsyncMock(
-            side_effect=[incidents, *(round_replies or [Mock(struck=())])]
+            side_effect=[
+                incidents,
+                *([Mock(evidence=evidence)] if evidence else []),
+                *(round_replies or [Mock(struck=())]),
+            ]
         )
         yield AsyncMock(
             audit_contribution=AsyncMock(return_value=incidents is None),
@@ -70,27 +76,41 @@ def replace_participant(monkeypatch, incidents=None, round_replies=None):
     return run_ids
 
 
+def build_evidence(reexecution, liar_index=None, executor_index=5):
+    proofs = () if liar_index is None else (Mock(party_index=liar_index),)
+    header = replace(HEADER, executor_index=executor_index)
+    return EvidenceSummary(header, false_operations=proofs, reexecution=reexecution)
+
+
+CLAIMED, OTHER, SLOT = get_claimed_result(HEADER), SlotResult(bytes(32), b"1" * 32), HEADER.slot
+
+
 @pytest.mark.parametrize(
-    ("convictions", "advisories", "expected"),
+    ("convictions", "advisories", "evidence", "expected"),
     [
-        ([(5, Offence.FALSE_HEADER, HEADER.slot)], [], (0, False, "complete")),
-        ([(5, Offence.FALSE_HEADER, OTHER_SLOT)], [HEADER.slot], (0, False, "complete")),
-        ([(0, Offence.FALSE_CHALLENGE, HEADER.slot)], [], (1, True, "convicted")),
-        ([(0, Offence.FALSE_PASS, OTHER_SLOT)], [], (1, None, "convicted")),
-        ([(0, Offence.FALSE_OPERATION, HEADER.slot)], [], (1, None, "convicted")),
-        ([(7, Offence.FALSE_HEADER, HEADER.slot)], [], (0, None, "complete")),
-        ([(7, Offence.FALSE_CHALLENGE, HEADER.slot)], [], (0, None, "complete")),
-        ([], [OTHER_SLOT], (0, None, "complete")),
+        ([(5, Offence.FALSE_HEADER, SLOT)], [], (OTHER,), (0, False, "complete")),
+        ([(5, Offence.FALSE_OPERATION, SLOT)], [], (None, 5), (0, False, "complete")),
+        ([(5, Offence.FALSE_OPERATION, SLOT)], [], (CLAIMED, 5), (0, True, "complete")),
+        ([(5, Offence.FALSE_HEADER, OTHER_SLOT)], [SLOT], (OTHER,), (0, False, "complete")),
+        ([(0, Offence.FALSE_CHALLENGE, SLOT)], [], (CLAIMED,), (1, True, "convicted")),
+        ([(0, Offence.FALSE_CHALLENGE, SLOT)], [], (OTHER,), (1, False, "convicted")),
+        ([(0, Offence.FALSE_PASS, OTHER_SLOT)], [], (), (1, None, "convicted")),
+        ([(0, Offence.FALSE_OPERATION, SLOT)], [], (CLAIMED, 0), (1, True, "convicted")),
+        ([(7, Offence.FALSE_HEADER, SLOT)], [], (OTHER, 7, 7), (0, None, "complete")),
+        ([(7, Offence.FALSE_CHALLENGE, SLOT)], [], (CLAIMED, None, 8), (0, None, "complete")),
+        ([], [OTHER_SLOT], (), (0, None, "complete")),
     ],
 )
-def test_audit_reports_the_ledger_s_verdict(audit, monkeypatch, convictions, advisories, expected):
+def test_audit_reports_the_ledger_s_verdict(
+    audit, monkeypatch, convictions, advisories, evidence, expected
+):
     incidents = IncidentsReply(
         Position(0, 9),
         tuple(Conviction(index, 9, offence, slot, None) for index, offence, slot in convictions),
         (),
         tuple(Advisory(9, slot, 5) for slot in advisories),
     )
-    replace_participant(monkeypatch, incidents)
+    replace_participant(monkeypatch, incidents, evidence=evidence and build_evidence(*evidence))
     result = run_command(*audit, "--json")
     report = json.loads(result.stdout)
     assert (result.returncode, report["is_correct"], report["outcome"]) == expected

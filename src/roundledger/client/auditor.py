@@ -13,6 +13,7 @@ from roundledger.client.priorities import LoadPriorities
 from roundledger.client.reader import Reader
 from roundledger.client.reference import fetch_base_weights
 from roundledger.concurrency import TaskScope, get_monotonic_ms, wait_for_event
+from roundledger.protocol.api.browsing import GET_EVIDENCE, EvidenceRead
 from roundledger.protocol.api.participation import (
     MAX_PASSES_PER_REQUEST,
     SUBMIT_CHALLENGE,
@@ -33,7 +34,7 @@ from roundledger.protocol.audits import (
 from roundledger.protocol.contributions import Header, SignedHeader, hash_header
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import VerificationError
-from roundledger.protocol.history import Finding, Offence
+from roundledger.protocol.history import Finding
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
@@ -55,7 +56,6 @@ MAX_SUSPENDED_AUDITS = 3
 # A capped auditor makes up for this much lateness, so that late timers do not lower its rate.
 PACING_SLACK_MS = 50
 FINDING_POLL_INTERVAL_MS = 1_000
-_FAKE_OFFENCES = {Offence.FALSE_HEADER, Offence.FALSE_OPERATION}
 
 
 async def reexecute_header(
@@ -141,19 +141,28 @@ class ChallengeOutcome(NamedTuple):
 async def fetch_challenge_outcome(context: ParticipantContext, header: Header) -> ChallengeOutcome:
     incidents = await Reader(context.session).fetch_incidents()
     convictions = [*incidents.convictions, *(item.conviction for item in incidents.pardons)]
-    # A slot can have had other executors, and a fraud proof can be against either party.
-    offences = {i.participant_index: i.offence for i in convictions if i.slot == header.slot}
-    advised = {(item.slot, item.executor_index) for item in incidents.advisories}
-    executor_index, is_correct = header.executor_index, None
-    if offences.get(executor_index) in _FAKE_OFFENCES or (header.slot, executor_index) in advised:
-        is_correct = False
-    elif offences.get(context.participant_index) is Offence.FALSE_CHALLENGE:
-        is_correct = True  # Only this offence proves that the referee re-executed the slot.
-    else:
-        findings = {Finding.CORRECT: True, Finding.FALSE: False, Finding.VARYING: None, None: None}
-        is_correct = findings[await _fetch_finding(context, header)]
+    log_indexes = {item.log_index for item in convictions if item.slot == header.slot}
+    log_indexes.update(item.log_index for item in incidents.advisories if item.slot == header.slot)
+    is_correct = await _fetch_verdict(context, header, sorted(log_indexes))
     convicted_indexes = {item.participant_index for item in incidents.convictions}
     return ChallengeOutcome(is_correct, context.participant_index in convicted_indexes)
+
+
+async def _fetch_verdict(
+    context: ParticipantContext, header: Header, log_indexes: list[int]
+) -> bool | None:
+    """An offence does not tell it: a fraud proof can be against either party, or against both."""
+    liar_indexes: set[ParticipantIndex] = set()
+    for log_index in log_indexes:
+        reply = await context.session.call_replica(GET_EVIDENCE, EvidenceRead(log_index))
+        if (evidence := reply.evidence).header == header:
+            if evidence.reexecution:
+                return evidence.reexecution == get_claimed_result(header)
+            liar_indexes.update(item.party_index for item in evidence.false_operations)
+    if header.executor_index in liar_indexes:
+        return False
+    finding = await _fetch_finding(context, header)
+    return None if finding in (None, Finding.VARYING) else finding is Finding.CORRECT
 
 
 async def _fetch_finding(context: ParticipantContext, header: Header) -> Finding | None:
