@@ -16,6 +16,7 @@ from roundledger.cli.orders import parse_indexes
 from roundledger.cli.output import escape_text
 from roundledger.client.invitation import parse_invitation
 from roundledger.owner.directory import RunDirectory
+from roundledger.owner.signing import MIN_SKIPPED_INVITES
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.server.config import read_key_file
 from roundledger.verify.checkpoint_files import load_checkpoint
@@ -227,7 +228,8 @@ def test_invites_repeat_no_index_after_a_restore(tmp_path):
         run_json("revoke", tmp_path, 2)
         for path in paths:
             path.write_bytes(backup[path])
-        assert run_json("invite", tmp_path)["participant_indexes"] == [3]
+        (index,) = run_json("invite", tmp_path)["participant_indexes"]
+        assert index >= 3 + MIN_SKIPPED_INVITES
     assert not owner.may_be_restored()
 
 

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from roundledger.owner.signing import Owner
+from roundledger.owner.signing import MIN_SKIPPED_INVITES, Owner
 from tests.support.commands import (
     create_small_run,
     run_command,
@@ -17,12 +17,31 @@ def expect_failure(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@expect_failure("nothing outside the run directory records an unredeemed invite")
+def list_new_indexes(owner, count):
+    return [item.invite.body.participant_index for item in owner.create_invitations(count)]
+
+
 def test_a_restored_run_directory_repeats_no_invite_index(tmp_path):
     owner = create_small_run(tmp_path / "run", replica_count=1)
     shutil.copytree(tmp_path / "run", tmp_path / "backup")
-    [first], [second] = (item.create_invitations(1) for item in (owner, Owner(tmp_path / "backup")))
-    assert first.invite.body.participant_index != second.invite.body.participant_index
+    restored = Owner(tmp_path / "backup")
+    assert list_new_indexes(owner, 600) == list(range(600))
+    first, second = list_new_indexes(restored, 1) + list_new_indexes(restored, 1)
+    assert MIN_SKIPPED_INVITES <= first == second - 1
+
+
+def test_a_copy_of_the_owner_directory_alone_skips_no_index(tmp_path):
+    owner = create_small_run(tmp_path / "run", replica_count=1)
+    for index in range(2):
+        owner.directory.owner_path.rename(tmp_path / f"offline-{index}")
+        shutil.copytree(tmp_path / f"offline-{index}", owner.directory.owner_path)
+        assert list_new_indexes(owner, 1) == [index]
+
+
+def test_a_ledger_with_later_indexes_shows_a_restore(tmp_path):
+    owner = create_small_run(tmp_path, replica_count=1)
+    owner.skip_used_numbers(invite_count=5, order_count=0)
+    assert list_new_indexes(owner, 1)[0] >= 5 + MIN_SKIPPED_INVITES
 
 
 @expect_failure("a restored cluster cannot know of the rounds after its backup")

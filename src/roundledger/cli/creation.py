@@ -257,9 +257,7 @@ def create_invites(
 
     check_new_file(output)
     owner = Owner(directory)
-    refresh_restored_counters(
-        owner, "If it is older than an invite, the ledger refuses the second key with that index."
-    )
+    refresh_restored_counters(owner, "Its invites still get new indexes.")
     # Volunteers of a version 1 run may not audit, and an absent auditor holds finality.
     role = role or (InviteRole.BOTH if owner.run.manifest.format_version > 1 else InviteRole.HOST)
     invitations = owner.create_invitations(

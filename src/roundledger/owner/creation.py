@@ -204,7 +204,9 @@ def create_run(
         write_manifest(staging_path, run)
     for note in exclusions.notes if exclusions else ():
         report_note(note)
-    return Owner(path)
+    owner = Owner(path)
+    owner.check_counters()  # Records the identity of the files at their final paths.
+    return owner
 
 
 def _load_text(

@@ -47,6 +47,8 @@ class RunDirectory:
         self.owner_path = path / "owner"
         # Outside `owner_path`, so that restoring that directory leaves it current.
         self.invite_count_path = path / "invite-count.bin"
+        # Tells whether that file is a copy too.
+        self.invite_identity_path = path / ".invite-count.identity"
         self.nodes_path = path / "nodes"
         self.shards_path = path / "shards"
         self.logs_path = path / "logs"

@@ -43,6 +43,10 @@ from roundledger.storage.local_files import read_record_file, write_record_file
 
 MAX_OPERATOR_CHARACTERS = 200
 MAX_INVITES_PER_CALL = 100_000
+# Nothing records the unredeemed invites after a backup, so a restore skips more than those. The
+# random part separates two restores of one backup.
+MIN_SKIPPED_INVITES, MAX_SKIPPED_INVITES = 100_000, 10_000_000
+_SKIP_ALIGNMENT = 1000
 # Keeps an order below the size limit of a request.
 MAX_PARTICIPANTS_PER_ORDER = 10_000
 _KEY_FILE = "owner.key"
@@ -83,6 +87,11 @@ def _identify_file(path: Path) -> str:
     return f"{status.st_ino}:{status.st_ctime_ns}"
 
 
+def _skip_invites(invite_count: int) -> int:
+    skipped_count = secrets.choice(range(MIN_SKIPPED_INVITES, MAX_SKIPPED_INVITES, _SKIP_ALIGNMENT))
+    return invite_count + -invite_count % _SKIP_ALIGNMENT + skipped_count
+
+
 class Owner:
     """The holder of the owner's key of the run directory `path`."""
 
@@ -114,7 +123,7 @@ class Owner:
             raise ConfigurationError(f"{self.directory.urls_path} has no URL of {missing_names[0]}")
         replica_urls = tuple(normalize_url(cluster.urls[name]) for name in replica_names)
         operator_seed = None if operator is None else self._derive_invite_seed(operator)
-        first_index = self._advance_counters(invite_count=count).invite_count
+        first_index = self._advance_counters(invite_count=count).invite_count - count
         invitations = []
         for participant_index in range(first_index, first_index + count):
             seed = operator_seed or generate_seed()
@@ -150,7 +159,7 @@ class Owner:
                 raise ConfigurationError(
                     f"the order's {field.name} is not valid: {error}"
                 ) from error
-        sequence_number = self._advance_counters(order_count=1).order_count + 1
+        sequence_number = self._advance_counters(order_count=1).order_count
         if isinstance(action, _SecretAction) and (original_number or self.may_be_restored()):
             with lock_directory(self.directory.owner_path, is_blocking=True):
                 numbers = self.read_original_numbers()
@@ -188,15 +197,10 @@ class Owner:
 
     def skip_used_numbers(self, invite_count: int, order_count: int) -> None:
         """Catch up with the ledger, after the counters were restored from a backup."""
-        old = self._read_counters()
-        self._advance_counters(
-            invite_count=max(0, invite_count - old.invite_count),
-            order_count=max(0, order_count - old.order_count),
-            has_asked_ledger=True,
-        )
+        self._advance_counters(used=_Counters(invite_count, order_count))
         # A secret that was signed since the restore is newer than every order of the ledger.
         for action in [item for item, number in self.read_original_numbers().items() if not number]:
-            number = self._advance_counters(order_count=1).order_count + 1
+            number = self._advance_counters(order_count=1).order_count
             with lock_directory(self.directory.owner_path, is_blocking=True):
                 self._write_original_numbers(self.read_original_numbers() | {action: number})
 
@@ -261,19 +265,32 @@ class Owner:
             return read_record_file(self.directory.invite_count_path, "invite-count", _InviteCount)
         return _InviteCount()
 
+    def _is_invite_count_original(self) -> bool:
+        with suppress(RoundledgerError, OSError):
+            identity = read_record_file(self.directory.invite_identity_path, "identity", str)
+            return identity == _identify_file(self.directory.invite_count_path)
+        return False
+
     def _advance_counters(
-        self, *, invite_count: int = 0, order_count: int = 0, has_asked_ledger: bool = False
+        self, *, invite_count: int = 0, order_count: int = 0, used: _Counters | None = None
     ) -> _Counters:
-        """Return the previous counters. The new ones are durable first, so no number repeats."""
-        with lock_directory(self.directory.owner_path, is_blocking=True):
-            old = self._read_counters()
-            new = _Counters(old.invite_count + invite_count, old.order_count + order_count)
-            is_current = has_asked_ledger or not self.may_be_restored()
+        """Return the new counters once they are durable. `used` has the numbers of the ledger."""
+        directory = self.directory
+        with lock_directory(directory.owner_path, is_blocking=True):
+            stored, may_be_restored = self._read_counters(), self.may_be_restored()
+            next_index = max(stored.invite_count, used.invite_count if used else 0)
+            is_copied = may_be_restored and not self._is_invite_count_original()
+            if is_copied or next_index > stored.invite_count:
+                next_index = _skip_invites(next_index)
+            last_number = max(stored.order_count, used.order_count if used else 0)
+            new = _Counters(next_index + invite_count, last_number + order_count)
             write_record_file(self._counters_path, "counters", new)
-            identity = _identify_file(self._counters_path) if is_current else ""
+            identity = _identify_file(self._counters_path) if used or not may_be_restored else ""
             record = _InviteCount(new.invite_count, identity)
-            write_record_file(self.directory.invite_count_path, "invite-count", record)
-        return old
+            write_record_file(directory.invite_count_path, "invite-count", record)
+            identity = _identify_file(directory.invite_count_path)
+            write_record_file(directory.invite_identity_path, "identity", identity)
+        return new
 
 
 def write_order_file(path: Path, orders: Sequence[Signed[Order]]) -> None:
