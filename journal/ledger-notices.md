@@ -31,6 +31,11 @@ check, because a mirror with the right bytes is useful. A forged conviction proo
 like a genuine one; it names nobody offline, and now exits with 1 online. The first version exited with 5 if the victim was
 not convicted at all, as an independent test found; the cosigned credit notice now shows that.
 
+The former keys of a majority are exactly what signed the genuine certificates before the replacements, which must stay valid. So no rule
+on a file's bytes can accept those and refuse a forgery. Forward-secure keys, with which every replica would erase its key at each
+replacement, would keep thefts at different times from adding up. They were not built: the run directory and every backup hold the first keys, a restored
+replica needs them, and released verifiers would refuse the certificates.
+
 **Tests.** `tests/verify/test_ledger_notices.py`.
 
 **Cost.** One more endpoint, and one more round of cosignatures per `fetch`, `export` and `verify --url`. Each

@@ -188,6 +188,19 @@ def test_referee_orders_with_lost_replies_can_be_repeated(path):
     assert [item.referee_index for item in list_actions(path, orders.AddReferee)] == [1, 2, 3]
 
 
+def test_referee_added_from_a_restored_directory_gets_a_new_index(path, tmp_path):
+    online, offline = (shutil.copytree(path, tmp_path / name) for name in ("online", "offline"))
+    for copy in (online, offline):
+        shutil.copy(path / "ephemeral-urls.toml", copy / "urls.toml")
+    run_json("amend", "add-referee", path)
+    run_json("amend", "add-referee", online)
+    first, second = list_actions(path, orders.AddReferee)
+    assert second.referee_index == 2 and second.url != first.url
+    assert first.certificate_pem in (online / "peers.pem").read_text()
+    run_json("amend", "add-referee", offline, "--output", tmp_path / "order")
+    assert "referee-1 has another" in run_failing("submit", path, tmp_path / "order")
+
+
 def test_order_file_continues_from_the_ledger_after_a_restore(path, tmp_path):
     shutil.copytree(path / "owner", tmp_path / "backup")
     run_json("pause", path)

@@ -1,6 +1,7 @@
 """The PyTorch example computes the loss that the run logged. It needs torch."""
 
 import asyncio
+import codecs
 import subprocess
 import sys
 
@@ -47,3 +48,5 @@ def test_example_computes_the_logged_loss(tmp_path, pytestconfig):
     print(f"{loss=}, {expected_loss=}")
     assert expected_loss < 3.5  # Far below the initial 5.5, so every layer has an effect.
     assert loss == pytest.approx(expected_loss, abs=1e-4)
+    (tmp_path / "text.txt").write_bytes(codecs.BOM_UTF8 + text.replace(b"\n", b"\r\n"))
+    assert float(subprocess.check_output(command, cwd=tmp_path).split()[0]) == loss

@@ -1,5 +1,6 @@
 """`amend`."""
 
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
@@ -82,13 +83,16 @@ def add_referee(
     as_json: JsonOption = False,
 ) -> None:
     """Write the directory of a new referee, and admit it without restarting any node."""
+    from roundledger.owner.orders import fetch_orders
     from roundledger.owner.referees import create_referee, find_unconfirmed_referee
     from roundledger.owner.signing import Owner
 
     owner = Owner(directory)
     prepare_signing(owner, output)
     unconfirmed = None if output else find_unconfirmed_referee(owner, machine, port)
-    action = unconfirmed or create_referee(owner, machine, port)
+    fetch_applied = partial(fetch_orders, run=owner.run)
+    applied = [] if output or unconfirmed else query_cluster(owner.directory, fetch_applied)
+    action = unconfirmed or create_referee(owner, machine, port, applied)
     sign_or_issue(owner, action, output, as_json)
     if not as_json:
         path = f"nodes/referee-{action.referee_index}"

@@ -137,6 +137,7 @@ def create_run(
         recipe = replace(recipe, base_model=parent_run.recipe.base_model)
         parent_run.check_shapes(recipe)
         parent_run.check_seed(recipe)
+        parent_run.check_mirror(recipe)
     placement = plan_placement(settings.cluster, recipe.stripe_count)
     owner_seed = predecessor.owner.get_seed() if predecessor else generate_seed()
     owner_key = SigningKey(owner_seed)

@@ -80,6 +80,16 @@ class ParentRun:
                 f"the data; set seed = {self.recipe.seed + 1} under [training]"
             )
 
+    def check_mirror(self, recipe: Recipe) -> None:
+        """Every run names its shards alike, so other ones would replace the parent's."""
+        own, parents = (item.shards and item.shards.url for item in (recipe, self.recipe))
+        is_shared = own and parents and own.rstrip("/") == parents.rstrip("/")
+        if is_shared and recipe.dataset != self.recipe.dataset:
+            raise ConfigurationError(
+                f"model.dataset_url={own} serves the parent run, whose shards differ; "
+                "name another directory in the new run.toml"
+            )
+
     def verify_model_files(self, checkpoint_path: Path, files: Mapping[Path, bytes]) -> None:
         """Raise unless the parent certified those of `files` that are beside its weights."""
         directory = (

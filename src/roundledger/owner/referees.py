@@ -1,6 +1,7 @@
 """Prepares the orders, and the node directory, that add a referee to a run or remove one."""
 
 from collections.abc import Iterable, Sequence
+from contextlib import suppress
 from itertools import count
 
 from msgspec.structs import replace
@@ -18,9 +19,11 @@ from roundledger.owner.orders import fetch_orders
 from roundledger.owner.placement import NodeLocation, Placement, normalize_host
 from roundledger.owner.signing import Owner
 from roundledger.protocol.errors import ConfigurationError
-from roundledger.protocol.orders import Action, AddReferee, RemoveReferee
+from roundledger.protocol.orders import Action, AddReferee, Order, RemoveReferee
 from roundledger.protocol.rpc import NodeRole
+from roundledger.protocol.signatures import Signed
 from roundledger.server.config import NodeConfig, TlsSettings, write_manifest
+from roundledger.server.referee_orders import verify_referee_order
 from roundledger.storage.settings_files import read_settings
 
 # A node also takes the next port.
@@ -57,11 +60,23 @@ def find_unconfirmed_referee(owner: Owner, machine: str, port: int | None) -> Ad
     return None
 
 
-def create_referee(owner: Owner, machine: str, port: int | None) -> AddReferee:
-    """Write the directory of a referee, with an index that the run has never used."""
+def create_referee(
+    owner: Owner, machine: str, port: int | None, applied: Sequence[Signed[Order]]
+) -> AddReferee:
+    """Write the directory of a referee, with an index that the run has never used.
+
+    A restored run directory lacks the referees of the latest `applied` orders.
+    """
     directory, host = owner.directory, normalize_host(machine)
     configs, certificates = _read_node_configs(directory), read_peer_certificates(directory)
     peers = {name: address for item in configs for name, address in item.addresses.peers.items()}
+    for action in (order.body.action for order in applied):
+        if isinstance(action, AddReferee):
+            with suppress(ConfigurationError):  # Nodes ignore a malformed order too.
+                verify_referee_order(action)
+                name = NodeRole.REFEREE.format_name(action.referee_index)
+                certificates.setdefault(name, action.certificate_pem.encode())
+                peers.setdefault(name, action.peer_address)
     addresses = list(map(parse_address, peers.values()))
     if is_loopback(host) != is_loopback(addresses[0][0]):
         raise ConfigurationError(f"{machine=} mixes loopback with other addresses")

@@ -1,5 +1,6 @@
 """A run trains the model and the text that Transformers loads, and its text can be searched."""
 
+import codecs
 import json
 import shutil
 from pathlib import Path
@@ -21,7 +22,8 @@ from roundledger.protocol.errors import ConfigurationError
 from roundledger.storage.dataset_shards import ShardedDataset
 from roundledger.training.dataset import load_default_text
 from tests.integration.llama.test_creation import read_tokens
-from tests.support.commands import run_json, start_cluster
+from tests.owner.test_hand_over import edit_run_file
+from tests.support.commands import run_failing, run_json, start_cluster
 
 TEXT = load_default_text().decode()[:100_000]
 
@@ -115,6 +117,32 @@ def test_named_chat_templates_are_kept_and_code_is_not(path, tmp_path):
         assert b"auto_map" not in data
         (tmp_path / name).write_bytes(data)
     assert AutoTokenizer.from_pretrained(tmp_path).chat_template == tokenizer.chat_template
+
+
+def test_a_byte_order_mark_is_not_signed(path):
+    (path / "chat_template.jinja").write_text("{{ messages }}")
+    expected = read_model_files(path)
+    shutil.rmtree(path / "shards")
+    for name in expected:
+        (path / name).write_bytes(codecs.BOM_UTF8 + (path / name).read_bytes())
+    assert read_model_files(path) == expected
+
+
+@pytest.mark.parametrize("data", ["{}".encode("utf-16"), b"{,}"])
+def test_a_model_file_that_transformers_cannot_parse_is_refused(path, data):
+    (path / "generation_config.json").write_bytes(data)
+    with pytest.raises(ConfigurationError, match=r"generation_config\.json is not UTF-8 JSON"):
+        prepare_model(path)
+
+
+def test_a_successor_with_other_data_needs_another_mirror(path, tmp_path):
+    run_path = tmp_path / "run"
+    run_json("init", run_path, "--model", path, "--data", path / "text.txt", "--draft")
+    edit_run_file(run_path, dataset_url="'https://mirror.invalid/data'", replica_count=1)
+    run_json("init", run_path)
+    (path / "text.txt").write_text(TEXT[1000:])
+    with start_cluster(run_path):
+        assert "model.dataset_url" in run_failing("hand-over", run_path, tmp_path / "next")
 
 
 def write_tokenizer(path, kind):

@@ -3,6 +3,8 @@
 The dataset holds the training tokens, the validation tokens, and the files that `fetch` writes.
 """
 
+import codecs
+import json
 from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
@@ -175,9 +177,18 @@ class ModelPreparation:
         return files
 
     def _read_source_file(self, path: Path) -> bytes:
-        if not (data := read_file(path, MAX_MODEL_FILE_BYTES)):
+        """Transformers fails on a byte-order mark or malformed JSON, or ignores that file."""
+        self.source_files[path] = read_file(path, MAX_MODEL_FILE_BYTES)
+        if not (data := self.source_files[path].removeprefix(codecs.BOM_UTF8)):
             raise ConfigurationError(f"{path} is empty")
-        self.source_files[path] = data
+        try:
+            if path.suffix == ".jinja":
+                data.decode()
+            elif path.name in (GENERATION_NAME, *TOKENIZER_NAMES[1:]):
+                json.loads(data.decode())
+        except (ValueError, RecursionError) as error:
+            kind = "text" if path.suffix == ".jinja" else "JSON"
+            raise ConfigurationError(f"{path} is not UTF-8 {kind}: {error}") from error
         return data
 
 

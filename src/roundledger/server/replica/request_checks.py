@@ -44,6 +44,13 @@ def _check_referee_order(
             verify_referee_order(action)
         except ConfigurationError as error:
             raise RejectedCommandError(str(error)) from error
+        name = NodeRole.REFEREE.format_name(action.referee_index)
+        is_added = name in list_referee_names(state, ())
+        if is_added and all(order.body.action != action for order in state.orders):
+            raise RejectedCommandError(
+                f"{name} has another certificate or address in the ledger; run "
+                "`roundledger amend add-referee` without --output"
+            )
     elif isinstance(action, orders.RemoveReferee):
         name = NodeRole.REFEREE.format_name(action.referee_index)
         if list_referee_names(state, node_names) == [name]:
