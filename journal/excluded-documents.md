@@ -25,6 +25,10 @@ answer, and must not be refused for that.
 of it, and so recover a short one, such as a phone number, from a ledger that can never be erased. So `init --from` needs the parent's `owner/` for
 that, and otherwise says that it searched only for chunks. And an exclusion after the download cannot be known while no replica answers.
 
+An independent test of the fix found that a document which release 0.2.0 had wholly erased could not be named again, so it got no fingerprint.
+`data exclude` still fails for it, since a mistyped document looks the same, but now keeps its fingerprint first
+(`test_a_document_that_an_earlier_release_erased_can_be_recorded`).
+
 **Tests.** `test_a_document_is_recognized_among_other_text` and `test_continuation_asks_*` in `tests/owner/test_hand_over.py`,
 `test_fingerprints_of_any_length_are_found_at_any_offset`, and `test_a_hand_over_finds_an_excluded_document_in_other_tokens`.
 

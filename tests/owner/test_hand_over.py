@@ -295,3 +295,15 @@ def test_continuation_asks_the_grandparent(old, new, tmp_path):
             wait_for_status(new, lambda status: status["final_round"])
         options = fetch_parent(new, tmp_path / "checkpoint")
         assert "excluded data" in run_failing("init", tmp_path / "third", *options)
+
+
+def test_a_document_that_an_earlier_release_erased_can_be_recorded(old, new, tmp_path):
+    (tmp_path / "document").write_text(DOCUMENT)
+    run_json("data", "exclude", old, "--bytes", "8192-12287")
+    run_json("data", "remove", old)
+    arguments = (old, "--document", tmp_path / "document")
+    for command in ("rounds", "exclude"):
+        result = run_command("data", command, *arguments)
+        assert result.returncode == 1 and "not in the dataset" in result.stderr
+    (tmp_path / "text").write_text(f"{TEXT[:8800]}one more line{TEXT[8800:]}")
+    assert_refused_before_the_end(old, new, "excluded data")

@@ -31,6 +31,8 @@ T = TypeVar("T")
 
 app = typer.Typer()
 
+_ABSENT_MESSAGE = "the documents are not in the dataset: they are erased already, or do not match"
+
 _DocumentsOption = Annotated[
     list[Path] | None, typer.Option("--document", help="A file with documents to find. Repeatable.")
 ]
@@ -51,6 +53,8 @@ def list_reading_rounds(
 ) -> None:
     """List the committed rounds that read the chunks of some documents."""
     ranges, _ = _locate_chunks(directory, documents or [], byte_ranges or [], text_field)
+    if not ranges:
+        raise ConfigurationError(_ABSENT_MESSAGE)
     readers = _query_planner(directory, lambda planner: planner.list_readers(ranges))
     print_report(
         {"chunks": ranges, "rounds": readers},
@@ -80,6 +84,9 @@ def exclude_data(
     from roundledger.owner.takedowns import build_exclusion
 
     owner = Owner(directory)
+    if not ranges:
+        save_documents(owner.directory.owner_path, ranges, fingerprints, ())
+        raise ConfigurationError(f"{_ABSENT_MESSAGE}; only successors are now checked for them")
     action = build_exclusion(owner.run.manifest.recipe, ranges)
     confirm_action(f"Exclude {sum(item.stop - item.start for item in ranges)} chunks", is_confirmed)
     named_ranges = list(map(_parse_byte_range, byte_ranges or []))

@@ -17,7 +17,14 @@ from roundledger.owner.fingerprints import (
     build_fingerprints,
     save_fingerprints,
 )
+from roundledger.owner.signed_removals import (
+    build_removed_chunks,
+    map_digests,
+    read_saved_digests,
+    save_removal,
+)
 from roundledger.protocol.api.stripes import GET_SUM, GET_UPDATES, ObjectRead, UpdatesRead
+from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.history import Offence
 from roundledger.protocol.identifiers import RoundNumber
@@ -29,6 +36,7 @@ from roundledger.protocol.takedowns import (
     ChunkRange,
     RemovedChunks,
     RoundReaders,
+    contains_chunk,
     list_range_indexes,
     merge_exclusions,
     merge_ranges,
@@ -84,7 +92,7 @@ class TakedownPlanner:
     async def _find_documents(self, paths: Sequence[Path], text_field: str) -> list[range]:
         recipe, removed = self._manifest.recipe, (await self._reader.fetch_takedowns()).removed
         dataset: Dataset
-        decode_chunk = None
+        decode_chunk, lost = None, dict[int, Digest]()
         if recipe.shards:
             from roundledger.owner.models.token_text import TokenText
 
@@ -95,6 +103,8 @@ class TakedownPlanner:
             groups = [text.read_documents(path, text_field) for path in paths]
             decode_chunk = text.decode_chunk
         else:
+            if lost := await self._find_lost_removals(removed):
+                removed = build_removed_chunks(map_digests(removed) | lost)
             dataset = await self._downloader.fetch_text(self._spec, removed)
             groups = [
                 [normalize_text(read_file(path, MAX_DOCUMENT_BYTES)).strip()] for path in paths
@@ -109,15 +119,28 @@ class TakedownPlanner:
         occurrences = set(find_occurrences(dataset, patterns, decode_chunk))
         absent = sorted(set(range(len(patterns))) - {index for index, _ in occurrences})
         # A wholly erased document cannot be told from one that does not match.
-        if absent and not (removed.ranges and occurrences):
+        if absent and not removed.ranges:
             raise ConfigurationError(
-                f"{names[absent[0]]} is not in the dataset; it must match exactly, "
-                "and not be wholly removed yet"
+                f"{names[absent[0]]} is not in the dataset; it must match exactly"
             )
         for index in absent:
             self.report_note(f"Not found: {names[index]} is erased already, or does not match.")
         self.fingerprints += (build_fingerprint(item, bool(decode_chunk)) for item in patterns)
-        return [byte_range for _, byte_range in occurrences]
+        size = self._spec.chunk_bytes
+        lost_ranges = [range(index * size, (index + 1) * size) for index in lost]
+        if lost:
+            self.report_note(f"Included: {len(lost)} erased chunks that the ledger does not list.")
+        return [*(byte_range for _, byte_range in occurrences), *lost_ranges]
+
+    async def _find_lost_removals(self, removed: RemovedChunks) -> dict[int, Digest]:
+        """Return the digests of a text's chunks that are erased, although `removed` lacks them."""
+        lost = read_saved_digests(self._directory.owner_path)
+        for index in list(lost):
+            with suppress(NotFoundError):
+                if not contains_chunk(removed.ranges, index):
+                    await self._downloader.fill_chunks(PartialDataset(self._spec), [index])
+                del lost[index]
+        return lost
 
     async def list_readers(self, ranges: Sequence[ChunkRange]) -> list[RoundReaders]:
         """Return the contributions to committed rounds, struck ones too, that read `ranges`."""
@@ -149,9 +172,9 @@ class TakedownPlanner:
         for item in readers:
             await self._require_stored_updates(RoundNumber(item.round_number))
         previous, dataset = takedowns.removed, PartialDataset(self._spec)
-        new_indexes = sorted(
-            set(list_range_indexes(ranges)) - set(list_range_indexes(previous.ranges))
-        )
+        digests = read_saved_digests(self._directory.owner_path) | map_digests(previous)
+        indexes = list_range_indexes(ranges)
+        new_indexes = sorted(set(indexes).difference(list_range_indexes(previous.ranges), digests))
         shards_path = self._directory.shards_path
         if absent := await collect_chunks(self._downloader, dataset, new_indexes, shards_path):
             self.report_note(
@@ -163,9 +186,9 @@ class TakedownPlanner:
         save_fingerprints(self._directory.owner_path, fingerprints)
         if self._manifest.recipe.shards:
             return RemoveData(RemovedChunks(ranges), tuple(readers))
-        digests = dict(zip(list_range_indexes(previous.ranges), previous.digests, strict=True))
         digests |= {index: hash_chunk(dataset.get_chunk(index).data) for index in new_indexes}
-        chunks = RemovedChunks(ranges, tuple(digests[index] for index in sorted(digests)))
+        chunks = RemovedChunks(ranges, tuple(digests[index] for index in indexes))
+        save_removal(self._directory.owner_path, chunks)
         return RemoveData(chunks, tuple(readers))
 
     async def list_proof_indexes(self, removal: RemoveData) -> list[int]:
