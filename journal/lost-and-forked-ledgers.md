@@ -80,9 +80,7 @@ If *every* node is restored from one backup, or replaced with its node directory
 record of the later history, so no server can refuse. Only holders of later certificates can detect that
 fork. A copy of a running replica can also lack an anchor for its last 2 s.
 
-A replica that was cut off since before the backup, and never restarted, still holds its verification and passes it to the restored
-leader. With the aggregators down, that ledger then takes requests. `tests/replica/test_known_limits.py` shows it. A verification
-that names the `Rejoin` nonces it covers should fix it. That was not tried, for lack of time for an independent test.
+A replica that had been cut off still vouched for a restored ledger. That has [its own entry](stale-verification.md).
 
 ## Tests
 

@@ -23,7 +23,7 @@ def trust_unsynced_entries(leadership, reply, handle_reply=Leadership.handle_rep
 
 def suspend_in_one_phase(membership, *arguments, initialize=Membership.__init__):
     initialize(membership, *arguments)
-    membership.cold_quorum = list(membership._member_nonces)
+    membership.cold_quorum = list(membership.member_nonces)
 
 
 PLANTED_BUGS = {

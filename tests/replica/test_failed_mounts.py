@@ -6,6 +6,8 @@ import pytest
 
 from roundledger.protocol.api import participation, reads
 from roundledger.protocol.api.common import Read
+from roundledger.protocol.encoding import encode
+from roundledger.protocol.entries import ApplyOrder, Entry
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.orders import Revoke
 from roundledger.protocol.replies import UnavailableError
@@ -193,6 +195,64 @@ async def test_only_a_cold_start_waits_for_the_aggregators(cluster):
     for index in range(2):
         ScriptedAggregator(cluster, index)
     await asyncio.wait_for(cluster.enroll_participant(9), 10)
+
+
+def restore_without_aggregators(cluster, backups):
+    for name in *backups, *(f"aggregator-{index}" for index in range(len(cluster.aggregators))):
+        cluster.kill_process(name)
+    cluster.network.heal()
+    restart_replicas(cluster, backups)
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+@pytest.mark.parametrize("is_paused", [False, True])
+@pytest.mark.parametrize("is_leader_absent", [False, True])
+@pytest.mark.parametrize("is_backup_older", [False, True])
+def test_restored_replicas_take_no_request_on_the_word_of_an_absent_one(
+    replica_count, is_paused, is_leader_absent, is_backup_older
+):
+    cluster = ReplicaCluster(replica_count=replica_count)
+
+    async def run_scenario():
+        await asyncio.sleep(3)
+        backups = copy_images(cluster)
+        if is_backup_older:
+            await cluster.finalize_rounds(1)
+        names = [cluster.get_leader_name()] * is_leader_absent + cluster.list_follower_names()
+        absent_names = names[: replica_count // 2]
+        cluster.isolate_nodes(absent_names)
+        for name in absent_names:
+            del backups[name]
+            if is_paused:
+                cluster.processes[name].pause()
+        await cluster.finalize_rounds(2)
+        await asyncio.sleep(5)
+        restore_without_aggregators(cluster, backups)
+        for name in absent_names * is_paused:
+            cluster.processes[name].resume()
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(cluster.enroll_participant(9), 20)
+        assert all(map(cluster.is_ready, cluster.replica_names))
+        assert 9 not in cluster.state.participants
+
+    cluster.run_scenario(run_scenario)
+
+
+@simulate()
+async def test_restored_replicas_confirm_no_retry_of_an_entry_that_the_run_discarded(cluster):
+    leader_name = cluster.get_leader_name()
+    request = cluster.build_order_request(1, Revoke((9,)))
+    cluster.isolate_nodes([leader_name])
+    log = cluster.nodes[leader_name].log
+    payload = encode(Entry(cluster.state.time_ms, ApplyOrder(request.order)))
+    cluster.processes[leader_name].call(log.propose, [payload], log.term)
+    await asyncio.sleep(0.1)
+    backups = copy_images(cluster)
+    await cluster.finalize_rounds(2)
+    restore_without_aggregators(cluster, backups)
+    await wait_until(lambda: cluster.state.orders)
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(cluster.session.call_replica(participation.SUBMIT_ORDER, request), 9)
 
 
 @pytest.mark.parametrize("anchored_count", [1, 2])

@@ -14,8 +14,6 @@ from tests.consensus.cluster import Cluster
 from tests.consensus.test_failing_machines import HANGING_DELAY_MS
 from tests.consensus.test_replicated_log import FIRST_SEGMENT
 from tests.consensus.test_scenarios import start_group
-from tests.replica.cluster import ReplicaCluster
-from tests.replica.test_failed_mounts import copy_images, restart_replicas
 
 
 @pytest.mark.xfail(
@@ -91,30 +89,3 @@ def test_two_healthy_replicas_continue_after_a_hanging_leader_missed_one_of_them
             await cluster.commit(b"y")
 
     cluster.loop.run(run_scenario())
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a replica that was cut off since before a backup vouches for the restored ledger",
-)
-def test_restored_replicas_take_no_request_on_the_word_of_an_absent_one():
-    cluster = ReplicaCluster()
-
-    async def run_scenario():
-        await asyncio.sleep(1)
-        absent_name = cluster.list_follower_names()[0]
-        cluster.isolate_nodes([absent_name])
-        backups = copy_images(cluster)
-        del backups[absent_name]
-        await cluster.finalize_rounds(2)
-        await asyncio.sleep(5)
-        for name in *backups, *(f"aggregator-{index}" for index in range(3)):
-            cluster.kill_process(name)
-        cluster.network.heal()
-        restart_replicas(cluster, backups)
-        with suppress(TimeoutError):
-            await asyncio.wait_for(cluster.enroll_participant(9), 20)
-        assert 9 not in cluster.state.participants
-
-    cluster.run_scenario(run_scenario)

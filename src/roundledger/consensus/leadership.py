@@ -181,6 +181,11 @@ class Leadership:
                 if has_caught_up and not incarnation.is_disk_failing:
                     self._admit_replica(incarnation)
 
+    def list_active_nonces(self, own: Incarnation) -> list[int]:
+        senders = [own, *(item.reply.sender for item in self.progress.values() if item.reply)]
+        is_member = self._log.membership.is_member
+        return [sender.nonce for sender in senders if sender.is_active and is_member(sender)]
+
     def compute_contact_ms(self, own: Incarnation, now_ms: float) -> float:
         """Return the latest time after which a quorum is known to have followed this leader."""
         values = [progress.contact_ms for progress in self.progress.values()]

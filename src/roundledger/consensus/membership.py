@@ -24,7 +24,7 @@ class Membership:
         ]
         for change in changes:
             self.latest[change.replica_index] = change
-        self._member_nonces = {
+        self.member_nonces = {
             change.replica_index: change.nonce
             for change in self.latest
             if change.kind is MembershipKind.REJOIN
@@ -37,7 +37,7 @@ class Membership:
         ]
 
     def is_member(self, incarnation: Incarnation) -> bool:
-        return self._member_nonces.get(incarnation.replica_index) == incarnation.nonce
+        return self.member_nonces.get(incarnation.replica_index) == incarnation.nonce
 
     def has_normal_quorum(self, incarnations: Iterable[Incarnation]) -> bool:
         return (
@@ -53,7 +53,7 @@ class Membership:
         return new_count >= self.majority and any(item.has_lost_log for item in incarnations)
 
     def can_suspend(self, replica_index: int) -> bool:
-        return replica_index in self._member_nonces and len(self._member_nonces) > self.majority
+        return replica_index in self.member_nonces and len(self.member_nonces) > self.majority
 
     def compute_quorum_value(self, reports: list[tuple[Incarnation, float]]) -> float:
         """Return the greatest value that a normal or a cold quorum has reached, or `NO_QUORUM`.

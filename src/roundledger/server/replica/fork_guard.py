@@ -1,7 +1,10 @@
-"""Keeps clients from a ledger that the aggregators contradict, and reports lost or forked logs."""
+"""Keeps clients from a ledger that the aggregators contradict, and reports lost or forked logs.
+
+A process is *verified* once it has rejoined a ledger that is known to be no old copy. One such
+process proves nothing later on, because the others may commit without it and then be restored.
+"""
 
 import asyncio
-from collections.abc import Iterable
 from dataclasses import replace
 from typing import Any, NoReturn
 
@@ -13,6 +16,7 @@ from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.rpc import Binding
 from roundledger.server.node import NodeContext
 from roundledger.server.replica.log.replicated_log import ReplicatedLog
+from roundledger.server.replica.peer_api import Verification
 from roundledger.server.waiting import ChangeNotifier
 
 # A follower that finds no ledger with its anchor polls every replica in turn, well within this.
@@ -22,15 +26,20 @@ REPORT_INTERVAL_MS = 500
 ANCHOR_TIMEOUT_MS = 2_000
 
 
+def _intersects_every_majority(count: int, total_count: int) -> bool:
+    return total_count - count < compute_majority(total_count)
+
+
 class ForkGuard:
     def __init__(self, context: NodeContext, log: ReplicatedLog) -> None:
         self._context = context
         self._log = log
         # By node name: the latest anchor, if the log lacked it, and when it arrived.
         self._anchors: dict[str, tuple[StateCheck, int]] = {}
-        # The followers whose latest anchor this ledger contained.
-        self._accepting_names: set[str] = set()
-        self._is_verified = self._has_seen_fork = False
+        # By node name: the log's latest `REJOIN` nonce when it contained that follower's anchor.
+        self._acceptances: dict[str, int] = {}
+        self._verified_nonces: set[int] = set()
+        self._has_seen_fork = False
         self._polls = ChangeNotifier()
         self._deadline_ms: int | None = None
         manifest = context.run.manifest
@@ -40,33 +49,49 @@ class ForkGuard:
         """Call this even while the replica does not serve, so that it knows before it starts to."""
         if request.anchor and not self._contains(request.anchor):
             self._anchors[request.node_name] = request.anchor, get_monotonic_ms()
-            self._accepting_names.discard(request.node_name)
-            self._polls.notify()
+            self._acceptances.pop(request.node_name, None)
         else:
             self._anchors.pop(request.node_name, None)
-            self.observe_followers([request.node_name])
-
-    def observe_followers(self, node_names: Iterable[str]) -> None:
-        """Also for those whose anchors another replica has accepted."""
-        self._accepting_names.update(node_names)
+            self._acceptances[request.node_name] = self._find_latest_nonce()
         self._polls.notify()
 
-    def inherit_verification(self, is_peer_verified: bool) -> None:
+    def build_verification(self) -> Verification:
         """Aggregators poll only the leader, and a successor may take over during their outage."""
-        self._is_verified |= is_peer_verified
+        self.is_verified()
+        return Verification(
+            tuple(sorted(self._verified_nonces.intersection(self._log.list_member_nonces()))),
+            self._find_latest_nonce(),
+            tuple(sorted(self._list_accepting_names())),
+        )
+
+    def merge_verification(self, verification: Verification) -> None:
+        self._verified_nonces.update(verification.verified_nonces)
+        if self._log.is_leader and verification.rejoin_nonce == self._find_latest_nonce():
+            self._acceptances |= dict.fromkeys(
+                verification.accepting_names, verification.rejoin_nonce
+            )
+        self._polls.notify()
 
     def is_verified(self) -> bool:
-        """Return whether the aggregators have shown that this ledger is no old copy."""
-        if not self._log.is_available():
+        """Return whether the aggregators, or verified replicas, show that this is no old copy."""
+        log = self._log
+        if not log.is_available():
             return False
         if self.describe_fork():
-            self._is_verified, self._has_seen_fork = False, True
-        elif not self._is_verified:
-            self._is_verified = self._has_first_start_ended() or all(
-                len(set(group) - self._accepting_names) < compute_majority(len(group))
-                for group in self._groups
-            )
-        return self._is_verified
+            self._verified_nonces, self._has_seen_fork = set(), True
+            return False
+        if self._has_first_start_ended():
+            self._verified_nonces.add(log.nonce)
+        nonces, names = log.list_member_nonces(), self._list_accepting_names()
+        replica_count = len(self._context.run.manifest.replica_keys)
+        verified_count = len(self._verified_nonces.intersection(nonces))
+        is_verified = _intersects_every_majority(verified_count, replica_count) or all(
+            _intersects_every_majority(len(names.intersection(group)), len(group))
+            for group in self._groups
+        )
+        if is_verified and log.is_leader:
+            self._verified_nonces.update(nonces)
+        return is_verified
 
     async def wait_until_verified(self) -> None:
         await self._polls.wait_until(
@@ -133,6 +158,14 @@ class ForkGuard:
             self._deadline_ms = get_monotonic_ms() + ANCHOR_TIMEOUT_MS
         is_new = self._log.has_begun_ledger and not self._has_seen_fork
         return is_new and get_monotonic_ms() >= self._deadline_ms
+
+    def _find_latest_nonce(self) -> int:
+        return self._log.find_rejoin_nonce(self._log.last_index)
+
+    def _list_accepting_names(self) -> set[str]:
+        """An anchor from before the latest start of a replica says nothing about a restore."""
+        latest_nonce = self._find_latest_nonce()
+        return {name for name, nonce in self._acceptances.items() if nonce == latest_nonce}
 
     def _require_no_fork(self) -> None:
         if self._log.is_available() and (cause := self.describe_fork()):

@@ -63,7 +63,7 @@ class LivenessReporter:
                 self._poll_counts = +self._poll_counts  # Drops the zero counts.
                 self._recent_presences = dict.fromkeys(self._poll_counts)
             report = LivenessReport(
-                tuple(presences), tuple(self._recent_nodes), forks.is_verified()
+                tuple(presences), tuple(self._recent_nodes), forks.build_verification()
             )
             self._recent_nodes = {}
             try:
@@ -71,7 +71,7 @@ class LivenessReporter:
             except RequestError:
                 self.view, reported_term = LeaderView(), None
                 self._recent_presences |= dict.fromkeys(presences)
-            forks.inherit_verification(self.view.is_ledger_verified)
+            forks.merge_verification(self.view.verification)
             self.presence.update_sets(self.view.online, get_monotonic_ms())
             for listener in self.view_listeners:
                 listener()

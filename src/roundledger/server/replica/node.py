@@ -240,10 +240,9 @@ class Replica:
         return await self._leader.propose(request)
 
     async def _report_liveness(self, report: peer_api.LivenessReport) -> peer_api.LeaderView:
-        self._cluster.forks.observe_followers(report.node_names)
-        self._cluster.forks.inherit_verification(report.is_ledger_verified)
+        self._cluster.forks.merge_verification(report.verification)
         view = await self._leader.report_liveness(report)
-        return replace(view, is_ledger_verified=self._cluster.forks.is_verified())
+        return replace(view, verification=self._cluster.forks.build_verification())
 
     async def _forward_proposal(self, request: nodes.ProposeRequest) -> nodes.ProposeReply:
         if names := NodeRole.REFEREE.select_names([caller_node_name.get()]):

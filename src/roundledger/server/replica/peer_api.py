@@ -13,13 +13,21 @@ from roundledger.protocol.signatures import Signature
 PEER_TIMEOUT_MS = 5_000
 
 
+class Verification(Message, frozen=True):
+    """What one replica knows for `ForkGuard.is_verified`."""
+
+    verified_nonces: tuple[Unsigned, ...] = ()
+    # The latest in its log, and the followers whose anchors that log has contained since.
+    rejoin_nonce: Unsigned = 0
+    accepting_names: tuple[str, ...] = ()
+
+
 class LivenessReport(CheckedMessage, frozen=True):
     """The participants and nodes that lately polled one replica."""
 
     presences: tuple[Presence, ...]
     node_names: tuple[str, ...]
-    # As in `LeaderView`. The leader may be the only replica that has restarted.
-    is_ledger_verified: bool = False
+    verification: Verification = Verification()
 
 
 class OnlineSets(CheckedMessage, frozen=True):
@@ -40,8 +48,7 @@ class LeaderView(Message, frozen=True):
     online: OnlineSets | None = None
     # See `Duties.busy_replica_name`.
     busy_replica_name: str | None = None
-    # See `ForkGuard.is_verified`.
-    is_ledger_verified: bool = False
+    verification: Verification = Verification()
 
 
 class CosignReply(Message, frozen=True):

@@ -198,6 +198,9 @@ class WriteService:
                 raise UnavailableError(str(error), retry_after_ms=CHALLENGE_RETRY_MS) from error
             except RejectedCommandError as error:
                 raise InvalidRequestError(str(error)) from error
+            if command is None:
+                # A restored ledger can commit an entry that the genuine one has discarded.
+                await self._cluster.forks.wait_until_verified()
             if command is None or (rejection := await self._propose(command)) is None:
                 tracked.has_effect = command is not None
                 return Reply(self._state.position)

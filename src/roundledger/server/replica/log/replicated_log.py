@@ -147,6 +147,17 @@ class ReplicatedLog:
     def origin(self) -> int:
         return self._core.log.outline.origin
 
+    @property
+    def nonce(self) -> int:
+        return self._core.own.nonce
+
+    def list_member_nonces(self) -> list[int]:
+        """A leader omits the processes that have not shown in its term that they are active."""
+        core = self._core
+        if isinstance(core.role, Leadership):
+            return core.role.list_active_nonces(core.own)
+        return list(core.log.membership.member_nonces.values())
+
     def describe_conflict(self) -> str | None:
         indexes = self._core.list_conflicting_indexes(get_monotonic_ms())
         return explain_conflict(indexes) if indexes else None
