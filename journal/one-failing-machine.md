@@ -48,12 +48,7 @@ votes of suspended replicas do not count when a long partition moves from one mi
 
 A replica with a broken disk attempts no write while the ledger is idle, so it is suspended only once entries arrive.
 
-## Open
-
-A leader whose own writes hang still counts itself when it suspends an absent follower. That entry cannot commit, but it already
-removes the follower from the normal quorum, so the two healthy replicas of three then wait for the leader. A reviewer read this at
-the end of the work, and a test in `tests/replica/test_known_limits.py` confirms it. A leader that suspends nobody while its own
-disk fails should fix it. That was not tried, because no independent test of another change of consensus was possible.
+A suspension that a broken disk kept from committing has [its own entry](uncommitted-suspension.md).
 
 ## Tests
 

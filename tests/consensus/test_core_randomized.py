@@ -66,12 +66,12 @@ class RandomRun:
             else:
                 self.group.drop(envelope)
 
-    def settle_side(self, node):
+    def settle_side(self, node, round_count=None):
         """Run one side of the partition without delay, so that runs reach deep states."""
         group = self.group
         side = {index for index, side in enumerate(self.sides) if side == self.sides[node.index]}
         delayed = []
-        for _ in range(self.random.randint(1, 8)):
+        for _ in range(round_count or self.random.randint(1, 8)):
             envelopes, group.envelopes = group.envelopes, []
             for envelope in envelopes:
                 if {envelope.target_index, envelope.message.sender.replica_index} <= side:
@@ -165,15 +165,39 @@ class RandomRun:
             self.require_progress()
 
 
+class InterruptedSuspensionRun(RandomRun):
+    """Starts by replacing a leader that has just appended `SUSPEND`, which chance rarely does."""
+
+    def inject_faults(self):
+        nodes = self.group.nodes
+        leader, successor, absent, *_ = sorted(nodes, key=lambda node: not node.is_leader)
+        self.sides = [node is absent for node in nodes]
+        while leader.is_leader and leader.core.log.membership.can_suspend(absent.index):
+            leader.tick()
+            self.settle_side(leader, round_count=1)
+        self.sides = [node is leader for node in nodes]
+        self.start_election(successor)
+        self.settle_side(successor, round_count=10)
+        self.sides = [node is absent for node in nodes]
+        self.restart_node(successor)
+        super().inject_faults()
+
+
 @pytest.mark.parametrize(("replica_count", "seed_count"), [(1, 10), (3, 100), (5, 50)])
 def test_committed_entries_survive_and_progress_resumes(replica_count, seed_count):
     assert list(find_unsafe_seeds(RandomRun, replica_count, range(seed_count))) == []
 
 
+@pytest.mark.parametrize(("replica_count", "seed_count"), [(3, 100), (5, 30)])
+def test_committed_entries_survive_an_interrupted_suspension(replica_count, seed_count):
+    assert not list(find_unsafe_seeds(InterruptedSuspensionRun, replica_count, range(seed_count)))
+
+
 @pytest.mark.parametrize("bug_name", PLANTED_BUGS)
 def test_planted_bug_is_detected(bug_name):
+    run_type = InterruptedSuspensionRun if bug_name == "one-phase-suspend" else RandomRun
     with patch.object(*PLANTED_BUGS[bug_name]):
-        assert next(find_unsafe_seeds(RandomRun, 3, range(2000)), None) is not None
+        assert next(find_unsafe_seeds(run_type, 3, range(2000)), None) is not None
 
 
 if __name__ == "__main__":

@@ -137,6 +137,46 @@ def test_slow_disk_of_one_voter_only_delays_a_cold_start(replica_count):
     cluster.loop.run(run_scenario())
 
 
+def test_two_healthy_replicas_continue_after_a_hanging_leader_missed_one_of_them():
+    cluster = Cluster(3)
+
+    async def run_scenario():
+        leader, _, absent = await cluster.wait_until_settled()
+        cluster.isolate(absent)
+        leader.process.thread_delay_ms = (HANGING_DELAY_MS, HANGING_DELAY_MS)
+        leader.log.propose([b"x"], leader.log.term)
+        await asyncio.sleep(40)
+        cluster.network.heal()
+        async with asyncio.timeout(60):
+            await cluster.commit(b"y")
+
+    cluster.loop.run(run_scenario())
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+@pytest.mark.parametrize("is_leader_broken", [True, False])
+@pytest.mark.parametrize("is_hanging", [True, False])
+def test_disk_that_broke_in_an_idle_ledger_prevents_a_suspension(
+    replica_count, is_leader_broken, is_hanging
+):
+    cluster = Cluster(replica_count)
+
+    async def run_scenario():
+        leader, follower, *others = await cluster.wait_until_settled()
+        for absent in others[: replica_count // 2]:
+            cluster.isolate(absent)
+        broken = leader if is_leader_broken else follower
+        if is_hanging:
+            broken.process.thread_delay_ms = (HANGING_DELAY_MS, HANGING_DELAY_MS)
+        else:
+            broken.disk.capacity_bytes = 0
+        await asyncio.sleep(40)
+        cluster.network.heal()
+        await require_commit(cluster)
+
+    cluster.loop.run(run_scenario())
+
+
 def test_suspended_leader_rejoins_only_after_a_normal_quorum():
     group, a, b, c = start_group(suspend_timeout_ms=100)
     c.stop()

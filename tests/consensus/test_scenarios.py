@@ -276,7 +276,8 @@ def test_leader_that_receives_nothing_new_suspends_nobody(receives_old_replies):
             a.core.receive(old_reply.message, group.now_ms)
         a.tick()
     assert b.is_leader or c.is_leader
-    assert group.format_committed().endswith("rejoin(C) term(2) suspend(A) confirm_suspend(A)")
+    expected = "rejoin(C) term(2) term(2) suspend(A) confirm_suspend(A)"
+    assert group.format_committed().endswith(expected)
 
 
 def test_memory_is_bounded_while_a_disk_stalls():

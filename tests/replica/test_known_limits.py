@@ -1,6 +1,5 @@
 """Open faults of replicas. Each test asserts the right behaviour."""
 
-import asyncio
 from contextlib import suppress
 from unittest.mock import patch
 
@@ -11,7 +10,6 @@ from roundledger.ledger.audits.version1 import assignment
 from roundledger.protocol.errors import CorruptMemoryError
 from tests.audits.script import AuditScript
 from tests.consensus.cluster import Cluster
-from tests.consensus.test_failing_machines import HANGING_DELAY_MS
 from tests.consensus.test_replicated_log import FIRST_SEGMENT
 from tests.consensus.test_scenarios import start_group
 
@@ -68,24 +66,3 @@ def test_wrong_counter_in_the_leader_commits_no_entry_that_only_it_has():
     with suppress(CorruptMemoryError):
         group.settle()
     assert a.core.log.commit_index < log_index
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=TimeoutError,
-    reason="a leader whose own writes hang still counts itself when it suspends a follower",
-)
-def test_two_healthy_replicas_continue_after_a_hanging_leader_missed_one_of_them():
-    cluster = Cluster(3)
-
-    async def run_scenario():
-        leader, _, absent = await cluster.wait_until_settled()
-        cluster.isolate(absent)
-        leader.process.thread_delay_ms = (HANGING_DELAY_MS, HANGING_DELAY_MS)
-        leader.log.propose([b"x"], leader.log.term)
-        await asyncio.sleep(40)
-        cluster.network.heal()
-        async with asyncio.timeout(60):
-            await cluster.commit(b"y")
-
-    cluster.loop.run(run_scenario())

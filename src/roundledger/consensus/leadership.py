@@ -42,6 +42,8 @@ class Progress:
     # When the latest answered request was sent.
     contact_ms: float = NO_QUORUM
     absence_ms: int = 0
+    # While it is overdue: the entry that must commit before it is suspended.
+    write_test_index: int = 0
     # If it is suspended, it must sync the entries up to this one before it may rejoin.
     admission_index: int = 0
 
@@ -102,9 +104,13 @@ class Leadership:
         limit_ms = max(self._settings.suspend_timeout_ms, 2 * majority_absence_ms)
         for replica_index, progress in self.progress.items():
             is_overdue = progress.absence_ms >= limit_ms
-            if is_overdue and self._log.membership.can_suspend(replica_index):
-                nonce = self._log.membership.latest[replica_index].nonce
-                self._append_change(MembershipKind.SUSPEND, replica_index, nonce)
+            if not is_overdue or not self._log.membership.can_suspend(replica_index):
+                progress.write_test_index = 0
+            elif not progress.write_test_index:
+                # `SUSPEND` shrinks the normal quorum even if it never commits. The remaining
+                # replicas must first show that they can write, which their replies do not.
+                self.append_payloads([b""])
+                progress.write_test_index = self._log.last_index
 
     def measure_disk_lag_ms(self, elapsed_ms: int) -> int:
         """Return how long the followers' disks have been ahead; zero if all are equally slow."""
@@ -162,6 +168,11 @@ class Leadership:
             ):
                 kind = MembershipKind.CONFIRM_SUSPEND
                 self._append_change(kind, change.replica_index, change.nonce)
+        for replica_index, progress in self.progress.items():
+            is_due = 0 < progress.write_test_index <= log.commit_index
+            if is_due and log.membership.can_suspend(replica_index):
+                nonce = log.membership.latest[replica_index].nonce
+                self._append_change(MembershipKind.SUSPEND, replica_index, nonce)
 
     def admit_suspended_replicas(self, own: Incarnation) -> None:
         """A `REJOIN` entry returns its replica to the cold quorum even before it commits.
@@ -299,4 +310,4 @@ def _record_reply(progress: Progress, reply: AppendReply, next_sequence: int) ->
         progress.reply = reply
     progress.is_paused = reply.is_backlogged
     if not reply.sender.is_disk_failing:
-        progress.absence_ms = 0
+        progress.absence_ms = progress.write_test_index = 0
