@@ -71,8 +71,7 @@ guard would overwrite the only copies of final rounds.
 ## A single replica's last batch (G13)
 
 A single replica took damage in its last synced batch for a torn write, and dropped committed entries. It now refuses to
-start if its log lacks the anchor. The 2 s since the latest anchor remain: telling the two cases apart for every batch would
-need a second synced write before each acknowledgement, and one copy could still not repair the damage.
+start if its log lacks the anchor, which it [writes before each commit](single-replica-anchor.md).
 
 ## What remains (G12)
 

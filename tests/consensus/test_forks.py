@@ -133,3 +133,41 @@ def test_single_replica_does_not_take_a_damaged_last_entry_for_a_torn_write():
 
     with pytest.raises(LogDivergedError, match="lacks the committed entry 3"):
         cluster.loop.run(run_scenario())
+
+
+def test_single_replica_drops_no_entry_that_it_has_just_confirmed():
+    cluster = Cluster(1)
+    [replica] = cluster.replicas
+
+    damaged_images = []
+
+    async def run_scenario():
+        await cluster.commit(b"confirmed")
+        replica.disk.flip_bit(FIRST_SEGMENT, replica.disk.get_size(FIRST_SEGMENT) - 3)
+        damaged_images.append(replica.disk.copy_image())
+        cluster.committed.clear()
+        replica.restart()
+        await cluster.wait_until_settled()
+
+    with pytest.raises(LogDivergedError, match="lacks the committed entry 3"):
+        cluster.loop.run(run_scenario())
+    assert [replica.disk.copy_image()] == damaged_images
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_single_replica_starts_after_failed_writes_and_power_cuts(seed):
+    cluster = Cluster(1, seed)
+    [replica] = cluster.replicas
+
+    async def run_scenario():
+        for _ in range(30):
+            await cluster.commit(b"confirmed")
+            replica.disk.failure_rate = cluster.random.choice([0.0, 0.3])
+            replica.log.propose([b"x", b"y"], replica.log.term)
+            await asyncio.sleep(cluster.random.random() * cluster.random.choice([0.003, 0.5]))
+            replica.disk.failure_rate = 0.0
+            replica.restart()
+        await cluster.wait_until_settled()
+        assert (await replica.read_log()).count(b"confirmed") == 30
+
+    cluster.loop.run(run_scenario())

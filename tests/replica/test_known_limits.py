@@ -5,34 +5,10 @@ from unittest.mock import patch
 
 import pytest
 
-from roundledger.consensus.log import LogDivergedError
 from roundledger.ledger.audits.version1 import assignment
 from roundledger.protocol.errors import CorruptMemoryError
 from tests.audits.script import AuditScript
-from tests.consensus.cluster import Cluster
-from tests.consensus.test_replicated_log import FIRST_SEGMENT
 from tests.consensus.test_scenarios import start_group
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="damage in a batch that is newer than the anchor looks like a torn write",
-)
-def test_single_replica_drops_no_entry_that_it_has_just_confirmed():
-    cluster = Cluster(1)
-
-    async def run_scenario():
-        await cluster.commit(b"confirmed")
-        [replica] = cluster.replicas
-        replica.disk.flip_bit(FIRST_SEGMENT, replica.disk.get_size(FIRST_SEGMENT) - 3)
-        cluster.committed.clear()
-        replica.restart()
-        await cluster.wait_until_settled()
-        assert b"confirmed" in await replica.read_log()
-
-    with suppress(LogDivergedError):
-        cluster.loop.run(run_scenario())
 
 
 @pytest.mark.xfail(

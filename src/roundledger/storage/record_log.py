@@ -29,10 +29,13 @@ class RecordLog:
     """One thread at a time may append, truncate or repair; any thread may read.
 
     After a failed change, `last_index` covers only records that are durable, and the log is
-    usable. `is_only_copy` is passed to `SegmentFile.recover`.
+    usable. `is_only_copy` is passed to `SegmentFile.recover`, which removes no record up to
+    `synced_index`.
     """
 
-    def __init__(self, disk: Disk, directory: str, *, is_only_copy: bool = False) -> None:
+    def __init__(
+        self, disk: Disk, directory: str, *, is_only_copy: bool = False, synced_index: int = 0
+    ) -> None:
         self._disk = disk
         self._directory = directory
         # Keeps readers from using the offsets of a segment that is being rewritten.
@@ -45,7 +48,8 @@ class RecordLog:
         # None until the files are known to end exactly at `last_index`.
         self._tail: SegmentFile | None = None
         with suppress(MissingFileError), self._open_segment(self._tail_number) as segment:
-            records = segment.recover(is_only_copy=is_only_copy)
+            min_count = synced_index - self._tail_number * RECORDS_PER_SEGMENT
+            records = segment.recover(is_only_copy=is_only_copy, min_record_count=min_count)
             self._tail_offsets += [record.end_offset for record in records]
         self.last_index = self._tail_number * RECORDS_PER_SEGMENT + len(self._tail_offsets) - 1
 

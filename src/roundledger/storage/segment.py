@@ -20,6 +20,10 @@ READ_AHEAD_BYTES = 1024 * 1024
 SEARCH_BLOCK_BYTES = 4096
 
 
+class MissingRecordsError(DamagedRecordError):
+    """Recovery would remove a record that is known to have been synced."""
+
+
 class ScannedRecord(NamedTuple):
     offset: int
     end_offset: int
@@ -146,17 +150,21 @@ class SegmentFile:
                 offset = record.end_offset
             offset = self._find_header(offset + 1)
 
-    def recover(self, offset: int = 0, *, is_only_copy: bool = False) -> Iterator[ScannedRecord]:
+    def recover(
+        self, offset: int = 0, *, is_only_copy: bool = False, min_record_count: int = 0
+    ) -> Iterator[ScannedRecord]:
         """Yield the records from `offset`, then remove a torn tail and sync what remains.
 
         Damage in the last synced batch cannot be told from a torn write, and is removed too.
         Before that batch, a damaged payload is yielded as None. A damaged header hides all later
         records, which are removed; with `is_only_copy`, it raises `DamagedRecordError` instead.
+        If fewer than `min_record_count` would remain, it raises `MissingRecordsError`.
         """
+        record_count = 0
         scanned_offset = batch_offset = offset
         possibly_torn: list[ScannedRecord] = []
         for record in self.scan(offset):
-            scanned_offset = record.end_offset
+            scanned_offset, record_count = record.end_offset, record_count + 1
             if record.follows_sync:
                 yield from possibly_torn
                 possibly_torn, offset, batch_offset = [], record.offset, record.offset
@@ -169,6 +177,8 @@ class SegmentFile:
             unscanned = self._file.read(scanned_offset, max(0, self.get_size() - scanned_offset))
             if contains_header_after_sync(unscanned, scanned_offset):
                 raise self._build_error(scanned_offset)
+        if record_count - len(possibly_torn) < min_record_count:
+            raise MissingRecordsError(f"{self.name} is damaged or ends at offset {offset}")
         # A killed process's last batch is readable from the page cache without being durable. If
         # its write-back has failed, Linux has marked those pages clean, and a sync would skip them.
         self._rewrite_records(batch_offset, offset)

@@ -1,7 +1,8 @@
 """A recent committed position of this replica's log, kept across restarts.
 
 The commit index is 0 after every start. Without the anchor, a leader that was restored from an old
-backup could then replace committed entries.
+backup could then replace committed entries. A single replica anchors every write before it commits,
+so that it can tell damage in its last entries from a torn write.
 """
 
 import asyncio
@@ -9,7 +10,7 @@ import logging
 from collections.abc import Callable
 from typing import Literal, NoReturn
 
-from roundledger.consensus.log import LOG_START
+from roundledger.consensus.log import LOG_START, LogDivergedError
 from roundledger.consensus.messages import LogPosition
 from roundledger.protocol.encoding import Record, decode, encode
 from roundledger.protocol.versions import check_encoded_version
@@ -41,6 +42,17 @@ def read_anchor(disk: Disk) -> LogPosition:
     return decode(payload, _AnchorFile).position
 
 
+def write_anchor(disk: Disk, position: LogPosition) -> None:
+    write_snapshot(disk, ANCHOR_FILE_NAME, encode(_AnchorFile(1, position)))
+
+
+def build_missing_entry_error(anchor: LogPosition) -> LogDivergedError:
+    return LogDivergedError(
+        f"the log lacks the committed entry {anchor.log_index}: restore the log directory, or "
+        f"delete {ANCHOR_FILE_NAME} to continue without it"
+    )
+
+
 async def save_anchors(disk: Disk, find_anchor: Callable[[], LogPosition | None]) -> NoReturn:
     saved_position = None
     while True:
@@ -48,8 +60,7 @@ async def save_anchors(disk: Disk, find_anchor: Callable[[], LogPosition | None]
         if (position := find_anchor()) is None or position == saved_position:
             continue
         try:
-            payload = encode(_AnchorFile(1, position))
-            await asyncio.to_thread(write_snapshot, disk, ANCHOR_FILE_NAME, payload)
+            await asyncio.to_thread(write_anchor, disk, position)
             saved_position = position
         except StorageError as error:
             logger.debug("cannot write %s: %s", ANCHOR_FILE_NAME, error)

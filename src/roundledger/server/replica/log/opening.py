@@ -54,13 +54,16 @@ class _StrictFile:
             raise _ReadError(str(error), self._name) from error
 
 
-async def open_log_store(disk: Disk, *, is_only_copy: bool) -> LogStore:
+async def open_log_store(disk: Disk, *, is_only_copy: bool, synced_index: int = 0) -> LogStore:
     """Wait while reads fail. After `MAX_READ_ATTEMPTS`, one file may count as damaged."""
     strict_disk, attempt_count = _StrictDisk(disk), 0
     while True:
         try:
             store = await asyncio.to_thread(
-                LogStore, cast(Disk, strict_disk), is_only_copy=is_only_copy
+                LogStore,
+                cast(Disk, strict_disk),
+                is_only_copy=is_only_copy,
+                synced_index=synced_index,
             )
         except _ReadError as error:
             logger.error("cannot open the replicated log: %s", error)

@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections.abc import AsyncIterator, Coroutine, Iterator, Sequence
 from contextlib import asynccontextmanager, contextmanager
+from functools import partial
 from random import Random
 from typing import Any
 
@@ -19,6 +20,7 @@ from roundledger.consensus.messages import (
     AppendRequest,
     Entry,
     Envelope,
+    LogPosition,
     PeerMessage,
     VoteReply,
 )
@@ -35,15 +37,23 @@ from roundledger.protocol.errors import ConfigurationError, CorruptMemoryError, 
 from roundledger.protocol.replies import RequestError, UnavailableError
 from roundledger.protocol.rpc import CheckedTransport, NodeRole, Service, Transport
 from roundledger.server.replica.log import endpoints
-from roundledger.server.replica.log.anchor import ANCHOR_FILE_NAME, read_anchor, save_anchors
+from roundledger.server.replica.log.anchor import (
+    ANCHOR_FILE_NAME,
+    build_missing_entry_error,
+    read_anchor,
+    save_anchors,
+    write_anchor,
+)
 from roundledger.server.replica.log.endpoints import MessageReply, MessageRequest, ReadIndexReply
 from roundledger.server.replica.log.loss_marker import clear_loss, record_loss
 from roundledger.server.replica.log.opening import open_log_store
 from roundledger.server.replica.log.read_barrier import ReadIndexBatcher
 from roundledger.server.replica.log.reader import LogReader
+from roundledger.server.replica.log.retries import retry_write
 from roundledger.server.replica.log.routes import MessageRouter
 from roundledger.server.replica.log.store import LogStore, require_intact_entries
 from roundledger.storage.disk import Disk, StorageError
+from roundledger.storage.segment import MissingRecordsError
 
 CONNECTION_CHECK_INTERVAL_MS = 500
 # Longer than the probes need to notice that a connection works again.
@@ -297,12 +307,19 @@ class ReplicatedLog:
     async def run(self) -> None:
         """Replicate until cancelled, or raise `LogDivergedError` or `CorruptMemoryError`."""
         is_only_copy = self._replica_count == 1
-        store = await open_log_store(self._disk, is_only_copy=is_only_copy)
+        anchor = await asyncio.to_thread(read_anchor, self._disk)
+        try:
+            store = await open_log_store(
+                self._disk,
+                is_only_copy=is_only_copy,
+                synced_index=anchor.log_index if is_only_copy else 0,
+            )
+        except MissingRecordsError as error:
+            raise build_missing_entry_error(anchor) from error
         try:
             if is_only_copy:
                 self._require_snapshot_entries(store.initial_state.last_index)
             self._require_known_origin(store.initial_state.outline.origin)
-            anchor = await asyncio.to_thread(read_anchor, self._disk)
             self._has_loss_marker = await record_loss(self._disk, store, bool(self._known_origin))
             self._core = Consensus(
                 self._replica_index,
@@ -315,10 +332,7 @@ class ReplicatedLog:
                 is_new=self._has_loss_marker,
             )
             if is_only_copy and not self._core.log.contains(anchor):
-                raise LogDivergedError(
-                    f"the log lacks the committed entry {anchor.log_index}: restore the log "
-                    f"directory, or delete {ANCHOR_FILE_NAME} to continue without it"
-                )
+                raise build_missing_entry_error(anchor)
             reader = LogReader(
                 self._core,
                 store,
@@ -335,7 +349,9 @@ class ReplicatedLog:
                 self._tasks.create_task(self._yield_while_disconnected())
                 self._tasks.create_task(self._clear_loss_marker())
                 self._tasks.create_task(reader.scrub_entries())
-                self._tasks.create_task(save_anchors(self._disk, self._core.log.find_next_anchor))
+                if not is_only_copy:
+                    find_anchor = self._core.log.find_next_anchor
+                    self._tasks.create_task(save_anchors(self._disk, find_anchor))
                 self._reader = reader
                 try:
                     await self._send_ticks()
@@ -430,6 +446,10 @@ class ReplicatedLog:
                     if not (write := self._core.begin_write()):
                         continue
                     await asyncio.to_thread(store.write, write)
+                if self._replica_count == 1 and write.entries:
+                    # Not as a failed write, whose retry would first truncate the anchored entries.
+                    last = LogPosition(write.entries[-1].term, write.state.last_index)
+                    await retry_write(ANCHOR_FILE_NAME, partial(write_anchor, self._disk, last))
                 self._core.end_write(True, get_monotonic_ms())
                 self._flush_core()
             except StorageError as error:

@@ -63,7 +63,7 @@ class LogStore:
     safe as an old disk. With `is_only_copy` it raises `DamagedRecordError` instead.
     """
 
-    def __init__(self, disk: Disk, *, is_only_copy: bool) -> None:
+    def __init__(self, disk: Disk, *, is_only_copy: bool, synced_index: int = 0) -> None:
         self._disk = disk
         # Cancelling a task does not stop its thread, so `close` has to wait for it.
         self._write_lock = threading.Lock()
@@ -76,7 +76,9 @@ class LogStore:
             check_encoded_version(STATE_FILE_NAME, payload, _StateFile)
             state_file = decode(payload, _StateFile)
         # After the version check, because recovery truncates what it cannot parse.
-        self._records = RecordLog(disk, LOG_DIRECTORY, is_only_copy=is_only_copy)
+        self._records = RecordLog(
+            disk, LOG_DIRECTORY, is_only_copy=is_only_copy, synced_index=synced_index
+        )
         hard_state = state_file.hard_state
         outline = state_file.outline.get_prefix(self._records.last_index)
         if not self._matches_entries(outline, state_file.described_index):
