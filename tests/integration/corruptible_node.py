@@ -1,9 +1,13 @@
-"""A replica that makes one value wrong: its state at SIGUSR1, its next commit at SIGUSR2."""
+"""A replica that makes one value wrong: its state at SIGUSR1, its next commit at SIGUSR2.
+
+SIGRTMIN and the next signals change a setting, a signing key, a beacon chain and the manifest.
+"""
 
 import asyncio
 import signal
 
-from msgspec.structs import replace
+from msgspec import Struct
+from msgspec.structs import force_setattr, replace
 
 from roundledger.server import process
 from roundledger.server.replica.leader.reports import GroupReports
@@ -28,6 +32,16 @@ def build_corruptible_node(*arguments):
     node, loop = build_node(*arguments), asyncio.get_running_loop()
     loop.add_signal_handler(signal.SIGUSR1, corrupt_state, node)
     loop.add_signal_handler(signal.SIGUSR2, corrupt_next_commit)
+    for offset, (holder, name, value) in enumerate(
+        [
+            (node._settings, "report_timeout_ms", 1),
+            (node._keys[0], "_secret_key", bytes(64)),
+            (node._beacons[0], "anchors", node._beacons[0].anchors[:-1]),
+            (node._context.run.signed_manifest, "signature", bytes(64)),
+        ]
+    ):
+        set_value = force_setattr if isinstance(holder, Struct) else setattr
+        loop.add_signal_handler(signal.SIGRTMIN + offset, set_value, holder, name, value)
     return node
 
 

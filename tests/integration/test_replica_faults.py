@@ -61,6 +61,23 @@ def test_wrong_commit_and_wrong_state_heal_without_a_supervisor(tmp_path):
     asyncio.run(run_scenario())
 
 
+def test_wrong_settings_keys_and_manifest_heal_without_a_supervisor(tmp_path):
+    async def run_scenario():
+        async with start_checked_run(tmp_path) as test_run:
+            cluster, name = test_run.cluster, REPLICA_NAMES[0]
+            cluster.node_modules[name] = corruptible_node.__name__
+            cluster.restart_nodes(name)
+            pid = cluster.get_pids()[name]
+            for offset, subject in enumerate(["settings", "signing_keys", "beacons", "manifest"]):
+                await cluster.wait_until_ready()
+                os.kill(pid, signal.SIGRTMIN + offset)
+                await wait_for_log_text(test_run, name, f"the node's {subject} changed in memory")
+            await cluster.wait_until_ready()
+            assert cluster.get_pids()[name] == pid
+
+    asyncio.run(run_scenario())
+
+
 def test_replicas_on_empty_directories_run_no_round(tmp_path):
     async def run_scenario():
         async with start_checked_run(tmp_path) as test_run:

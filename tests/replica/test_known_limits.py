@@ -1,14 +1,11 @@
 """Open faults of replicas. Each test asserts the right behaviour."""
 
-from contextlib import suppress
 from unittest.mock import patch
 
 import pytest
 
 from roundledger.ledger.audits.version1 import assignment
-from roundledger.protocol.errors import CorruptMemoryError
 from tests.audits.script import AuditScript
-from tests.consensus.test_scenarios import start_group
 
 
 @pytest.mark.xfail(
@@ -28,17 +25,3 @@ def test_work_of_one_entry_does_not_grow_with_the_audit_backlog():
         return assign.call_count
 
     assert count_reassignments(3) <= count_reassignments(1)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the counters of the consensus core have no check"
-)
-def test_wrong_counter_in_the_leader_commits_no_entry_that_only_it_has():
-    group, a, b, c = start_group()
-    b.stop()
-    c.stop()
-    log_index = a.propose("x")
-    a.core.role.progress[b.index].durable_index = log_index
-    with suppress(CorruptMemoryError):
-        group.settle()
-    assert a.core.log.commit_index < log_index

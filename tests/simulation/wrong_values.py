@@ -52,6 +52,11 @@ def iterate_cached_fields(root):
     return _iterate_fields(Field("", "", root, None), False, set())
 
 
+def iterate_all_fields(root):
+    """Also yield the numbers and flags that are plain attributes."""
+    return _iterate_fields(Field("", "", root, None), True, set())
+
+
 def _iterate_fields(field, is_in_record, visited_ids):
     value = field.value
     if isinstance(value, int | float | str | Enum):

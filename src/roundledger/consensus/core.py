@@ -11,7 +11,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from roundledger.consensus.guarded import Guarded
+from roundledger.consensus.guarded import guard_attributes, verify_attributes
 from roundledger.consensus.leadership import Leadership
 from roundledger.consensus.log import LOG_START, Log, StoredState, Write
 from roundledger.consensus.membership import NO_QUORUM, UNUSED_NONCE
@@ -40,16 +40,19 @@ CONFLICT_LIFETIME_MS = 10_000
 HANGING_WRITE_DIVISOR = 6
 
 
+@guard_attributes("is_pre_vote", "voters")
 @dataclass
 class Candidacy:
     is_pre_vote: bool
-    voters: dict[int, Incarnation]
+    voters: tuple[Incarnation, ...]
     # During a pre-vote: the election of the current term, whose votes may wait for a slow disk.
     election: "Candidacy | None" = None
 
 
+@guard_attributes("latest_request", "heard_ms", "matched_index", "contact_ms")
 @dataclass
 class Following:
+    # Without its entries.
     latest_request: AppendRequest
     heard_ms: float = 0
     matched_index: int = 0
@@ -58,8 +61,17 @@ class Following:
     health: tuple[ReplicaHealth, ...] = ()
 
 
+@guard_attributes(
+    "own",
+    "rejoin_index",
+    "has_begun_ledger",
+    "_known_origin",
+    "_is_new",
+    "_unanswered_vote",
+    "_settled_change_count",
+)
 class Consensus:
-    own = Guarded[Incarnation]()
+    own: Incarnation
     # The index of this incarnation's `REJOIN` entry, once it is active.
     rejoin_index: int
 
@@ -142,6 +154,8 @@ class Consensus:
 
     def tick(self, now_ms: float) -> None:
         """Call this every `heartbeat_interval_ms`. Do not make up for missed ticks."""
+        followers = self.role.progress.values() if isinstance(self.role, Leadership) else ()
+        verify_attributes(self, self.log, self.role, *followers)
         self.log.verify_outline()
         self._tick_count += 1
         elapsed_ms, self._last_tick_ms = round(now_ms - self._last_tick_ms), now_ms
@@ -157,6 +171,7 @@ class Consensus:
 
     def receive(self, message: PeerMessage, now_ms: float) -> bool:
         """Return False if `message` is of another history. It then changes nothing."""
+        self.log.verify_outline()
         sender = message.sender
         if self._is_conflicting(message):
             self._conflicts[sender.replica_index] = (sender.nonce, now_ms)
@@ -365,7 +380,7 @@ class Consensus:
             self._enter_term(HardState(self.term + 1, (self.own.replica_index, self.own.nonce)))
         earlier = self.role if isinstance(self.role, Candidacy) else None
         election = earlier.election if earlier and earlier.is_pre_vote else earlier
-        self.role = Candidacy(is_pre_vote, {}, election)
+        self.role = Candidacy(is_pre_vote, (), election)
         self.timer.restart()
         last = self.log.get_position(self.log.last_index)
         request = VoteRequest(self.own, self.term, is_pre_vote, last)
@@ -376,7 +391,7 @@ class Consensus:
         ]
 
     def _count_votes(self, candidacy: Candidacy) -> None:
-        voters = [self.own, *candidacy.voters.values()]
+        voters = [self.own, *candidacy.voters]
         if not self.log.outline.origin and any(voter.has_lost_log for voter in voters):
             return  # This replica would start a second history.
         if not self.log.membership.is_quorum(voters):
@@ -397,7 +412,10 @@ class Consensus:
         elif isinstance(role, Candidacy) and reply.is_granted:
             for candidacy in role, role.election:
                 if candidacy and candidacy.is_pre_vote == reply.is_pre_vote:
-                    candidacy.voters[reply.sender.replica_index] = reply.sender
+                    voters = {
+                        item.replica_index: item for item in (*candidacy.voters, reply.sender)
+                    }
+                    candidacy.voters = tuple(voters.values())
 
     def _handle_vote_request(self, request: VoteRequest, now_ms: float) -> None:
         log = self.log
@@ -439,7 +457,7 @@ class Consensus:
             self._send_append_reply(stale_request, 0, now_ms)
             return
         if not isinstance(self.role, Following):
-            self.role = Following(request)
+            self.role = Following(replace(request, entries=()))
             self._leader_term, self._leader_nonce = self.term, leader.nonce
         if request.is_predecessor_alive:
             self.timer.back_off()
@@ -447,7 +465,7 @@ class Consensus:
             # An earlier incarnation may have voted for this leader, and forgotten it.
             log.set_hard_state(HardState(self.term, (leader.replica_index, leader.nonce)))
         following = self.role
-        following.latest_request, following.heard_ms = request, now_ms
+        following.latest_request, following.heard_ms = replace(request, entries=()), now_ms
         following.health = request.health or following.health
         self.timer.restart()
         conflict = None

@@ -1,9 +1,10 @@
 """What a leader does during its term: replicate, commit, admit and suspend replicas."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import NamedTuple
 
+from roundledger.consensus.guarded import guard_attributes
 from roundledger.consensus.log import Log
 from roundledger.consensus.membership import NO_QUORUM
 from roundledger.consensus.messages import (
@@ -22,6 +23,19 @@ from roundledger.consensus.status import ReplicaHealth
 MAX_BATCHES_IN_FLIGHT = 4
 
 
+@guard_attributes(
+    "next_index",
+    "reply",
+    "first_sequence",
+    "matched_index",
+    "durable_index",
+    "in_flight",
+    "notified_commit_index",
+    "contact_ms",
+    "absence_ms",
+    "write_test_index",
+    "admission_index",
+)
 @dataclass
 class Progress:
     """What the leader knows about one incarnation of a follower."""
@@ -37,7 +51,7 @@ class Progress:
     is_probing: bool = True
     # Only heartbeats are sent until the next reply.
     is_paused: bool = False
-    in_flight: set[int] = field(default_factory=set)
+    in_flight: tuple[int, ...] = ()
     notified_commit_index: int = 0
     # When the latest answered request was sent.
     contact_ms: float = NO_QUORUM
@@ -47,6 +61,12 @@ class Progress:
     # If it is suspended, it must sync the entries up to this one before it may rejoin.
     admission_index: int = 0
 
+    def finish_request(self, sequence: int) -> bool:
+        """Return whether the request was in flight."""
+        was_in_flight = sequence in self.in_flight
+        self.in_flight = tuple(item for item in self.in_flight if item != sequence)
+        return was_in_flight
+
 
 class _Batch(NamedTuple):
     sequence: int
@@ -54,6 +74,7 @@ class _Batch(NamedTuple):
     entries: tuple[Entry, ...] | None  # None if they have to be read from disk.
 
 
+@guard_attributes("first_index", "refuses_proposals", "_term", "_next_sequence")
 class Leadership:
     def __init__(
         self, log: Log, own: Incarnation, predecessor_nonce: int, settings: LogSettings
@@ -123,8 +144,7 @@ class Leadership:
     def handle_reply(self, reply: AppendReply) -> None:
         replica_index = reply.sender.replica_index
         progress = self.progress[replica_index]
-        was_in_flight = reply.sequence in progress.in_flight
-        progress.in_flight.discard(reply.sequence)
+        was_in_flight = progress.finish_request(reply.sequence)
         if progress.reply is None:
             progress.first_sequence = self._next_sequence
         elif progress.reply.sender.nonce != reply.sender.nonce:
@@ -143,21 +163,20 @@ class Leadership:
         elif was_in_flight:
             progress.next_index = self._log.find_possible_match(reply.conflict).log_index + 1
             progress.is_probing = True
-            progress.in_flight.clear()
+            progress.in_flight = ()
 
     def handle_lost_request(self, replica_index: int, sequence: int) -> None:
         progress = self.progress[replica_index]
-        if sequence in progress.in_flight:
-            progress.in_flight.remove(sequence)
+        if progress.finish_request(sequence):
             progress.is_paused = True
 
     def advance_commit_index(self, own: Incarnation) -> None:
         log = self._log
         if log.commit_index == log.last_index:
             return
-        quorum_index = self._compute_quorum_value(
-            own, log.durable_index, [progress.durable_index for progress in self.progress.values()]
-        )
+        # No hash detects a `durable_index` that was wrong when it was stored.
+        indexes = [min(item.durable_index, item.matched_index) for item in self.progress.values()]
+        quorum_index = self._compute_quorum_value(own, log.durable_index, indexes)
         if quorum_index < self.first_index or quorum_index <= log.commit_index:
             return
         log.commit_index = int(quorum_index)
@@ -255,7 +274,7 @@ class Leadership:
                 entries = log.get_entries(first_index, log.last_index, max_bytes)
                 progress.next_index += 0 if progress.is_probing else len(entries)
             batches.append(self._number_batch(progress, first_index - 1, entries))
-            progress.in_flight.add(batches[-1].sequence)
+            progress.in_flight += (batches[-1].sequence,)
         is_behind = progress.notified_commit_index < min(log.commit_index, progress.matched_index)
         if self._is_heartbeat_due or is_behind:
             batches.append(self._number_batch(progress, progress.matched_index, ()))

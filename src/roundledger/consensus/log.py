@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from operator import itemgetter
 
-from roundledger.consensus.guarded import Guarded
+from roundledger.consensus.guarded import guard_attributes
 from roundledger.consensus.membership import UNUSED_NONCE, Membership
 from roundledger.consensus.messages import (
     AppendRequest,
@@ -90,12 +90,22 @@ class Write:
         return self.state.last_index - len(self.entries)
 
 
+@guard_attributes(
+    "anchor",
+    "hard_state",
+    "durable_hard_state",
+    "last_index",
+    "durable_index",
+    "commit_index",
+    "membership",
+    "_replica_count",
+    "_tail_bytes",
+    "_unsaved_bytes",
+    "_has_changes",
+    "_writing_index",
+)
 class Log:
     """The log and the hard state in memory, and how much of them is durable and committed."""
-
-    hard_state = Guarded[HardState]()
-    # A position that an earlier process committed in its own term. Every later leader has it.
-    anchor = Guarded[LogPosition]()
 
     def __init__(
         self,
@@ -104,6 +114,7 @@ class Log:
         settings: LogSettings,
         anchor: LogPosition = LOG_START,
     ) -> None:
+        # An earlier process committed this position in its own term. Every later leader has it.
         self.anchor = anchor
         self._replica_count = replica_count
         self._settings = settings

@@ -36,6 +36,9 @@ class Membership:
             if change.kind is not MembershipKind.CONFIRM_SUSPEND
         ]
 
+    def __hash__(self) -> int:
+        return hash((self.majority, *self.latest, *self.cold_quorum, *self.member_nonces.items()))
+
     def is_member(self, incarnation: Incarnation) -> bool:
         return self.member_nonces.get(incarnation.replica_index) == incarnation.nonce
 

@@ -2,6 +2,7 @@
 
 from typing import Protocol
 
+from roundledger.consensus.guarded import guard_attributes
 from roundledger.consensus.settings import LogSettings
 
 MAX_RANDOM_FACTOR = 1.6
@@ -14,6 +15,7 @@ class RandomSource(Protocol):
     def randint(self, a: int, b: int, /) -> int: ...
 
 
+@guard_attributes("timeout_ms", "_deadline_ms")
 class ElectionTimer:
     """Counts ticks instead of reading the clock, so that a process that was paused or starved of
     CPU reads its waiting messages before it suspects the leader.

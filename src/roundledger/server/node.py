@@ -9,6 +9,7 @@ from roundledger.ledger.state import LedgerState
 from roundledger.protocol.api.ownership import InheritedInvite
 from roundledger.protocol.manifest import Run
 from roundledger.protocol.rpc import Service, Transport
+from roundledger.server.constants import Constants
 from roundledger.server.health.observations import NodeObservations
 from roundledger.server.problems import ProblemRegistry
 from roundledger.storage.disk import Disk
@@ -33,6 +34,8 @@ class NodeContext:
     node_disk: Disk | None = None
     # Called whenever the node has caught up with the ledger or applied further entries since.
     ledger_listeners: list[Callable[[LedgerState], None]] = field(default_factory=list)
+    # The node's process compares them with their checksums.
+    constants: Constants = field(default_factory=Constants)
     # Filled by the probes of the node's process.
     observations: NodeObservations = field(default_factory=NodeObservations)
 

@@ -175,6 +175,7 @@ async def _serve_node(
         core_count=runtime.count_usable_cores(),
         node_disk=FileDisk(directory.path),
     )
+    context.constants.add_values(manifest=run, settings=config.settings, peer_key=identity.key)
     node = build_node(directory, config, context)
     checks = SelfChecks(node, context, config.node_name, config.settings.health)
     http_server = _build_http_server(node, context, config, checks)
@@ -201,6 +202,7 @@ async def _serve_node(
             http_server.serve(http_listener, certificate.context if certificate else None),
             _monitor_health(context, config, checks, certificate, http_server),
             _track_connection_count(http_server),
+            context.constants.watch_values(),
         )
     finally:
         transport.close()

@@ -80,6 +80,8 @@ class Replica:
         """Requests that wait in earlier parts end as unavailable, because their log never runs."""
         context, settings, keys, beacons = self._context, self._settings, self._keys, self._beacons
         run, self.state = context.run, snapshot.state
+        log_settings = settings.scale_log_settings(run.manifest)
+        context.constants.add_values(log_settings=log_settings, signing_keys=keys, beacons=beacons)
         self.log = ReplicatedLog(
             context.node_index,
             len(context.run.manifest.replica_keys),
@@ -87,7 +89,7 @@ class Replica:
             context.transport,
             self.service,
             context.random,
-            settings.scale_log_settings(run.manifest),
+            log_settings,
             applied_index=self.state.log_index,
             known_commit_index=snapshot.known_link.log_index,
             known_origin=self._known_origin,

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections.abc import AsyncIterator, Coroutine, Iterator, Sequence
-from contextlib import asynccontextmanager, contextmanager
+from contextlib import asynccontextmanager, contextmanager, suppress
 from functools import partial
 from random import Random
 from typing import Any
@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.consensus.core import Consensus
+from roundledger.consensus.guarded import guard_attributes
 from roundledger.consensus.leadership import Leadership
 from roundledger.consensus.log import LogDivergedError, StoredState
 from roundledger.consensus.membership import UNUSED_NONCE
@@ -62,6 +63,7 @@ MAX_DISCONNECTED_MS = 3_000
 logger = logging.getLogger(__name__)
 
 
+@guard_attributes("applied_index", "_snapshot_index", "_has_loss_marker")
 class ReplicatedLog:
     """One replica of a log of byte strings. Run `run` and iterate `follow` side by side."""
 
@@ -234,7 +236,8 @@ class ReplicatedLog:
 
         They took effect if `commit_index` reaches that index and its term is `expected_term`.
         """
-        last_index = self._core.propose(payloads, expected_term)
+        with self._stop_at_corruption():
+            last_index = self._core.propose(payloads, expected_term)
         self._has_requests.set()
         self._has_changes.set()
         return last_index
@@ -256,13 +259,15 @@ class ReplicatedLog:
             leadership.refuses_proposals = False
 
     def take_over(self, term: int) -> None:
-        self._core.take_over(term)
-        self._flush_core()
+        with self._stop_at_corruption():
+            self._core.take_over(term)
+            self._flush_core()
 
     def stop_with_error(self, error: RoundledgerError) -> None:
         """Stop serving and replicating at once. `run` raises `error` at its next tick."""
         self._fatal_error, self._reader, self._read_error = error, None, str(error)
-        self.yield_leadership()
+        with suppress(CorruptMemoryError):
+            self.yield_leadership()
 
     async def follow(self) -> AsyncIterator[list[tuple[int, bytes]]]:
         """Yield batches of committed (log index, payload) after `applied_index`, without end.
@@ -488,6 +493,7 @@ class ReplicatedLog:
 
     def _receive_message(self, message: PeerMessage) -> None:
         """Raise `UnavailableError` for a message of another history, which thus counts as lost."""
+        self._get_reader()  # A fatal error may have interrupted a step of the core.
         try:
             if not self._core.receive(message, get_monotonic_ms()):
                 self._publish_changes()
@@ -548,12 +554,12 @@ class ReplicatedLog:
         return ReadIndexReply(read_index)
 
     async def _handle_message(self, request: MessageRequest) -> MessageReply:
-        self._get_reader()
         message = request.message
         if isinstance(message, AppendRequest) and not all(map(Entry.is_intact, message.entries)):
             raise UnavailableError("an entry of the request fails its checksum")
-        self._receive_message(message)
-        return MessageReply(self._flush_core(message.sender.replica_index))
+        with self._stop_at_corruption():
+            self._receive_message(message)
+            return MessageReply(self._flush_core(message.sender.replica_index))
 
     async def _handle_copy_request(self, request: endpoints.CopyRequest) -> endpoints.CopyReply:
         with self._stop_at_corruption():

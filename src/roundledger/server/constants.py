@@ -1,0 +1,36 @@
+"""Detects a change in the values that a node reads once from its directory.
+
+A wrong setting, key or manifest would otherwise last until somebody restarted the node.
+"""
+
+import asyncio
+from typing import NoReturn
+
+import msgspec
+from xxhash import xxh3_64_intdigest
+
+from roundledger.protocol.errors import CorruptMemoryError
+
+CHECK_INTERVAL_MS = 500
+
+
+def _compute_checksum(value: object) -> int:
+    return xxh3_64_intdigest(msgspec.msgpack.encode(value, enc_hook=vars))
+
+
+class Constants:
+    def __init__(self) -> None:
+        self._values: dict[str, tuple[object, int]] = {}
+
+    def add_values(self, **values: object) -> None:
+        self._values |= {name: (value, _compute_checksum(value)) for name, value in values.items()}
+
+    def verify_values(self) -> None:
+        for name, (value, checksum) in self._values.items():
+            if _compute_checksum(value) != checksum:
+                raise CorruptMemoryError(f"the node's {name} changed in memory")
+
+    async def watch_values(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(CHECK_INTERVAL_MS / 1000)
+            self.verify_values()
