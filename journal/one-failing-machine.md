@@ -46,6 +46,10 @@ from its current one, since a snapshot of a machine restores every file. So a ru
 committed entry with one old disk, which the fault model allows. Waiting is the only safe choice. For the same reason, the
 votes of suspended replicas do not count when a long partition moves from one minority to another.
 
+`test_restart_beside_a_dead_replica_looks_the_same_as_a_lost_commit` runs both cases. B and C have equal disks and exchange equal
+messages in them. A lease would tell them apart if C leads, but a suspended virtual machine cannot measure its pause, and no
+promise depends on a clock.
+
 A replica with a broken disk attempts no write while the ledger is idle, so it is suspended only once entries arrive.
 
 A suspension that a broken disk kept from committing has [its own entry](uncommitted-suspension.md).

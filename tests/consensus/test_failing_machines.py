@@ -177,6 +177,52 @@ def test_disk_that_broke_in_an_idle_ledger_prevents_a_suspension(
     cluster.loop.run(run_scenario())
 
 
+@pytest.mark.parametrize("is_leader", [True, False])
+def test_replica_whose_reads_hang_neither_serves_nor_leads(is_leader):
+    cluster = Cluster(3)
+
+    async def run_scenario():
+        leader, follower, _ = await cluster.wait_until_settled()
+        stuck = leader if is_leader else follower
+        read_entries, is_readable = stuck.log._reader.read_entries, asyncio.Event()
+
+        async def read_late(*arguments):
+            await is_readable.wait()
+            return await read_entries(*arguments)
+
+        stuck.log._reader.read_entries = read_late
+        leader.log.propose([b"x"], leader.log.term)
+        await asyncio.sleep(7)
+        assert not stuck.is_serving() and "has not ended" in stuck.log.get_status().stall_reason
+        await require_commit(cluster)
+        stuck.process.call(is_readable.set)
+        await cluster.wait_until_settled()
+
+    cluster.loop.run(run_scenario())
+
+
+def test_restart_beside_a_dead_replica_looks_the_same_as_a_lost_commit():
+    """No rule can therefore let B and C continue in the first case, and wait in the second."""
+    views, committed_counts = [], []
+    for has_committed_more in False, True:
+        group, c, a, b = start_group()
+        old_disk = b.disk
+        c.stop()  # Paused, for a time that it cannot measure.
+        if has_committed_more:
+            b.core.yield_leadership()
+            group.elect(a)
+            a.propose("x")
+            group.settle()
+        a.stop()
+        group.random.seed(0)
+        b.restart(old_disk)
+        c.is_up, group.now_ms, group.transcript = True, 10_000, []
+        group.run_for(10_000)
+        views.append((b.disk, c.disk, group.transcript))
+        committed_counts.append(len(group.committed))
+    assert views[0] == views[1] and committed_counts[0] < committed_counts[1]
+
+
 def test_suspended_leader_rejoins_only_after_a_normal_quorum():
     group, a, b, c = start_group(suspend_timeout_ms=100)
     c.stop()

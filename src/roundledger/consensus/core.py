@@ -36,8 +36,6 @@ from roundledger.protocol.replies import UnavailableError
 TICKS_PER_HEALTH_REPORT = 10
 # A conflict is reported for this long after its latest message.
 CONFLICT_LIFETIME_MS = 10_000
-# A write that takes this share of `suspend_timeout_ms` counts as failed until it ends.
-HANGING_WRITE_DIVISOR = 6
 
 
 @guard_attributes("is_pre_vote", "voters")
@@ -310,8 +308,7 @@ class Consensus:
     def _detect_hanging_write(self) -> None:
         settings = self._settings
         self._write_delay_ms += 0 if self.log.is_durable else settings.heartbeat_interval_ms
-        timeout_ms = settings.suspend_timeout_ms // HANGING_WRITE_DIVISOR
-        if self._write_delay_ms >= max(timeout_ms, settings.slow_disk_timeout_ms):
+        if self._write_delay_ms >= settings.hanging_disk_timeout_ms:
             self.own = replace(self.own, is_disk_failing=True)
 
     def _is_conflicting(self, message: PeerMessage) -> bool:

@@ -5,6 +5,7 @@ from msgspec import Struct
 from roundledger.protocol.encoding import MEBIBYTE, Positive
 
 MIN_HEARTBEATS_PER_ELECTION_TIMEOUT = 4
+HANGING_DISK_DIVISOR = 6
 
 
 class LogSettings(Struct, frozen=True, forbid_unknown_fields=True):
@@ -28,6 +29,11 @@ class LogSettings(Struct, frozen=True, forbid_unknown_fields=True):
     max_tail_bytes: Positive = 8 * MEBIBYTE
     # The memory for entries that are not durable yet. Beyond it, a replica takes no more.
     max_unsaved_bytes: Positive = 64 * MEBIBYTE
+
+    @property
+    def hanging_disk_timeout_ms(self) -> int:
+        """A read or write that takes this long counts as failed until it ends."""
+        return max(self.suspend_timeout_ms // HANGING_DISK_DIVISOR, self.slow_disk_timeout_ms)
 
     def __post_init__(self) -> None:
         min_timeout_ms = MIN_HEARTBEATS_PER_ELECTION_TIMEOUT * self.heartbeat_interval_ms

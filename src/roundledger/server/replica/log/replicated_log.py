@@ -106,6 +106,8 @@ class ReplicatedLog:
         self._changed = asyncio.Event()
         self._published_state: tuple[object, ...] = ()
         self._read_error: str | None = None
+        # For how long `follow` has waited for its current read, in ticks as all timeouts here.
+        self._read_delay_ms: int | None = None
         self._fatal_error: RoundledgerError | None = None
         self._read_indexes = ReadIndexBatcher(self._fetch_read_index, settings.retry_interval_ms)
         self._router = MessageRouter(
@@ -278,12 +280,15 @@ class ReplicatedLog:
             while self.commit_index <= self.applied_index:
                 await self.wait_for_change()
             first_index = self.applied_index + 1
+            self._read_delay_ms = 0
             try:
                 payloads = await self.read_entries(first_index, self._settings.max_batch_bytes)
             except UnavailableError as error:
                 self._read_error = str(error)
                 await asyncio.sleep(self._settings.retry_interval_ms / 1000)
                 continue
+            finally:
+                self._read_delay_ms = None
             yield list(enumerate(payloads, first_index))
             self.applied_index, self._read_error = first_index + len(payloads) - 1, None
             self._publish_changes()
@@ -430,10 +435,20 @@ class ReplicatedLog:
         while self._fatal_error is None:
             if self._core.own.is_active:
                 self._require_snapshot_entries(self._core.rejoin_index - 1)
+            self._detect_hanging_read()
             self._core.tick(get_monotonic_ms())
             self._flush_core()
             await asyncio.sleep(tick_seconds)
         raise self._fatal_error
+
+    def _detect_hanging_read(self) -> None:
+        """Heartbeats need no disk, so this replica would keep serving a state that stands still."""
+        if self._read_delay_ms is not None:
+            self._read_delay_ms += self._settings.heartbeat_interval_ms
+            if self._read_delay_ms >= self._settings.hanging_disk_timeout_ms:
+                self._read_error = f"the read of log entry {self.applied_index + 1} has not ended"
+                if self.is_leader and self._replica_count > 1:
+                    self._core.yield_leadership()
 
     async def _send_requests(self) -> None:
         """Send the proposals and read barriers of one pass of the event loop together."""
