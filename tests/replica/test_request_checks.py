@@ -119,6 +119,8 @@ def test_replayed_challenge_does_not_convict_a_pardoned_key():
         await session.call_replica(participation.SUBMIT_ORDER, participation.OrderRequest(order))
         with pytest.raises(InvalidRequestError, match="before the pardon of participant 7"):
             await session.call_replica(participation.SUBMIT_CHALLENGE, request)
+        await asyncio.sleep(1)
+        assert cluster.nodes["replica-0"].collect_metrics()["roundledger_convictions_total"] == 1
 
     cluster.loop.run(run_scenario())
 

@@ -177,6 +177,7 @@ class Replica:
             "roundledger_online_hosts": status.online_host_count,
             "roundledger_online_auditors": status.online_auditor_count,
         }
+        pardon_count = sum(map(len, self.state.audits.pardons.values()))
         # Until it has rejoined, a replica cannot know what it lacks.
         min_uncopied_count = int(not self.log.has_rejoined)
         return {
@@ -207,7 +208,8 @@ class Replica:
             "roundledger_open_disputes": status.open_dispute_count,
             "roundledger_hosts": status.host_count,
             "roundledger_auditors": status.auditor_count,
-            "roundledger_convictions_total": status.conviction_count,
+            # A counter must not fall at a pardon: its readers would take that for a restart.
+            "roundledger_convictions_total": status.conviction_count + pardon_count,
             "roundledger_advisories_total": status.advisory_count,
             "roundledger_accepted_contributions_total": self.state.next_contribution_id,
         }
