@@ -101,3 +101,34 @@ async def test_a_lagging_member_does_not_refuse_a_pardoned_substitute_for_good(m
         await cluster.send_upload(2, upload)
     with pytest.raises(InvalidRequestError):
         await cluster.send_upload(0, upload)
+
+
+@pytest.mark.parametrize("has_payload", [False, True])
+@run_simulated
+async def test_a_lagging_member_does_not_call_an_accepted_upload_stored(has_payload):
+    cluster = await Cluster().start()
+    cluster.replica.open_round()
+    [upload] = cluster.build_uploads(0)
+    await asyncio.sleep(1)
+    peer_names = [] if has_payload else ["aggregator-0", "aggregator-1"]
+    cluster.network.partition(["aggregator-2"], ["replica-0"])
+    cluster.network.block(peer_names, ["aggregator-2"])
+    assert await cluster.send_upload(0, upload, wait_ms=1_000) == "accepted"
+    cluster.network.heal()
+    cluster.network.partition(["aggregator-2"], ["replica-0"])
+    with pytest.raises(UnavailableError):
+        await cluster.send_upload(2, upload)
+
+
+@run_simulated
+async def test_a_lagging_member_does_not_call_an_accepted_upload_superseded(monkeypatch):
+    cluster = await Cluster().start()
+    cluster.replica.open_round()
+    [upload] = cluster.build_uploads(0)
+    await asyncio.sleep(1)
+    cluster.network.partition(["aggregator-2"], ["replica-0"])
+    assert await cluster.send_upload(0, upload, wait_ms=1_000) == "accepted"
+    # What a state says in which the slot still holds a convicted substitute's update.
+    monkeypatch.setattr(uploads, "judge_upload", lambda *_: Admission.SLOT_FILLED)
+    with pytest.raises(UnavailableError):
+        await cluster.send_upload(2, upload)

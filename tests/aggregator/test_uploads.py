@@ -29,7 +29,9 @@ async def test_retry_returns_the_present_status_at_any_node():
     cluster = await Cluster().start()
     cluster.replica.open_round()
     [upload] = cluster.build_uploads(0)
+    cluster.replica.is_accepting = False
     assert await cluster.send_upload(0, upload) == "stored"
+    cluster.replica.is_accepting = True
     assert await cluster.send_upload(1, upload, wait_ms=1000) == "accepted"
     await cluster.close_round(vote_count=3)
     await asyncio.sleep(1)

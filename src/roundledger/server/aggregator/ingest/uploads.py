@@ -34,6 +34,7 @@ _PROVISIONAL_ADMISSIONS = (
     Admission.STALE_BASE,
     Admission.NOT_ELIGIBLE,
     Admission.CONVICTED,
+    Admission.SLOT_FILLED,
 )
 _REFUSALS: dict[Admission, tuple[type[RequestError], str]] = {
     Admission.EQUIVOCATION: (InvalidRequestError, "the executor signed another header for it"),
@@ -176,6 +177,10 @@ class UploadHandler:
             return Admission.EQUIVOCATION
         await self._replicator.replicate(pending, update, wait_ms)
         admission = await self._judge_header(header.body)
+        if admission is Admission.ADMISSIBLE and pending.stage is Stage.DURABLE:
+            # Another node may have answered `accepted` already, from a later state.
+            await self._ledger.synchronize()
+            admission = judge_upload(self._ledger.state, header.body)
         # A resolved header is admissible again only if a rollback has reopened its round.
         if admission is Admission.ADMISSIBLE and pending.stage is not Stage.DURABLE:
             raise UnavailableError(
