@@ -17,9 +17,15 @@ kept the fakes under the final round's URL in the same way.
 A member cannot check a compacted payload against its header: the update digest is a Merkle root over all stripes, and those
 files have no proofs. Only `export`, which has all stripes, finds wrong copies that an earlier release stored.
 
-**Open.** Without `seal_index`, a non-final round's URL can still serve two contents, though no cache keeps either. When the first is served, the final
-bytes do not exist yet, so the only fix is to refuse it. That breaks every client of the documented API that reads a committed round's updates.
-`tests/aggregator/test_known_issues.py` shows it.
+**The URL without `seal_index`.** The first fix left it serving two contents, one before and one after the rollback, and only
+narrowed the promise. It now answers `unavailable`, with the `seal_index` to use, until the round is final. A client of an earlier release
+retries, and gets the final bytes. The project's own clients name the commit or read only final rounds.
+
+| Alternative | Why not |
+|---|---|
+| Serve the final bytes from the start, as the script of the find expects | They do not exist yet: the hosts compute them after the conviction |
+| Redirect to the URL with `seal_index` | A client that follows redirects still joins ranges of two commits |
+| Bind the URL to its first commit | The final round's URL would then fail for good |
 
 **Tests.** `tests/aggregator/test_stale_views.py`, `tests/network/test_temporary_objects.py`, and the conflict in
-`tests/aggregator/test_archive_losses.py`. **Cost.** Caches that an earlier release filled must be emptied once.
+`tests/aggregator/test_archive_losses.py`. **Cost.** Caches that an earlier release filled must be emptied once. A third party that reads non-final updates must add `seal_index`.

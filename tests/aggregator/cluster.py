@@ -394,8 +394,11 @@ class Cluster:
         summary, headers, _ = self.replica.round_replies[round_number]
         for stripe_index in self.nodes[index].members:
             digest = summary.commit.results[stripe_index].aggregate
+            seal_index = (
+                summary.commit.seal_index if round_number > self.state.final_round else None
+            )
             request = stripes.UpdatesRead(
-                stripe_index, round_number, digest, offset=offset, max_bytes=max_bytes
+                stripe_index, round_number, digest, seal_index, offset=offset, max_bytes=max_bytes
             )
             reply = await self.call(index, stripes.GET_UPDATES, request)
             expected = b"".join(self.payloads[h.body.update_digest][stripe_index] for h in headers)

@@ -6,7 +6,7 @@ from contextlib import suppress
 import pytest
 
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
-from roundledger.protocol.api.stripes import GET_SUM, GET_UPDATES, ObjectRead, UpdatesRead
+from roundledger.protocol.api.stripes import GET_SUM, ObjectRead
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.manifest import PolicyV2
 from roundledger.protocol.orders import ExcludeData, Order, RemoveData
@@ -23,7 +23,6 @@ from tests.client.scenarios import (
     start_auditors,
     wait_for_completion,
 )
-from tests.simulation.loop import wait_until
 
 
 @pytest.mark.xfail(strict=True, raises=UnavailableError, reason="nothing reproduces a lost fake")
@@ -69,27 +68,6 @@ async def test_every_equivocation_that_the_group_has_seen_convicts(send_and_forg
         await cluster.send_upload(1, second)
     await asyncio.sleep(5)
     assert CHEATER in cluster.state.convictions
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two commits can have one sum")
-@run_simulated
-async def test_non_final_updates_never_change_under_a_path_without_a_seal_index():
-    cluster, contents = await Cluster().start(), []
-    await cluster.run_rounds(1)
-    payloads = list(cluster.payloads.values())[:3]
-    for ordered in payloads, payloads[::-1]:
-        if contents:
-            cluster.replica.convict_participant(0)
-            await cluster.run_rounds(1)
-        round_ = cluster.state.open_round or cluster.replica.open_round()
-        for host_index, item in enumerate(ordered, 1):
-            await cluster.submit_uploads(cluster.build_uploads(host_index, payloads=item))
-        await wait_until(lambda round_=round_: len(round_.contributions) == len(payloads))
-        await cluster.close_round(vote_count=3)
-        await cluster.nodes[0].ledger.synchronize()
-        request = UpdatesRead(0, 2, cluster.state.head_commit.results[0].aggregate)
-        contents.append((request, bytes((await cluster.call(0, GET_UPDATES, request)).data)))
-    assert len(dict(contents)) == len(set(contents))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="re-execution needs the removed data")

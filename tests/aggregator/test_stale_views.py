@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from roundledger.ledger.admission import Admission
 from roundledger.protocol.api.stripes import (
@@ -54,10 +55,36 @@ async def test_repair_copies_no_updates_of_another_commit_with_the_same_sum():
 
 
 @run_simulated
+async def test_no_path_serves_two_contents_although_two_commits_have_one_sum():
+    cluster, contents = await Cluster().start(), []
+    await cluster.run_rounds(1)
+    payloads = list(cluster.payloads.values())[:3]
+    for ordered in payloads, payloads[::-1]:
+        if contents:
+            cluster.replica.convict_participant(0)
+            await cluster.run_rounds(1)
+        round_ = cluster.state.open_round or cluster.replica.open_round()
+        for host_index, item in enumerate(ordered, 1):
+            await cluster.submit_uploads(cluster.build_uploads(host_index, payloads=item))
+        await wait_until(lambda round_=round_: len(round_.contributions) == len(payloads))
+        await cluster.close_round(vote_count=3)
+        commit = cluster.state.head_commit
+        request = UpdatesRead(0, 2, commit.results[0].aggregate)
+        with pytest.raises(UnavailableError, match=f"seal_index={commit.seal_index}"):
+            await cluster.call(0, GET_UPDATES, request)
+        reply = await cluster.call(0, GET_UPDATES, replace(request, seal_index=commit.seal_index))
+        contents.append(bytes(reply.data))
+    assert contents[0] != contents[1]
+    await cluster.finalize_rounds()
+    assert (await cluster.call(0, GET_UPDATES, request)).data == contents[1]
+
+
+@run_simulated
 async def test_only_final_updates_may_be_cached():
     cluster = await Cluster().start()
     await cluster.run_rounds(1)
-    request = UpdatesRead(0, 1, cluster.state.head_commit.results[0].aggregate)
+    commit = cluster.state.head_commit
+    request = UpdatesRead(0, 1, commit.results[0].aggregate, commit.seal_index)
     assert not (await cluster.call(0, GET_UPDATES, request)).is_permanent
     await cluster.finalize_rounds()
     await cluster.wait_for_history()

@@ -219,6 +219,7 @@ async def test_updates_are_unreadable_before_the_seal():
     with pytest.raises(NotFoundError):
         await cluster.call(0, stripes.GET_UPDATES, request)
     await cluster.close_round()
+    request = replace(request, seal_index=cluster.state.head_commit.seal_index)
     assert (await cluster.call(0, stripes.GET_UPDATES, request)).data == upload.payload
 
 

@@ -91,7 +91,7 @@ class RandomClient:
 
     def _list_downloads(self):
         head = self._random.choice(self._timeline.states[-30:]).head
-        return list(iterate_downloads(self._simulation.run.manifest, head))
+        return list(iterate_downloads(self._simulation, head))
 
     def _list_repeats(self):
         uploads = list(self._simulation.monitor.oracle.uploads.values())
@@ -105,14 +105,17 @@ class RandomClient:
         ]
 
 
-def iterate_downloads(manifest, attempt):
+def iterate_downloads(simulation, attempt):
     """Yield (group, endpoint, request) for each object of `attempt` and its parents."""
+    manifest, final_round = simulation.run.manifest, simulation.monitor.state.final_round
     while number := attempt.round_number:
+        seal_index = attempt.commit.seal_index if number > final_round else None
         for index, result in enumerate(attempt.commit.results):
             names = manifest.list_group_names(index)
             yield names, stripes.GET_WEIGHTS, stripes.ObjectRead(index, number, result.weights)
             yield names, stripes.GET_DELTA, stripes.ObjectRead(index, number, result.delta)
-            yield names, stripes.GET_UPDATES, stripes.UpdatesRead(index, number, result.aggregate)
+            request = stripes.UpdatesRead(index, number, result.aggregate, seal_index)
+            yield names, stripes.GET_UPDATES, request
         attempt = attempt.parent
 
 
@@ -132,7 +135,7 @@ async def read_every_copy(simulation):
         raise ViolationError("repair", message)
 
     requests = [
-        *iterate_downloads(simulation.run.manifest, head),
+        *iterate_downloads(simulation, head),
         *((simulation.replica_names, reads.GET_ROUND, reads.RoundRead(n)) for n in numbers),
         (simulation.replica_names, reads.GET_CERTIFICATE, reads.CertificateRead()),
     ]

@@ -132,6 +132,7 @@ class ReplyChecker:
             for attempt in reversed(self._timeline.attempts[request.round_number])
             if attempt.commit
             if attempt.commit.results[request.stripe_index].aggregate == request.digest
+            if getattr(request, "seal_index", None) in (None, attempt.commit.seal_index)
         )
         headers = next(matches, None)
         require_condition(headers is not None, "P1", "%s names no commit", request)

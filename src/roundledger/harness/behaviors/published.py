@@ -58,6 +58,7 @@ async def fetch_uploads(
             index,
             RoundNumber(round_number),
             result.aggregate,
+            commit.seal_index,
             offset=headers.index(header) * size,
             max_bytes=size,
         )

@@ -68,7 +68,7 @@ class UpdatesRead(RangeRead, frozen=True):
     round_number: PositiveRoundField
     # The stripe's aggregate digest in that round.
     digest: Digest
-    # Names the commit. Two commits of a round can have different updates with the same sum.
+    # Required until the round is final, because two commits can have the same sum.
     seal_index: Unsigned | None = None
 
 

@@ -72,11 +72,18 @@ class DownloadHandler:
     async def get_updates(self, request: UpdatesRead) -> ByteRange:
         """Only a commit names an aggregate digest, so updates are unreadable before the seal."""
         store = self._store
+        if self._is_ambiguous(request):
+            await store.ledger.synchronize()
         commit = await self._resolve_commit(
             request, lambda result: result.aggregate, request.seal_index
         )
         if store.ledger.is_abandoned(commit):
             raise NotFoundError(f"that commit of round {request.round_number} was abandoned")
+        if self._is_ambiguous(request):
+            raise UnavailableError(
+                f"round {commit.round_number} is not final, so the request must name its commit "
+                f"with seal_index={commit.seal_index}"
+            )
         if commit.round_number == store.pruning_round:
             raise UnavailableError(f"round {commit.round_number} is about to be pruned")
         total_bytes = commit.update_count * store.stripe.payload_bytes
@@ -113,6 +120,11 @@ class DownloadHandler:
                     _, payload = parse_record(await store.read_struck(number, digest))
                 return select_range(request, payload)
         raise NotFoundError(f"committed round {number} has no struck update {digest.hex()}")
+
+    def _is_ambiguous(self, request: UpdatesRead) -> bool:
+        """Until the round is final, a rollback can commit other updates with the same sum."""
+        is_final = request.round_number <= self._store.ledger.state.final_round
+        return request.seal_index is None and not is_final
 
     async def _load_delta(self, commit: StripeCommit) -> Buffer:
         store, digest = self._store, commit.result.delta
