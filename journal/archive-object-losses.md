@@ -25,5 +25,16 @@
 A review by a model that had not written the fix found that a lost group then never asked the archive again, so a round with a fake stopped the run
 although its objects had returned. Each attempt now tries the archive's own index as its last source, without deleting anything.
 
+**It showed again.** In one later run on a loaded machine, the power cut's script found 3, 1 and 3 rounds unarchived after 120 s, with no
+problem in status. The first guess, rounds that a rollback still needed, was wrong. A trace of every request in twelve runs showed repair that
+always ended, but took 45 to 96 s, for two reasons.
+
+| Cause | Fix |
+|---|---|
+| Each inspection of an unreadable object took five attempts and 2.3 s of backoff, one object after another, and again at every poll. A round of 3,000 blocks would take two hours | For 20 s after one object has failed all five while the probe worked, a failed read goes to the probe at once |
+| A member that had declared an object lost never looked at it again. After a peer had replaced it, the others replaced it too, 15 and 30 s later, and each write restarted every member's wait for durability | A damaged object is downloaded once per version, and counts again if it matches its digest |
+
+Dropping the retries altogether was rejected: at 10% random errors, no pass over a large round would end without a false loss.
+
 **Tests.** `tests/aggregator/test_archive_losses.py`, and `test_retention_counts_no_lost_object`.
 **Cost.** At the start of an outage, a read waits for about 2 s before it fails.

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+from collections import Counter
 from random import Random
 
 import pytest
@@ -10,7 +11,7 @@ from msgspec.structs import replace
 from roundledger.protocol.api.nodes import REEXECUTE_STRIPE
 from roundledger.protocol.replies import InvalidRequestError, UnavailableError
 from roundledger.protocol.rpc import Service
-from roundledger.server.aggregator.repair import archiver, compaction
+from roundledger.server.aggregator.repair import archive_scrubber, archiver, compaction
 from roundledger.server.aggregator.store import archived_rounds
 from roundledger.server.aggregator.store.final_index import FinalIndex, Location
 from roundledger.server.aggregator.store.records import Extent
@@ -43,7 +44,7 @@ def fail_reads(archive, keys):
 
 
 def reduce_block_size(monkeypatch, byte_count):
-    for module in archived_rounds, archiver, compaction:
+    for module in archived_rounds, archive_scrubber, archiver, compaction:
         monkeypatch.setattr(module, "ARCHIVE_BLOCK_BYTES", byte_count, raising=False)
 
     async def find_whole_index(archive, round_number):
@@ -121,6 +122,36 @@ async def test_recent_objects_that_became_unreadable_are_uploaded_again():
     fail_reads(archive, keys := set(archive.objects))
     await cluster.run_rounds(5, is_finalized=True)
     await asyncio.sleep(120)
+    assert not keys and not any(map(cluster.count_local_rounds, cluster.indexes))
+
+
+async def lose_recent_rounds(round_count):
+    """Return a cluster whose archive cannot return any object, and those objects' keys."""
+    archive = create_archive()
+    cluster = await Cluster(archive=archive, archive_durability_ms=15_000).start()
+    await cluster.run_rounds(round_count, is_finalized=True)
+    await wait_until(lambda: sum(key.endswith("index") for key in archive.objects) == round_count)
+    assert all(cluster.count_local_rounds(index) == round_count for index in cluster.indexes)
+    fail_reads(archive, keys := set(archive.objects))
+    archive.written_keys.clear()
+    return cluster, keys
+
+
+@run_simulated
+async def test_one_member_replaces_an_unreadable_object_for_all():
+    cluster, _ = await lose_recent_rounds(3)
+    await asyncio.sleep(300)
+    counts = Counter(key for key in cluster.archive.written_keys if key.endswith("index"))
+    assert list(counts.values()) == [1, 1, 1]
+    assert not any(map(cluster.count_local_rounds, cluster.indexes))
+
+
+@run_simulated
+async def test_unreadable_objects_do_not_each_wait_for_a_backoff(monkeypatch):
+    reduce_block_size(monkeypatch, 8)
+    cluster, keys = await lose_recent_rounds(3)
+    assert len(keys) > 100
+    await asyncio.sleep(90)
     assert not keys and not any(map(cluster.count_local_rounds, cluster.indexes))
 
 

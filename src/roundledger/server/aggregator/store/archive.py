@@ -81,8 +81,11 @@ class ArchiveClient:
         # Both by kind of request, because a full or read-only store still answers reads.
         self._failure_counts: Counter[str] = Counter()
         self._retry_ms: Counter[str] = Counter()
-        # Objects whose content was wrong or unreadable, which their metadata does not show.
-        self._damaged_keys: set[str] = set()
+        # Objects whose content was wrong or unreadable, which their metadata does not show, with
+        # the latest version that was checked.
+        self._damaged_versions: dict[str, str | None] = {}
+        # A store seldom loses just one object, so until then a failed read is not repeated.
+        self._expects_losses_until_ms = 0
         # By key: when a download first failed although the store worked.
         self._unreadable_since_ms: dict[str, int] = {}
         self._probe_key = f"{context.run.run_id.hex()}/probe-{context.node_index}"
@@ -92,7 +95,7 @@ class ArchiveClient:
     def record_loss(self, key: str, *, is_damaged: bool) -> None:
         self.counters["lost_objects"] += 1
         if is_damaged:
-            self._damaged_keys.add(key)
+            self._damaged_versions[key] = None
 
     def reject_write(self, key: str) -> UnavailableError:
         """Count an acknowledged write that the store does not show as a failure."""
@@ -103,10 +106,10 @@ class ArchiveClient:
 
     async def read_object(self, key: str, max_bytes: int) -> bytes | None:
         """Also return None for an object that the store persistently cannot return."""
-        since_ms = self._unreadable_since_ms.get(key)
+        expects_failure = key in self._unreadable_since_ms or self._expects_losses()
         try:
             data = await self._send_request(
-                _READ, lambda: self._archive.read_object(key, max_bytes), since_ms is not None
+                _READ, lambda: self._archive.read_object(key, max_bytes), expects_failure
             )
         except (BackoffError, ThrottledError):
             raise
@@ -123,32 +126,52 @@ class ArchiveClient:
 
         A caller then uploads its own copy or downloads the object, which are harmless mistakes.
         """
-        if key in self._damaged_keys:
-            return None
+        expects_failure = key in self._damaged_versions or self._expects_losses()
         try:
-            return await self._send_request(_READ, lambda: self._archive.inspect_object(key))
+            info = await self._send_request(
+                _READ, lambda: self._archive.inspect_object(key), expects_failure
+            )
         except (BackoffError, ThrottledError):
             raise
         except UnavailableError:
             if not await self._probe_store():
                 raise
+            if not expects_failure:
+                self._expects_losses_until_ms = get_monotonic_ms() + LOSS_TIMEOUT_MS
             return None
+        return info if info and await self._is_intact(key, info) else None
 
     async def write_object(self, key: str, data: bytes) -> None:
         await self._send_request(_WRITE, lambda: self._archive.write_object(key, data))
         self.counters["written_bytes"] += len(data)
-        self._damaged_keys.discard(key)
+        self._damaged_versions.pop(key, None)
         self._unreadable_since_ms.pop(key, None)
 
     async def delete_object(self, key: str) -> None:
         await self._send_request(_DELETE, lambda: self._archive.delete_object(key))
+
+    def _expects_losses(self) -> bool:
+        return get_monotonic_ms() < self._expects_losses_until_ms
+
+    async def _is_intact(self, key: str, info: ObjectInfo) -> bool:
+        """Download each version of a damaged object once, since a peer may have replaced it.
+
+        Replacing it again would restart that peer's wait for durability.
+        """
+        if self._damaged_versions.get(key, info.version) != info.version:
+            self._damaged_versions[key] = info.version
+            with suppress(UnavailableError):
+                data = await self.read_object(key, info.summary.byte_count)
+                if data and await summarize_object(data) == info.summary:
+                    self._damaged_versions.pop(key, None)
+        return key not in self._damaged_versions
 
     async def _confirm_loss(self, key: str) -> bool:
         """Return whether an object whose download has just failed counts as lost."""
         since_ms = self._unreadable_since_ms.get(key)
         if since_ms is not None and get_monotonic_ms() - since_ms < LOSS_TIMEOUT_MS:
             return False
-        if since_ms is not None and key in self._damaged_keys:
+        if since_ms is not None and key in self._damaged_versions:
             return True
         if not await self._probe_store():
             if since_ms is not None:
@@ -159,7 +182,7 @@ class ArchiveClient:
         if since_ms is None:
             self._unreadable_since_ms[key] = get_monotonic_ms()
             return False
-        self._damaged_keys.add(key)
+        self._damaged_versions[key] = None
         return True
 
     async def _probe_store(self) -> bool:
@@ -203,7 +226,7 @@ class ArchiveClient:
                 value = await send()
             except UnavailableError as error:
                 self.counters["failures"] += 1
-                if expects_failure:
+                if expects_failure and not isinstance(error, ThrottledError):
                     raise
                 if failure_count == self._failure_counts[kind]:  # Concurrent failures count once.
                     self._start_backoff(kind, error, get_monotonic_ms() - start_ms)
