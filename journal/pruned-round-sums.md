@@ -23,8 +23,7 @@ varies, which an independent test of the operator's tools, by a model that had n
 dense int8 updates. At 1.2 billion parameters and 12 GB of updates per round, 4.8 GB stay (calculated). With an archive,
 members download the updates once to add them. Adding them before the upload would avoid that, but would not cover rounds that are archived already.
 
-**Not fixed.** If the archive loses a block with a missed fake after every member has deleted its copy, nothing has those bytes.
-That loss is outside the promised faults, and any further copy in the same store can be lost as well.
+A missed fake that the archive loses is the subject of [archived-round-parities.md](archived-round-parities.md).
 
 ## `data remove` raced with pruning (N7)
 

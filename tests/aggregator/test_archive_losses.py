@@ -213,7 +213,7 @@ async def test_a_lost_block_is_restored_beside_a_fake(monkeypatch):
 @run_simulated
 async def test_lost_fakes_are_reported_and_cost_no_further_executions():
     cluster = await Cluster(archive=create_archive()).start()
-    requested = refuse_reexecutions(cluster, {0})
+    requested = refuse_reexecutions(cluster, {0, 1})
     await cluster.run_rounds(2, is_finalized=True)
     await cluster.wait_until_archived()
     for key in [key for key in cluster.archive.objects if key.endswith("/000000")]:

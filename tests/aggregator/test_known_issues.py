@@ -25,11 +25,11 @@ from tests.client.scenarios import (
 )
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="nothing reproduces a lost fake")
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="a parity restores one update")
 @run_simulated
-async def test_a_round_stays_replayable_after_the_archive_loses_a_missed_fake():
+async def test_a_round_stays_replayable_after_the_archive_loses_two_of_its_missed_fakes():
     cluster = await Cluster(archive=create_archive()).start()
-    refuse_reexecutions(cluster, {0})
+    refuse_reexecutions(cluster, {0, 1})
     await cluster.run_rounds(1, is_finalized=True)
     await cluster.wait_until_archived()
     [key] = [key for key in cluster.archive.objects if key.endswith("/000000")]

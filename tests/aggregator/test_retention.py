@@ -45,7 +45,8 @@ async def test_each_round_is_archived_once_and_stays_readable():
 
 @run_simulated
 async def test_a_lost_state_is_copied_instead_of_replayed_from_the_archive():
-    cluster = await Cluster(archive=create_archive()).start()
+    # The scrubbers' reads would count as a replay.
+    cluster = await Cluster(archive=create_archive(), scrub_interval_ms=10**6).start()
     await cluster.run_rounds(3, is_finalized=True)
     await cluster.wait_until_archived()
     cluster.crash_node(1)

@@ -46,6 +46,10 @@ class IndexRequest(Message, frozen=True):
     round_number: PositiveRoundField
 
 
+class ParityReply(BulkMessage, frozen=True):
+    parity: memoryview
+
+
 class FinalStateRequest(Message, frozen=True):
     stripe_index: Unsigned
     min_round: PositiveRoundField
@@ -84,6 +88,9 @@ FETCH_OBJECT = Endpoint(
 )
 FETCH_INDEX = Endpoint(
     "fetch_index", IndexRequest, FinalIndex, "Where a member keeps the updates of a final round."
+)
+FETCH_PARITY = Endpoint(
+    "fetch_parity", IndexRequest, ParityReply, "The XOR of the updates of an archived round."
 )
 PIN_FINAL_STATE = Endpoint(
     "pin_final_state",

@@ -151,7 +151,7 @@ class GroupMember:
                     store, archive, states, self.peers, pacer, self.guard, context.problems
                 )
                 tasks.create_task(archiver.run())
-                tasks.create_task(ArchiveScrubber(store, archive, context.random).run())
+                tasks.create_task(ArchiveScrubber(store, archive, self.peers, context.random).run())
             if isinstance(files := self._shared.load_initial_weights, InitialStateFiles):
                 initial = InitialStateRepairer(store, self.peers, files, context.problems)
                 tasks.create_task(initial.scrub_files())

@@ -7,6 +7,8 @@ from typing import NoReturn
 
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.replies import NotFoundError, UnavailableError
+from roundledger.server.aggregator.peers import PeerGroup
+from roundledger.server.aggregator.repair.parities import restore_parity
 from roundledger.server.aggregator.repair.scrubber import iterate_complete_rounds
 from roundledger.server.aggregator.store.archive import summarize_object
 from roundledger.server.aggregator.store.archived_rounds import (
@@ -25,9 +27,12 @@ MEAN_DOWNLOAD_BYTES = 64 * 1024
 
 
 class ArchiveScrubber:
-    def __init__(self, store: StripeStore, archive: ArchivedRounds, random: Random) -> None:
+    def __init__(
+        self, store: StripeStore, archive: ArchivedRounds, peers: PeerGroup, random: Random
+    ) -> None:
         self._store = store
         self._archive = archive
+        self._peers = peers
         self._random = random
 
     async def run(self) -> NoReturn:
@@ -43,6 +48,8 @@ class ArchiveScrubber:
         index = await store.history.read_index(number)
         if index.location in LOCAL_LOCATIONS:
             return
+        async with store.history.lock_round(number):
+            await restore_parity(store, self._peers, number)
         total_bytes = index.count_content_bytes(store.stripe.payload_bytes)
         for block_index, digest in enumerate(index.block_digests):
             byte_count = min(ARCHIVE_BLOCK_BYTES, total_bytes - block_index * ARCHIVE_BLOCK_BYTES)

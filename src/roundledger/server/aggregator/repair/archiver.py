@@ -21,6 +21,7 @@ from roundledger.server.aggregator.repair.content_checks import (
     verify_local_content,
 )
 from roundledger.server.aggregator.repair.ledger_guard import LedgerGuard
+from roundledger.server.aggregator.repair.parities import store_parity
 from roundledger.server.aggregator.store.archive import ObjectInfo, ObjectSummary, summarize_object
 from roundledger.server.aggregator.store.archived_rounds import (
     ARCHIVE_BLOCK_BYTES,
@@ -316,6 +317,7 @@ class Archiver:
         index = await history.read_index(number)
         if index != copy.index or copy.archived_index is None:
             return  # Repair or the pruner has replaced the content since the comparison.
+        await store_parity(self._store, index)
         if index.location is Location.SUM:
             await self._archive.delete_updates(index.commit)
         if index != copy.archived_index:

@@ -12,6 +12,7 @@ from roundledger.protocol.identifiers import (
 )
 from roundledger.protocol.replies import NotFoundError, RequestError, UnavailableError
 from roundledger.server.aggregator.peers import PeerGroup
+from roundledger.server.aggregator.repair.parities import iterate_parities, xor_payloads
 from roundledger.server.aggregator.store.archived_rounds import ARCHIVE_BLOCK_BYTES
 from roundledger.server.aggregator.store.final_index import PRUNED_LOCATIONS, FinalIndex, Location
 from roundledger.server.aggregator.store.records import Extent
@@ -48,7 +49,7 @@ async def write_compacted(
         # The sum does not show which copy was wrong, so each source comes first once.
         for attempt_index in range(len(peers.member_names)):
             with suppress(VerificationError):
-                return await _Compaction(store, peers, commit, attempt_index).write_file(name)
+                return await _attempt_compaction(store, peers, commit, attempt_index, name)
             store.wrong_value_count += 1
         raise VerificationError(
             f"no copy of the updates of round {commit.round_number} has its aggregate digest"
@@ -56,6 +57,25 @@ async def write_compacted(
     except RECOVERABLE_ERRORS:
         # A partial file would keep a full disk full.
         await asyncio.to_thread(store.disk.delete_file, name)
+        raise
+
+
+async def _attempt_compaction(
+    store: StripeStore, peers: PeerGroup, commit: StripeCommit, attempt_index: int, name: str
+) -> tuple[Extent, ...]:
+    """If a single update is lost, derive it from the round's parity."""
+    first = _Compaction(store, peers, commit, attempt_index)
+    try:
+        return await first.write_file(name)
+    except LostUpdatesError as error:
+        if store.archive and len(error.update_indexes) == 1:
+            async for parity in iterate_parities(store, peers, commit.round_number):
+                payload = bytearray(parity)
+                await asyncio.to_thread(xor_payloads, payload, [first.parity])
+                second = _Compaction(store, peers, commit, attempt_index)
+                second.derived_payloads[error.update_indexes[0]] = memoryview(payload)
+                with suppress(VerificationError):
+                    return await second.write_file(name)
         raise
 
 
@@ -72,6 +92,10 @@ class _Compaction:
         self._outage: UnavailableError | None = None
         self._has_asked_archive = False
         self._unadopted_index: FinalIndex | None = None
+        # The XOR of the payloads that were found, if there is an archive.
+        self.parity = bytearray(store.stripe.payload_bytes if store.archive else 0)
+        # By update index.
+        self.derived_payloads: dict[int, memoryview] = {}
 
     async def write_file(self, name: str) -> tuple[Extent, ...]:
         disk, stripe = self._store.disk, self._store.stripe
@@ -81,6 +105,8 @@ class _Compaction:
         with await asyncio.to_thread(SegmentFile, disk, name, create=True) as segment:
             for indexes in stripe.split_batches(range(self._commit.update_count)):
                 payloads = await self._obtain_payloads(indexes)
+                if self.parity:
+                    await asyncio.to_thread(xor_payloads, self.parity, payloads.values())
                 lost_indexes += [index for index in indexes if index not in payloads]
                 if not lost_indexes:
                     ordered = [payloads[index] for index in indexes]
@@ -102,7 +128,7 @@ class _Compaction:
 
     async def _obtain_payloads(self, indexes: Sequence[int]) -> dict[int, memoryview]:
         """Combine the sources per update, because a lost one must not take its neighbours along."""
-        payloads: dict[int, memoryview] = {}
+        payloads = {key: item for key, item in self.derived_payloads.items() if key in indexes}
         outage = None
         if self._attempt_index == 0:
             try:

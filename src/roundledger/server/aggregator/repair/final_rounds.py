@@ -21,12 +21,14 @@ from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.repair.compaction import LostUpdatesError, write_compacted
 from roundledger.server.aggregator.repair.ledger_guard import LedgerGuard
+from roundledger.server.aggregator.repair.parities import restore_parity
 from roundledger.server.aggregator.repair.pruned_sums import find_sum, write_sum
 from roundledger.server.aggregator.repair.results import collect_result
 from roundledger.server.aggregator.store.final_index import (
     ARCHIVED_LOCATIONS,
     LOCAL_LOCATIONS,
     PRUNED_LOCATIONS,
+    UPDATE_LOCATIONS,
     FinalIndex,
     Location,
 )
@@ -168,6 +170,8 @@ class HistoryKeeper:
             index = await self._find_remote_index(
                 commit, stored, known
             ) or await self._copy_content(commit, known, temporary_name)
+            if store.archive and index.location not in UPDATE_LOCATIONS:
+                await restore_parity(store, self._peers, round_number)
             await history.write_result(index, result)
             await store.rounds.retire(round_number)
         await history.delete_other_copies(index)

@@ -97,6 +97,8 @@ class LostRoundRepairer:
             stripe_weights = await store.ledger.fetch_base_weights(content)
             await self._restorer.reexecute_share(missing, stripe_weights)
             return
+        if isinstance(error, LostUpdatesError) and len(lacking) < len(headers):
+            return  # With the restored updates, the keeper may derive the fake from the parity.
         store.irreparable_rounds.add(number)
         message = (
             f"the final update of host_index={missing[0].body.slot.host_index} is false, so no "

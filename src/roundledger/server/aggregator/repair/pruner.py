@@ -11,6 +11,7 @@ from roundledger.protocol.api.reads import GET_CERTIFICATE, CertificateRead
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import NotFoundError
 from roundledger.server.aggregator.peers import PeerGroup
+from roundledger.server.aggregator.repair.parities import store_parity
 from roundledger.server.aggregator.repair.pruned_sums import find_sum, write_sum
 from roundledger.server.aggregator.store.final_index import PRUNED_LOCATIONS, FinalIndex, Location
 from roundledger.server.aggregator.store.stripe_store import StripeStore
@@ -79,6 +80,7 @@ class Pruner:
         """Return False if the round is held now. The archiver deletes the archive's blocks."""
         store, history, number = self._store, self._store.history, index.commit.round_number
         result = await history.read_result(number)
+        await store_parity(store, index)
         summed = await self._store_sum(index)
         # `data remove` asks for the updates after its exclusion is logged. Either it finds them
         # withheld, or this barrier finds the exclusion.

@@ -13,6 +13,7 @@ from roundledger.server.aggregator.endpoints import (
     FinalStateReply,
     FinalStateRequest,
     IndexRequest,
+    ParityReply,
 )
 from roundledger.server.aggregator.serve.downloads import select_range
 from roundledger.server.aggregator.serve.weights import WeightsBuilder
@@ -71,6 +72,11 @@ class GroupHandler:
         if index := await self._store.history.find_index(request.round_number):
             return index
         raise NotFoundError(f"round {request.round_number} has no result file")
+
+    async def get_parity(self, request: IndexRequest) -> ParityReply:
+        if parity := await self._store.history.find_parity(request.round_number):
+            return ParityReply(memoryview(parity))
+        raise NotFoundError(f"round {request.round_number} has no parity file")
 
     async def pin_final_state(self, request: FinalStateRequest) -> FinalStateReply:
         states, final_round = self._states, self._store.ledger.state.final_round

@@ -11,7 +11,7 @@ from contextlib import contextmanager, suppress
 from weakref import WeakValueDictionary
 
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.encoding import Record, encode
+from roundledger.protocol.encoding import Buffer, Record, encode
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.aggregator.store.archived_rounds import ArchivedRounds, build_pruned_error
 from roundledger.server.aggregator.store.final_index import (
@@ -26,10 +26,11 @@ from roundledger.server.aggregator.store.verified import matches_digest
 from roundledger.storage.disk import DamagedRecordError, Disk, StorageError
 from roundledger.storage.framing import HEADER_BYTES
 from roundledger.storage.segment import SegmentFile
-from roundledger.storage.snapshot import replace_segment
+from roundledger.storage.snapshot import read_snapshot, replace_segment, write_snapshot
 
 ROUNDS_PER_DIRECTORY = 1000  # Part of the stored format.
 RESULT_SUFFIX = "result"
+PARITY_SUFFIX = "parity"
 _RESULT_NAME = re.compile(rf".*/([0-9]{{10}})\.{RESULT_SUFFIX}")
 
 
@@ -138,6 +139,17 @@ class HistoryStore:
                 segment.append([encode(index), encode(deltas), *result.struck.values()])
 
         await asyncio.to_thread(write_file)
+
+    async def find_parity(self, round_number: int) -> bytes | None:
+        """Return the XOR of a round's updates, unless it is missing or damaged."""
+        name = self.format_name(round_number, PARITY_SUFFIX)
+        with suppress(DamagedRecordError):
+            return await asyncio.to_thread(read_snapshot, self._disk, name)
+        return None
+
+    async def write_parity(self, round_number: int, parity: Buffer) -> None:
+        name = self.format_name(round_number, PARITY_SUFFIX)
+        await asyncio.to_thread(write_snapshot, self._disk, name, parity)
 
     async def delete_other_copies(self, index: FinalIndex) -> None:
         """Delete the round's update files that `index` does not refer to."""

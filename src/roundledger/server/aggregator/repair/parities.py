@@ -1,0 +1,74 @@
+"""Keeps the XOR of a round's updates on the disk when the updates move to the archive.
+
+No re-execution reproduces a fake that the audits missed. If the archive loses it, the parity and
+the round's other updates give its bytes. See journal/archived-round-parities.md.
+"""
+
+import asyncio
+from collections.abc import AsyncIterator, Iterable
+from contextlib import suppress
+
+import numpy as np
+
+from roundledger.protocol.encoding import Buffer
+from roundledger.protocol.identifiers import RoundNumber
+from roundledger.protocol.replies import RequestError
+from roundledger.server.aggregator.endpoints import FETCH_PARITY, IndexRequest
+from roundledger.server.aggregator.peers import PeerGroup
+from roundledger.server.aggregator.store.final_index import UPDATE_LOCATIONS, FinalIndex
+from roundledger.server.aggregator.store.space import SpaceUse
+from roundledger.server.aggregator.store.stripe_store import StripeStore
+
+
+def xor_payloads(parity: bytearray, payloads: Iterable[Buffer]) -> None:
+    values = np.frombuffer(parity, np.uint8)
+    for payload in payloads:
+        values ^= np.frombuffer(payload, np.uint8)
+
+
+async def store_parity(store: StripeStore, index: FinalIndex) -> None:
+    """Call before the local updates that `index` names are deleted."""
+    has_updates = index.location in UPDATE_LOCATIONS and index.commit.update_count > 0
+    if store.archive and has_updates and _has_room(store):
+        parity = bytearray(store.stripe.payload_bytes)
+        async for _, payloads in store.iterate_payloads(index.commit):
+            await asyncio.to_thread(xor_payloads, parity, payloads)
+        await store.history.write_parity(index.commit.round_number, parity)
+
+
+async def restore_parity(store: StripeStore, peers: PeerGroup, round_number: int) -> None:
+    """Copy a missing or damaged parity from a peer. Rounds of earlier releases have none."""
+    if _has_room(store) and not await store.history.find_parity(round_number):
+        for name in peers.peer_names:
+            if not peers.is_suspected(name) and (
+                parity := await _fetch_parity(store, peers, name, round_number)
+            ):
+                await store.history.write_parity(round_number, parity)
+                return
+
+
+async def iterate_parities(
+    store: StripeStore, peers: PeerGroup, round_number: int
+) -> AsyncIterator[Buffer]:
+    """Yield each member's copy. Only the round's sum shows whether one is right."""
+    if own_parity := await store.history.find_parity(round_number):
+        yield own_parity
+    for name in peers.sort_by_health(peers.peer_names):
+        if parity := await _fetch_parity(store, peers, name, round_number):
+            yield parity
+
+
+def _has_room(store: StripeStore) -> bool:
+    """A short disk must free its space, or the run stops."""
+    return store.space.has_room(store.stripe.payload_bytes, SpaceUse.OPTIONAL)
+
+
+async def _fetch_parity(
+    store: StripeStore, peers: PeerGroup, name: str, round_number: int
+) -> memoryview | None:
+    request = IndexRequest(store.stripe.index, RoundNumber(round_number))
+    with suppress(RequestError):
+        parity = (await peers.call(name, FETCH_PARITY, request)).parity
+        if len(parity) == store.stripe.payload_bytes:
+            return parity
+    return None

@@ -1,0 +1,92 @@
+"""The archive loses a fake that the audits missed, after every member has deleted its copy."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from roundledger.protocol.api.stripes import GET_SUM, ObjectRead
+from tests.aggregator.cluster import Cluster, create_archive, run_simulated
+from tests.aggregator.test_archive_losses import refuse_reexecutions
+from tests.simulation.loop import wait_until
+
+
+async def archive_fake(host_index=0, **settings):
+    cluster = await Cluster(archive=create_archive(), **settings).start()
+    refuse_reexecutions(cluster, {host_index})
+    await cluster.run_rounds(1, is_finalized=True)
+    await cluster.wait_until_archived()
+    return cluster
+
+
+async def check_recovery(cluster):
+    expected = dict(cluster.archive.objects)
+    cluster.archive.objects.clear()
+    await asyncio.sleep(60)
+    for index in cluster.nodes:
+        await cluster.check_updates(index, 1)
+        assert not cluster.list_problems(index)
+    assert cluster.archive.objects == expected
+
+
+def get_history(cluster, index):
+    return cluster.nodes[index].members[0].store.history
+
+
+@pytest.mark.parametrize("stripe_groups", [((0,),), ((0, 1, 2),), ((0, 1, 2), (1, 2, 3))])
+@pytest.mark.parametrize("host_index", [0, 3])
+@run_simulated
+async def test_a_lost_fake_is_derived_from_the_parity(host_index, stripe_groups):
+    await check_recovery(
+        await archive_fake(host_index, parameter_count=8200, stripe_groups=stripe_groups)
+    )
+
+
+@run_simulated
+async def test_the_parity_outlives_the_replacement_of_every_member():
+    cluster = await archive_fake()
+    for index in cluster.indexes:
+        cluster.crash_node(index)
+        cluster.disks[index].wipe()
+        cluster.start_node(index)
+        await cluster.wait_until_ready()
+        await wait_until(lambda i=index: not cluster.get_metric(i, "incomplete_final_rounds"))
+    await check_recovery(cluster)
+
+
+@run_simulated
+async def test_a_wrong_parity_restores_nothing():
+    cluster = await archive_fake()
+    for index in 0, 1:
+        parity = bytearray(await get_history(cluster, index).find_parity(1))
+        parity[-1] ^= 1
+        await get_history(cluster, index).write_parity(1, parity)
+    await check_recovery(cluster)
+
+
+@run_simulated
+async def test_the_scrubber_restores_a_missing_parity():
+    cluster = await archive_fake()
+    [name] = cluster.list_files(0, ".parity")
+    cluster.disks[0].delete_file(name)
+    await asyncio.sleep(20)
+    assert await get_history(cluster, 0).find_parity(1) == await get_history(
+        cluster, 1
+    ).find_parity(1)
+
+
+@run_simulated
+async def test_a_lost_sum_that_holds_a_fake_is_restored():
+    archive = create_archive()
+    cluster = await Cluster(8, archive=archive, retention_rounds=1).start()
+    refuse_reexecutions(cluster, {0})
+    await cluster.run_rounds(1)
+    summary, *rest = cluster.replica.round_replies[1]
+    cluster.replica.round_replies[1] = replace(summary, reexecuted_count=8), *rest
+    await cluster.run_rounds(1, is_finalized=True)
+    await asyncio.sleep(20)
+    [key] = [key for key in archive.objects if key.endswith("/sum-000000")]
+    expected = archive.objects.pop(key)
+    await asyncio.sleep(90)
+    request = ObjectRead(0, 1, summary.commit.results[0].aggregate)
+    assert (await cluster.call(0, GET_SUM, request)).data == expected
