@@ -72,7 +72,7 @@ def refuse_reexecutions(cluster, host_indexes):
 
 
 def sum_metric(cluster, name):
-    return sum(cluster.get_metric(index, name) for index in cluster.indexes)
+    return sum(cluster.get_metric(index, name) for index in cluster.nodes)
 
 
 @pytest.mark.parametrize("object_name", ["000000", "index", "delta-"])
@@ -277,6 +277,33 @@ async def test_a_round_that_the_archive_returns_again_is_restored(retention_roun
     keys.clear()
     await asyncio.sleep(30)
     assert all(node.is_ready() for node in cluster.nodes.values())
+
+
+@pytest.mark.parametrize("absent_indexes", [(), (2,)])
+@pytest.mark.parametrize("retention_rounds", [None, 1])
+@pytest.mark.parametrize("lost_names", [("delta-",), ("delta-", "000000", "sum-")])
+@run_simulated
+async def test_a_lost_group_derives_deltas_that_the_archive_lacks(
+    lost_names, retention_rounds, absent_indexes
+):
+    archive = create_archive()
+    cluster = await Cluster(8, archive=archive, retention_rounds=retention_rounds).start()
+    await cluster.run_rounds(3)
+    for number, (summary, *rest) in cluster.replica.round_replies.items():
+        cluster.replica.round_replies[number] = replace(summary, reexecuted_count=8), *rest
+    await cluster.finalize_rounds()
+    await asyncio.sleep(20)
+    cluster.restart_nodes(wiped_indexes=cluster.indexes)
+    for index in absent_indexes:
+        cluster.crash_node(index)
+    for key in [key for key in archive.objects if key.rpartition("/")[2].startswith(lost_names)]:
+        del archive.objects[key]
+    await asyncio.sleep(120)
+    for index in cluster.nodes:
+        assert not cluster.get_metric(index, "incomplete_final_rounds")
+        await cluster.check_objects(index, cluster.replica.round_replies[2][0].commit)
+    assert sum("/delta-" in key for key in archive.objects) == 3
+    assert bool(sum_metric(cluster, "reexecuted_updates_total")) == (len(lost_names) > 1)
 
 
 @run_simulated

@@ -121,10 +121,10 @@ class Deriver:
             if not round_.has_roster or round_ is state.current_round:
                 await self._sums.add_arrivals(round_)
 
-    async def rederive_delta(self, round_number: int) -> None:
+    async def rederive_delta(self, round_number: int, stripe_sum: StripeSum | None = None) -> None:
         """Recompute and store the delta of a committed round, when no member has it."""
         held = await self.rebuild_state(round_number - 1)
-        await self._store_delta((await self.rederive_round(held)).commit)
+        await self._store_delta((await self.rederive_round(held, stripe_sum)).commit)
 
     async def rebuild_state(self, round_number: int) -> HeldState:
         """Return the state of a committed round of the lineage, however old it is."""
@@ -133,10 +133,13 @@ class Deriver:
             held = await self.rederive_round(held)
         return held
 
-    async def rederive_round(self, parent: HeldState) -> HeldState:
+    async def rederive_round(
+        self, parent: HeldState, stripe_sum: StripeSum | None = None
+    ) -> HeldState:
         """Return the verified state of the committed round after `parent`."""
         commit = await self._store.load_commit(parent.round_number + 1)
-        held = await self._advance(parent, commit.seal_index, await self._sums.load_sum(commit))
+        stripe_sum = stripe_sum or await self._sums.load_sum(commit)
+        held = await self._advance(parent, commit.seal_index, stripe_sum)
         if self._ledger.is_abandoned(commit) or self._ledger.is_abandoned(parent.commit):
             raise UnavailableError(f"round {commit.round_number} was abandoned meanwhile")
         if held.commit != commit:

@@ -294,7 +294,7 @@ class Archiver:
         # An upload segment was checked against the signed headers, but a compacted file cannot be.
         is_contested = earlier and replaced.summary.digest in earlier.block_digests
         if earlier and is_contested and index.location is Location.COMPACTED:
-            if await has_committed_sum(store, self._archive, earlier):
+            if await has_committed_sum(self._archive, earlier):
                 self._problems.report_problem(
                     "archive_conflict",
                     f"this disk and the archive hold different updates of round "

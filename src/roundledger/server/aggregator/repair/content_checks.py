@@ -8,7 +8,6 @@ from roundledger.server.aggregator.store.archived_rounds import ArchivedRounds
 from roundledger.server.aggregator.store.final_index import FinalIndex, Location
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.storage.disk import DamagedRecordError
-from roundledger.training.aggregation import StripeSum
 
 
 async def verify_local_content(store: StripeStore, index: FinalIndex) -> None:
@@ -23,13 +22,9 @@ async def verify_local_content(store: StripeStore, index: FinalIndex) -> None:
         raise DamagedRecordError(f"this copy of round {commit.round_number} differs from its sum")
 
 
-async def has_committed_sum(store: StripeStore, archive: ArchivedRounds, index: FinalIndex) -> bool:
+async def has_committed_sum(archive: ArchivedRounds, index: FinalIndex) -> bool:
     """Return whether the archived updates that `index` names are intact and have the right sum."""
-    stripe = store.stripe
-    stripe_sum = await asyncio.to_thread(StripeSum, stripe.recipe, stripe.index)
     with suppress(DamagedRecordError, VerificationError):
-        for start, stop in stripe.list_batch_ranges(index.commit):
-            data = await archive.read_content(index, start, stop)
-            await asyncio.to_thread(stripe.add_unverified_payloads, stripe_sum, data)
-        return await asyncio.to_thread(stripe_sum.compute_digest) == index.commit.result.aggregate
+        await archive.compute_sum(index)
+        return True
     return False

@@ -1,5 +1,6 @@
 """Recomputes the parts of final rounds that neither the group nor the archive has."""
 
+from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.aggregator.derive.deriver import Deriver
 from roundledger.server.aggregator.repair.compaction import LostUpdatesError
@@ -7,8 +8,10 @@ from roundledger.server.aggregator.repair.final_rounds import HistoryKeeper
 from roundledger.server.aggregator.repair.updates import UpdateRestorer
 from roundledger.server.aggregator.store.final_index import ARCHIVED_LOCATIONS
 from roundledger.server.aggregator.store.stripe_store import StripeStore
+from roundledger.server.aggregator.stripe import StripeCommit
 from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS, ItemFailure
 from roundledger.server.problems import ProblemRegistry
+from roundledger.storage.disk import DamagedRecordError
 
 # Fewer failures to copy a round are normal while a member restarts.
 MIN_ATTEMPT_COUNT = 3
@@ -72,18 +75,18 @@ class LostRoundRepairer:
             return
         content = await store.ledger.fetch_round(number)
         headers = content.headers
-        if number <= self._deriver.get_derived_round():
-            if isinstance(error, NotFoundError):
-                if not store.rounds.holds(number, content.commit.results[store.stripe.index].delta):
-                    await self._deriver.rederive_delta(number)
-                return
-            if not isinstance(error, LostUpdatesError):
-                return
+        commit = store.stripe.extract_commit(content.commit)
         if isinstance(error, LostUpdatesError):
             headers = tuple(headers[index] for index in error.update_indexes)
-        elif not isinstance(error, NotFoundError | UnavailableError) or await self._is_archived(
-            number
-        ):
+        elif number <= self._deriver.get_derived_round():
+            is_held = store.rounds.holds(number, commit.result.delta)
+            is_lost = isinstance(error, NotFoundError) and not is_held
+            if is_lost and not await self._restore_from_archive(commit):
+                await self._deriver.rederive_delta(number)
+            return
+        elif not isinstance(
+            error, NotFoundError | UnavailableError
+        ) or await self._restore_from_archive(commit):
             return
         fake_slots = self._restorer.final_fakes
         lacking = [
@@ -106,6 +109,22 @@ class LostRoundRepairer:
         )
         self._lost_fakes[number] = failure, message
 
-    async def _is_archived(self, round_number: int) -> bool:
-        index = self._store.archive and await self._store.archive.find_index(round_number)
-        return bool(index and index.location in ARCHIVED_LOCATIONS)
+    async def _restore_from_archive(self, commit: StripeCommit) -> bool:
+        """Return whether the archive supplies the round. Derive its delta if only that is lost.
+
+        The keeper stores no index without the delta, and a replay reads no block without an index.
+        """
+        store, archive, number = self._store, self._store.archive, commit.round_number
+        index, digest = archive and await archive.find_index(number), commit.result.delta
+        if not (
+            archive and index and index.commit == commit and index.location in ARCHIVED_LOCATIONS
+        ):
+            return False
+        if store.rounds.holds(number, digest) or await archive.find_delta(number, digest):
+            return True
+        try:
+            stripe_sum = await archive.compute_sum(index)
+        except (DamagedRecordError, VerificationError):
+            return False
+        await self._deriver.rederive_delta(number, stripe_sum)
+        return True

@@ -1,5 +1,6 @@
 """The objects of one stripe's rounds in the archive: blocks of updates, and result files."""
 
+import asyncio
 from contextlib import suppress
 from functools import partial
 
@@ -17,10 +18,11 @@ from roundledger.server.aggregator.store.final_index import (
     RoundResult,
 )
 from roundledger.server.aggregator.store.records import StoredObject
-from roundledger.server.aggregator.store.verified import matches_digest, verify_record
+from roundledger.server.aggregator.store.verified import matches_digest, verify_record, verify_sum
 from roundledger.server.aggregator.stripe import Stripe, StripeCommit
 from roundledger.server.caching import LruCache, SingleFlight
 from roundledger.storage.disk import DamagedRecordError
+from roundledger.training.aggregation import StripeSum
 
 # A round's updates are archived as objects of this size. Part of the stored format.
 ARCHIVE_BLOCK_BYTES = 4 * MEBIBYTE
@@ -125,6 +127,22 @@ class ArchivedRounds:
             position = block_index * ARCHIVE_BLOCK_BYTES
             parts.append(block[max(0, start - position) : stop - position])
         return b"".join(parts)
+
+    async def compute_sum(self, index: FinalIndex) -> StripeSum:
+        """Return the verified sum of an archived round, without any file of this disk."""
+        stripe, commit = self._stripe, index.commit
+        if index.location in SUM_LOCATIONS:
+            data = await self.read_content(
+                index, 0, index.count_content_bytes(stripe.payload_bytes)
+            )
+            return await asyncio.to_thread(verify_sum, stripe, commit, data)
+        stripe_sum = await asyncio.to_thread(StripeSum, stripe.recipe, stripe.index)
+        for start, stop in stripe.list_batch_ranges(commit):
+            data = await self.read_content(index, start, stop)
+            await asyncio.to_thread(stripe.add_unverified_payloads, stripe_sum, data)
+        if await asyncio.to_thread(stripe_sum.compute_digest) != commit.result.aggregate:
+            raise VerificationError(f"the archived round {commit.round_number} has another sum")
+        return stripe_sum
 
     async def read_verified(
         self, index: FinalIndex, name: str, digest: Digest, max_bytes: int
