@@ -1,11 +1,15 @@
 """Large requests, which threads send on connections of their own."""
 
 import asyncio
+import gc
 import socket
 import ssl
 import threading
+import weakref
+from contextlib import suppress
 from unittest.mock import patch
 
+import numpy as np
 import pytest
 import uvloop
 
@@ -188,3 +192,20 @@ def test_expired_connection_is_replaced(run_scenario, monkeypatch):
         await wait_until(lambda: first_connections - fixture.server.connections)
 
     run_scenario(scenario)
+
+
+@pytest.mark.parametrize("byte_count", [1_000, MIN_BULK_REQUEST_BYTES])
+def test_a_failed_call_frees_its_request_without_a_collection(run_scenario, byte_count):
+    async def scenario(fixture):
+        payload = np.zeros(byte_count, np.uint8)
+        reference, batch = weakref.ref(payload), Batch(Echo(is_gated=True), (payload.data,))
+        with suppress(UnavailableError):
+            await fixture.call(HASH_BATCH, batch, timeout_ms=100)
+        del payload, batch
+        await wait_until(lambda: reference() is None)
+
+    gc.disable()
+    try:
+        run_scenario(scenario)
+    finally:
+        gc.enable()

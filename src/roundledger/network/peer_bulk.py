@@ -199,6 +199,7 @@ class BulkPool:
             else:
                 connection.abort()
                 future.add_done_callback(lambda _: connection.close())
+            del future  # Its error refers to this frame, and that cycle would keep `message` alive.
 
     def close(self) -> None:
         self._is_closed = True

@@ -64,6 +64,7 @@ class _CallerConnection(PeerConnection):
             call.timer.cancel()
             del self._calls[call_id]
             self.discard_message(call_id)
+            del call  # Its error refers to this frame, and that cycle would keep `body` alive.
 
     async def exchange_bulk(
         self, prefix: bytes, body: Sequence[Buffer], timeout_ms: int

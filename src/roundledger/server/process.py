@@ -32,6 +32,7 @@ from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.versions import FormatVersionError
 from roundledger.server.config import Addresses, NodeConfig, NodeDirectory, read_manifest
 from roundledger.server.dashboard.routes import add_dashboard_routes
+from roundledger.server.garbage_collection import collect_garbage_periodically
 from roundledger.server.health.certificate import ServerCertificate
 from roundledger.server.health.probes import Prober
 from roundledger.server.health.self_checks import SelfChecks
@@ -203,6 +204,7 @@ async def _serve_node(
             _monitor_health(context, config, checks, certificate, http_server),
             _track_connection_count(http_server),
             context.constants.watch_values(),
+            collect_garbage_periodically(),
         )
     finally:
         transport.close()
