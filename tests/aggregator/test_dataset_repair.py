@@ -144,6 +144,18 @@ async def test_a_removed_chunk_is_not_restored(tmp_path):
     assert cluster.list_problems() == []
 
 
+@run_simulated
+async def test_the_removals_of_an_earlier_run_hide_no_chunk(tmp_path):
+    cluster = DatasetCluster(tmp_path)
+    earlier = StoredDataset(cluster.run.manifest.recipe, tmp_path / "text", tmp_path / "deleted")
+    earlier.erase_chunks(RemovedChunks((ChunkRange(2, 3), ChunkRange(9, 10))))
+    await cluster.start()
+    await asyncio.sleep(2 * SCRUB_SECONDS)
+    for service in cluster.services:
+        await service.get_chunk(DatasetRead(cluster.layout.spec.root, 2))
+    assert cluster.list_problems() == [] and earlier.read_removed() == NO_REMOVED_CHUNKS
+
+
 def replace_mirror(monkeypatch, status):
     response = Mock(status=status)
     exchange = Mock(timeout=nullcontext(), send_request=AsyncMock(return_value=response))

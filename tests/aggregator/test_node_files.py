@@ -105,3 +105,19 @@ async def test_the_list_of_removed_chunks_is_written_again(tmp_path, monkeypatch
     await asyncio.sleep(SCRUB_SECONDS)
     assert path.read_bytes() == expected and not cluster.list_problems(0)
     await cluster.call(0, GET_DATASET_CHUNK, DatasetRead(cluster.recipe.dataset.root, 1))
+
+
+@run_simulated
+async def test_erased_chunks_that_the_ledger_lacks_are_reported(tmp_path, monkeypatch):
+    cluster = create_cluster(tmp_path, monkeypatch)
+    chunk_bytes = cluster.recipe.dataset.chunk_bytes
+    removed = RemovedChunks((ChunkRange(0, 1),), (hash_chunk(TEST_TEXT[:chunk_bytes]),))
+    StoredDataset(cluster.recipe, tmp_path / "text", tmp_path).erase_chunks(removed)
+    await cluster.start()
+    await asyncio.sleep(1)
+    [problem] = cluster.problems[0].list_problems()
+    assert problem.code == "removal_lost" and f"--bytes 0-{chunk_bytes - 1}" in problem.message
+    (tmp_path / "text").write_bytes(TEST_TEXT)
+    await asyncio.sleep(SCRUB_SECONDS)
+    assert not cluster.list_problems(0)
+    await cluster.call(0, GET_DATASET_CHUNK, DatasetRead(cluster.recipe.dataset.root, 0))

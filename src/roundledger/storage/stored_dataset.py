@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from roundledger.protocol.recipe import Recipe
-from roundledger.protocol.takedowns import NO_REMOVED_CHUNKS, RemovedChunks
+from roundledger.protocol.takedowns import NO_REMOVED_CHUNKS, RemovedChunks, list_range_indexes
 from roundledger.storage.dataset_shards import ShardedDataset
 from roundledger.storage.local_files import (
     delete_temporary_files,
@@ -49,6 +49,19 @@ class StoredDataset:
             ShardedDataset(self.shards_path, spec, shards, removed).erase_removed_chunks()
         elif self.text_path.is_file():
             self._write_text(read_file(self.text_path, spec.byte_count), removed)
+
+    def discard_removal(self) -> None:
+        """Empty the list of removed chunks. Raise `VerificationError` if any of them is erased."""
+        spec = self.recipe.dataset
+        if shards := self.recipe.shards:
+            dataset = ShardedDataset(self.shards_path, spec, shards)
+            for index in list_range_indexes(self.read_removed().ranges):
+                path = dataset.get_path(dataset.layout.get_shard_index(index))
+                if index < dataset.layout.chunk_count and path.exists():
+                    dataset.get_chunk(index)
+        else:
+            verify_text(spec, read_file(self.text_path, spec.byte_count))
+        self._write_removed(NO_REMOVED_CHUNKS)
 
     def replace_text(self, text: bytes, removed: RemovedChunks) -> None:
         """Store `text` without the chunks of `removed`."""

@@ -30,6 +30,7 @@ from roundledger.training.dataset import (
 )
 
 MIN_TEXT_RETRY_MS = 2_000
+LOST_REMOVAL_CODE = "removal_lost"
 
 DatasetSource = bytes | Dataset | StoredDataset
 
@@ -63,10 +64,37 @@ class DatasetService:
             self._repairer = ShardRepairer(context, settings, self._dataset, self._is_removed, lock)
 
     async def run(self) -> None:
-        if self._repairer:
-            await run_concurrently([self._erase_removed_chunks(), self._repairer.run()])
-        elif self._stored:
-            await run_concurrently([self._erase_removed_chunks(), self._scrub_text(self._stored)])
+        if stored := self._stored:
+            repair = self._repairer.run() if self._repairer else self._scrub_text(stored)
+            await run_concurrently(
+                [self._erase_removed_chunks(), self._check_stored_removal(stored), repair]
+            )
+
+    async def _check_stored_removal(self, stored: StoredDataset) -> None:
+        """The stored list can be from an earlier run, or from before a restore of the replicas."""
+        while self._dataset.removed.ranges and not self._ledger.state.removed_chunks.ranges:
+            try:
+                async with self._write_lock:
+                    await asyncio.to_thread(stored.discard_removal)
+                    reopened = await asyncio.to_thread(stored.open_dataset)
+                    # The shard repairer keeps the first object.
+                    self._dataset.removed, self._dataset = reopened.removed, reopened
+            except RoundledgerError:
+                self._context.problems.report_problem(LOST_REMOVAL_CODE, self._describe_removal())
+                await asyncio.sleep(self._settings.scrub_interval_ms / 1000)
+        self._context.problems.clear_problem(LOST_REMOVAL_CODE)
+
+    def _describe_removal(self) -> str:
+        spec = self._dataset.spec
+        options = " ".join(
+            f"--bytes {item.start * spec.chunk_bytes}-"
+            f"{min(item.stop * spec.chunk_bytes, spec.byte_count) - 1}"
+            for item in self._dataset.removed.ranges
+        )
+        return (
+            "this node has erased data whose removal the ledger lacks, so hosts cannot read it; "
+            f"restore the node directory, or repeat the takedown with `data exclude {options}`"
+        )
 
     async def _scrub_text(self, stored: StoredDataset) -> NoReturn:
         settings, problems = self._settings, self._context.problems
