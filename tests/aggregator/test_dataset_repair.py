@@ -156,6 +156,19 @@ async def test_the_removals_of_an_earlier_run_hide_no_chunk(tmp_path):
     assert cluster.list_problems() == [] and earlier.read_removed() == NO_REMOVED_CHUNKS
 
 
+@run_simulated
+async def test_a_failed_erasure_is_retried_after_the_amended_round_length(tmp_path):
+    cluster = DatasetCluster(tmp_path)
+    cluster.state.policy = replace(cluster.run.manifest.policy, round_ms=1_000)
+    removed = cluster.state.removed_chunks = RemovedChunks((ChunkRange(0, 1),))
+    await cluster.start()
+    assert cluster.list_problems()  # No signed order names the chunk yet.
+    order = Order(1, RemoveData(removed, ()))
+    cluster.state.orders.append(derive_key("owner").sign(cluster.run.run_id, order))
+    await asyncio.sleep(1)
+    assert cluster.list_problems() == []
+
+
 def replace_mirror(monkeypatch, status):
     response = Mock(status=status)
     exchange = Mock(timeout=nullcontext(), send_request=AsyncMock(return_value=response))

@@ -18,13 +18,14 @@ from tests.support.runs import build_test_run
 STEP_MS = 100
 
 
-async def list_step_times_ms(parameter_count, urgent_ms):
+async def list_step_times_ms(parameter_count, urgent_ms, amended_round_ms=None):
     """Return when two bulk steps start, after a seal and a derivation of `urgent_ms`."""
     state, start_ms = create_state(build_test_run(Policy()).run), get_monotonic_ms()
     recipe = replace(state.manifest.recipe, stripe_bounds=(0, parameter_count))
     state.manifest = replace(state.manifest, recipe=recipe)
     ledger = SimpleNamespace(state=state, round_closed_ms=start_ms)
     pacer = BulkPacer(ledger, [Stripe(state.manifest, SETTINGS, 0, 1)], core_count=2)
+    state.amended_policy = replace(state.policy, round_ms=amended_round_ms or state.policy.round_ms)
 
     async def derive_delta():
         with pacer.prioritize_delta():
@@ -51,3 +52,9 @@ async def test_steps_take_turns_after_the_delta_or_a_fifth_of_a_round(urgent_ms,
 @run_simulated
 async def test_steps_of_a_small_model_never_wait():
     assert await list_step_times_ms(MAX_ATTACHED_PARAMETER_COUNT, 3_200) == [0, 0]
+
+
+@run_simulated
+async def test_the_longest_delay_follows_an_amended_round_length():
+    times_ms = await list_step_times_ms(2 * MAX_ATTACHED_PARAMETER_COUNT, 60_000, 10_000)
+    assert times_ms == [2_000, 2_000 + STEP_MS]

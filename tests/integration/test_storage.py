@@ -306,7 +306,8 @@ def adapt_documented_site(directory, node_urls, cache_ports):
     return site
 
 
-def test_the_documented_nginx_cache_absorbs_the_downloads(tmp_path, reserve_ports):
+def run_behind_nginx(tmp_path, reserve_ports, send_requests=None):
+    """Return the path and the aggregator's status, or "-", of each download of a whole run."""
     placement = {"machines": ("localhost",), "first_port": find_free_ports(14)}
     owner = create_owner(tmp_path / "run", tls_on_loopback=True, **placement)
     ports = dict(zip(owner.run.manifest.list_group_names(0), reserve_ports(3), strict=True))
@@ -317,13 +318,30 @@ def test_the_documented_nginx_cache_absorbs_the_downloads(tmp_path, reserve_port
             with run_nginx(tmp_path, adapt_documented_site(tmp_path, cluster.node_urls, ports)):
                 async with HttpTransport(cluster.node_urls | urls, cluster.trust) as transport:
                     await asyncio.wait_for(run_volunteers(owner, transport), timeout=120)
+                    if send_requests:
+                        await send_requests(owner.run.manifest, transport)
 
     asyncio.run(run_behind_cache())
     lines = map(str.split, (tmp_path / "access.log").read_text().splitlines())
     # An aggregator that is behind the ledger answers 503, and the client asks again.
-    downloads = [
-        (path, status) for method, path, status in lines if method == "GET" and status != "503"
-    ]
+    return [(path, status) for method, path, status in lines if method == "GET" and status != "503"]
+
+
+def test_the_documented_nginx_site_forwards_each_range_of_updates(tmp_path, reserve_ports):
+    async def read_ranges(manifest, transport):
+        session = Session(transport, manifest.list_replica_names(), Random(0))
+        commit = (await Reader(session).fetch_round(1)).summary.commit
+        for offset in 0, 1:
+            request = UpdatesRead(0, 1, commit.results[0].aggregate, offset=offset, max_bytes=1)
+            await session.call(manifest.list_group_names(0)[:1], GET_UPDATES, request)
+
+    downloads = run_behind_nginx(tmp_path, reserve_ports, read_ranges)
+    # A caching location would fetch the whole object once, and hold back its ranges meanwhile.
+    assert [status for path, status in downloads if "/updates/" in path] == ["206", "206"]
+
+
+def test_the_documented_nginx_cache_absorbs_the_downloads(tmp_path, reserve_ports):
+    downloads = run_behind_nginx(tmp_path, reserve_ports)
     request_counts = Counter(path for path, _ in downloads)
     forwarded_counts = Counter(path for path, status in downloads if status != "-")
     assert forwarded_counts == dict.fromkeys(request_counts, 1)
