@@ -32,4 +32,4 @@ with limits: the log's tail (8 MiB), verified signatures (32,768) and the offset
 lowered, the total stayed between 0.94 and 1.06 MB from round 500 to round 3,000, and the number of tasks between 121 and 125.
 
 So the replica's own structures do not leak per round. This does not cover the HTTP server, the allocator or 6,000 hosts,
-and the run of 10,000 rounds on real processes was not repeated.
+and the run of 10,000 rounds on real processes was not repeated. [A later run](server-memory-growth.md) found the cause there.

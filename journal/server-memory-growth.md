@@ -10,7 +10,9 @@ failed calls to peers. So a second run had 12 hosts with updates of 1 MB, and pa
 | Resident memory of a healthy aggregator, MB | Round 14 | 59 | 104 | 172 |
 |---|---|---|---|---|
 | Before | 314 | 364 | 405 | 493 |
-| After | AFTER_ROW |
+| After | 311 | 326 | 336 | 353 |
+
+At the end, 193 MB of the heap were in use before the fix, of which a collection freed 125. After it, 54 MB were, as in the second minute.
 
 **Causes.**
 
