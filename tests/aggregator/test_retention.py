@@ -145,6 +145,10 @@ async def test_a_damaged_archive_object_is_not_recovered(object_name):
     cluster.network.block([f"aggregator-{index}" for index in cluster.indexes], ["referee-0"])
     wipe_group(cluster)
     await asyncio.sleep(30)
-    assert cluster.get_metric(0, "incomplete_final_rounds") == 1
-    objects[key] = data
+    if object_name == "index":
+        assert cluster.get_metric(0, "incomplete_final_rounds") == 1
+        objects[key] = data
     await cluster.wait_for_history()
+    # A delta is derived again from the archived updates, and replaces the damaged one.
+    assert objects[key] == data
+    await cluster.check_all_rounds(0)
