@@ -21,6 +21,7 @@ from roundledger.protocol.digests import hash_object, hash_values
 from roundledger.protocol.manifest import compute_majority
 from roundledger.protocol.merkle import MerkleTree
 from roundledger.protocol.rpc import Service
+from roundledger.protocol.takedowns import hash_exclusions, select_exclusions
 from roundledger.server.aggregator.node import Aggregator
 from roundledger.server.aggregator.settings import AggregatorSettings
 from roundledger.server.node import NodeContext
@@ -282,7 +283,12 @@ class Cluster:
         ]
         tree = MerkleTree(list(map(hash_object, payloads)))
         self.payloads[tree.root] = payloads
-        header = self.keyed_run.sign_as(host_index, Header(slot, host_index, tree.root, bytes(32)))
+        exclusions = select_exclusions(self.state.exclusions, slot.round_number)
+        header = self.keyed_run.get_participant_key(host_index).sign(
+            self.state.run_id,
+            Header(slot, host_index, tree.root, bytes(32)),
+            hash_exclusions(exclusions) if exclusions else None,
+        )
         return [
             stripes.StripeUpload(header, tree.build_proof(index), memoryview(payload))
             for index, payload in enumerate(payloads)

@@ -67,7 +67,7 @@ async def test_rounds_keep_their_updates_while_they_may_have_read_removed_data()
     await cluster.wait_until_ready()
     ranges, replies = (ChunkRange(0, 1),), cluster.replica.round_replies
     states = [cluster.nodes[index].state for index in cluster.indexes]
-    for state in states:
+    for state in *states, cluster.state:
         state.exclusions = (Exclusion(4, ranges, 2),)
     for number in range(1, 7):
         await cluster.run_rounds(1)
