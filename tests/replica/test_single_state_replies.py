@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from roundledger.protocol.api import attestations, browsing, participation, reads
+from roundledger.protocol.replies import NotFoundError
 from tests.audits.script import FIRST_AUDITOR
 from tests.replica.cluster import simulate
 from tests.replica.services import ScriptedReplica
@@ -62,3 +63,10 @@ async def test_lagging_replica_calls_no_enrolled_participant_unknown(cluster):
         cluster.network.heal()
         assert index not in cluster.nodes[name].state.participants
         await cluster.call_node(name, endpoint, reads.ParticipantRead(index))
+
+
+@simulate()
+async def test_participant_that_may_still_enroll_is_not_found(cluster):
+    for endpoint in reads.GET_PARTICIPANT, attestations.GET_CREDIT:
+        with pytest.raises(NotFoundError, match="participant 8 is not enrolled"):
+            await cluster.call_node("replica-0", endpoint, reads.ParticipantRead(8))

@@ -129,6 +129,8 @@ class CertificateService:
             await self._applier.synchronize()
         await self._applier.prepare_read(request)
         position, index = self._state.position, request.participant_index
+        if index not in self._state.participants:
+            raise NotFoundError(f"participant {index} is not enrolled")
         notice = await self._cosigner.collect_signatures(
             build_credit_notice(self._state, index),
             COSIGN_CREDIT,
