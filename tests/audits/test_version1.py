@@ -1,11 +1,16 @@
 """The sample and the assignments of a version 1 ledger, which every replay must reproduce."""
 
 from collections import Counter
+from unittest.mock import patch
 
+from roundledger.ledger.audits.version1 import assignment
 from roundledger.ledger.audits.version1.assignment import list_due_audits
 from roundledger.ledger.audits.version1.selection import compute_sample_size
+from roundledger.ledger.state import create_state
+from roundledger.ledger.transition import apply_entry
 from roundledger.protocol import entries, orders
 from roundledger.protocol.manifest import MILLION, Coverage
+from tests.audits.script import AuditScript
 from tests.ledger.script import AUDITORS, LedgerScript
 
 
@@ -101,3 +106,43 @@ def test_auditor_challenges_each_assigned_header_once_and_never_its_own():
     for challenge in others:
         script.apply(challenge)
         script.expect_rejection(challenge, "already challenges")
+
+
+def plan_reassignment(script):
+    """Apply one plan. Return its commands and the number of audits that they assigned."""
+    with patch.object(assignment, "_assign_audit", wraps=assignment._assign_audit) as assign:
+        commands = script.planner.plan_commands(script.time_ms)
+        for command in commands:
+            script.apply(command)
+    return commands, assign.call_count
+
+
+def build_overdue_backlog(round_count):
+    script = AuditScript(400, 10, version=1)
+    script.run_rounds(round_count)
+    script.time_ms += 2 * script.state.policy.audit_timeout_ms
+    return script
+
+
+def test_work_of_one_entry_does_not_grow_with_the_audit_backlog():
+    _, smaller_count = plan_reassignment(build_overdue_backlog(4))
+    script = build_overdue_backlog(8)
+    counts = [plan_reassignment(script)[1] for _ in range(4)]
+    assert counts == [smaller_count, smaller_count, 400, 0]
+    assert all(audit.deadline_ms > script.time_ms for audit in script.state.audits.pending.values())
+
+    replayed = create_state(script.keyed_run.run)
+    for encoded_entry in script.encoded_entries:
+        apply_entry(replayed, encoded_entry)
+    assert replayed.audits == script.state.audits
+
+
+def test_small_backlog_needs_no_entry_that_earlier_releases_cannot_decode():
+    [command], count = plan_reassignment(build_overdue_backlog(3))
+    assert (type(command), count) == (entries.AssignAudits, 1200)
+
+
+def test_stored_entry_still_reassigns_every_overdue_audit():
+    script = build_overdue_backlog(4)
+    script.apply(entries.AssignAudits((), (), ()))
+    assert all(audit.deadline_ms > script.time_ms for audit in script.state.audits.pending.values())

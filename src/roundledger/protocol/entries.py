@@ -93,6 +93,12 @@ class AssignAudits(Record, frozen=True, tag="assign"):
     best_effort: tuple[AuditTarget, ...]
 
 
+class AssignOldestAudits(AssignAudits, frozen=True, tag="assign_oldest"):
+    """Assigns only the first `max_count` of them. Releases before 0.3.0 cannot decode it."""
+
+    max_count: Unsigned
+
+
 class RecordPasses(Record, frozen=True, tag="passes"):
     """Completes audits. Skips any pass that answers no assignment."""
 
@@ -171,6 +177,7 @@ Command = (
     | RecordScreens
     | RecordLoss
     | AssignAudits
+    | AssignOldestAudits
     | RecordPasses
     | OpenDispute
     | RecordVerdict

@@ -74,7 +74,10 @@ def apply_audit_command(state: LedgerState, command: AuditCommand) -> None:
         case entries.AssignAudits() if not draws_at_acceptance:
             selection.select_targets(state, command.coverage, AuditReason.COVERAGE)
             selection.select_targets(state, command.best_effort, AuditReason.BEST_EFFORT)
-            assignment.assign_audits(state, command.capacity_changes)
+            max_count = (
+                command.max_count if isinstance(command, entries.AssignOldestAudits) else None
+            )
+            assignment.assign_audits(state, command.capacity_changes, max_count)
         case _:
             version = state.manifest.format_version
             raise RejectedCommandError(f"format version {version} has no {type(command).__name__}")

@@ -25,6 +25,7 @@ from roundledger.protocol.api.reads import Blocker
 from roundledger.protocol.beacon import BeaconChain
 from roundledger.protocol.entries import (
     AssignAudits,
+    AssignOldestAudits,
     AuditCapacity,
     AuditTarget,
     Command,
@@ -41,6 +42,8 @@ MIN_LIVE_DIVISOR = 4
 # A silent auditor is logged as not live for this many round lengths, and twice as long each time.
 # A version 1 ledger cannot probe it meanwhile.
 LAPSE_ROUND_COUNT = 16
+# One entry assigns a round's audits and at most this many more, which take every node about 30 ms.
+MAX_EXTRA_ASSIGNMENTS = 1_000
 
 
 def needs_beacon(state: LedgerState, time_ms: int) -> bool:
@@ -102,7 +105,10 @@ def plan_audits(
     }
     if state.active_auditors and not (capacities or is_pool_absent):
         return None
-    moved_audits = list_due_audits(state, capacities.keys(), time_ms)
+    max_count = len(state.active_hosts) + MAX_EXTRA_ASSIGNMENTS
+    moved_audits = list_due_audits(state, capacities.keys(), time_ms, max_count + 1)
+    if len(moved_audits) > max_count:
+        return AssignOldestAudits(_list_capacity_changes(state, capacities), (), (), max_count)
     required_audits = [audit for audit in state.audits.pending.values() if audit.is_required]
     if capacities:
         coverage_count = count_free_capacities(required_audits, capacities).total()

@@ -6,6 +6,7 @@ Going on or off line can therefore forgo an audit, but cannot attract another.
 
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence, Set
+from itertools import islice
 
 from roundledger.ledger.audits.coverage import is_predictable
 from roundledger.ledger.audits.pool import compute_takeover_ms
@@ -69,7 +70,10 @@ def compute_audit_takeover_ms(state: LedgerState, audit: Audit) -> int:
 
 
 def list_due_audits(
-    state: LedgerState, live_auditors: Set[ParticipantIndex], time_ms: int
+    state: LedgerState,
+    live_auditors: Set[ParticipantIndex],
+    time_ms: int,
+    max_count: int | None = None,
 ) -> list[Audit]:
     """Return the unassigned and overdue audits that another of `live_auditors` may run."""
 
@@ -83,7 +87,7 @@ def list_due_audits(
             and not needs_referee(state, audit, live_auditors, time_ms)
         )
 
-    return list(filter(is_due, state.audits.pending.values()))
+    return list(islice(filter(is_due, state.audits.pending.values()), max_count))
 
 
 def count_free_capacities(
@@ -130,7 +134,9 @@ def _assign_audit(
     return auditor_index
 
 
-def assign_audits(state: LedgerState, capacity_changes: Sequence[AuditCapacity]) -> None:
+def assign_audits(
+    state: LedgerState, capacity_changes: Sequence[AuditCapacity], max_count: int | None
+) -> None:
     capacities = state.audits.capacities
     for change in capacity_changes:
         if change.capacity and change.auditor_index in state.active_auditors:
@@ -138,7 +144,7 @@ def assign_audits(state: LedgerState, capacity_changes: Sequence[AuditCapacity])
         else:
             capacities.pop(change.auditor_index, None)
     balanced_audits = []
-    for audit in list_due_audits(state, capacities.keys(), state.time_ms):
+    for audit in list_due_audits(state, capacities.keys(), state.time_ms, max_count):
         contribution = state.get_audited_contribution(audit)
         if not audit.assignees and is_predictable(state, contribution, audit.reason):
             balanced_audits.append(audit)
