@@ -1,13 +1,14 @@
 """Rebuilds of old weights, under a full queue and across a rollback."""
 
 import asyncio
+from contextlib import suppress
 from unittest.mock import patch
 
 import pytest
 
 from roundledger.protocol.api.stripes import GET_WEIGHTS, ObjectRead
 from roundledger.protocol.digests import hash_object
-from roundledger.protocol.replies import UnavailableError
+from roundledger.protocol.replies import InProgressError, UnavailableError
 from roundledger.protocol.rpc import caller_address
 from roundledger.server.aggregator.serve.weights import MAX_QUEUED_HISTORY_REBUILDS
 from tests.aggregator.cluster import Cluster, run_simulated, wait_until
@@ -23,7 +24,10 @@ async def test_audits_and_other_addresses_are_served_while_one_address_fills_the
     async def check_weights(address, round_number):
         caller_address.set(address)
         digest = cluster.replica.round_replies[round_number][0].commit.results[0].weights
-        reply = await node.service.dispatch(GET_WEIGHTS, ObjectRead(0, round_number, digest))
+        request, reply = ObjectRead(0, round_number, digest), None
+        while reply is None:
+            with suppress(InProgressError):
+                reply = await node.service.dispatch(GET_WEIGHTS, request)
         assert hash_object(reply.data) == digest
 
     member = node.members[0]

@@ -16,7 +16,13 @@ from msgspec import Struct, structs
 
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.errors import VerificationError
-from roundledger.protocol.replies import NotFoundError, Position, RequestError, UnavailableError
+from roundledger.protocol.replies import (
+    InProgressError,
+    NotFoundError,
+    Position,
+    RequestError,
+    UnavailableError,
+)
 from roundledger.protocol.rpc import Endpoint, ReplyT, RequestT, Transport, progress_listener
 
 DEFAULT_MIN_HEDGE_MS = 1_000
@@ -37,6 +43,8 @@ MAX_PROMPT_TIMER_DELAY_MS = 20
 DEADLINE_HEDGE_FRACTION = 1 / 3
 # After an upload's last visible progress, buffers on its path may still hold this many chunks.
 MAX_BUFFERED_CHUNKS = 8
+# After this many failed rebuilds, a node's `in_progress` counts as a failure too.
+MAX_FAILED_PREPARATIONS = 2
 # One replica may hold a wrong value, so what a client cannot undo rests on this many.
 WITNESS_COUNT = 2
 
@@ -239,6 +247,9 @@ class _Call(Generic[RequestT, ReplyT]):
         self._attempts: dict[str, asyncio.Task[None]] = {}
         self._nodes_without_failure = set(node_names)
         self._first_failure_ms: float | None = None
+        # The nodes whose latest reply was `in_progress`, and one item per failure after such a one.
+        self._preparing_names: set[str] = set()
+        self._failed_preparations: list[str] = []
         self._not_found_error: NotFoundError | None = None
         # Since this time, a reply has been due and no byte of the call has moved.
         self._silence_start_ms: float = self._wait_end_ms
@@ -393,6 +404,13 @@ class _Call(Generic[RequestT, ReplyT]):
 
     def _handle_failure(self, node_name: str, error: Exception) -> None:
         """Schedule the next attempt, or raise if no attempt can succeed."""
+        if isinstance(error, InProgressError):
+            if self._failed_preparations.count(node_name) < MAX_FAILED_PREPARATIONS:
+                self._continue_waiting(node_name, error)
+                return
+        elif node_name in self._preparing_names:
+            self._preparing_names.remove(node_name)
+            self._failed_preparations.append(node_name)
         self._nodes_without_failure.discard(node_name)
         route = self._endpoint.route
         if isinstance(error, self.refusal_types):
@@ -412,6 +430,15 @@ class _Call(Generic[RequestT, ReplyT]):
             raise error
         if self._not_found_error and not self._nodes_without_failure:
             raise self._not_found_error
+
+    def _continue_waiting(self, node_name: str, error: InProgressError) -> None:
+        """The node works on the request, so the retry timeout starts again."""
+        self._silence_start_ms = self._next_attempt_ms = now_ms = get_monotonic_ms()
+        self._first_failure_ms, self._idle_nodes[node_name] = None, now_ms + MIN_BACKOFF_MS
+        self._nodes_without_failure.add(node_name)
+        self._preparing_names.add(node_name)
+        if self._session.on_retry:
+            self._session.on_retry(error)
 
     def _schedule_retry(self, node_name: str, error: Exception) -> None:
         session, now_ms = self._session, get_monotonic_ms()

@@ -101,6 +101,12 @@ class WrongNodeError(UnavailableError):
     http_status = 421
 
 
+class InProgressError(UnavailableError):
+    """The node is still preparing the object, and continues. Ask it again."""
+
+    code = "in_progress"
+
+
 class StaleBaseError(RequestError):
     """The slot's base is not the base of that round in the current lineage."""
 
@@ -130,6 +136,7 @@ ERROR_TYPES: dict[str, type[RequestError]] = {
         NotFoundError,
         UnavailableError,
         WrongNodeError,
+        InProgressError,
         StaleBaseError,
         RoundClosedError,
         EpochSupersededError,

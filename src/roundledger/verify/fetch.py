@@ -114,6 +114,7 @@ async def fetch_checkpoint(
     metered_session = Session(
         transport, session.replica_names, session.random, retry_timeout_ms=session.retry_timeout_ms
     )
+    metered_session.on_retry = session.on_retry
     metered_session.observe_position(session.position)
     weights = await WeightsCache(recipe, max_bytes=0).load_weights(
         Downloader(metered_session, run.manifest), round_number, checkpoint.stripe_weights

@@ -27,7 +27,13 @@ from roundledger.protocol.api.participation import (
     PollRequest,
 )
 from roundledger.protocol.api.reads import Status
-from roundledger.protocol.api.stripes import ByteRange, ObjectRead, StripeUpload, UpdatesRead
+from roundledger.protocol.api.stripes import (
+    GET_WEIGHTS,
+    ByteRange,
+    ObjectRead,
+    StripeUpload,
+    UpdatesRead,
+)
 from roundledger.protocol.audits import Challenge
 from roundledger.protocol.enrollment import Enrollment
 from roundledger.protocol.replies import ErrorReply, Position
@@ -104,6 +110,8 @@ class CallChecker:
     def _check_error(self, call: Call, request: Any, error: ErrorReply, position: Position) -> None:
         match error.code:
             case replies.UnavailableError.code:
+                pass
+            case replies.InProgressError.code if call.endpoint_name == GET_WEIGHTS.name:
                 pass
             case replies.InvalidRequestError.code | replies.TooLargeError.code:
                 revocations = self._timeline.states[position.log_index].terms.revocations

@@ -5,12 +5,12 @@ forwards or backwards from the nearest weights in memory or on the disk.
 """
 
 import asyncio
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, suppress
+from collections.abc import AsyncIterator, Iterator
+from contextlib import asynccontextmanager, contextmanager, suppress
 
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.replies import NotFoundError, UnavailableError
+from roundledger.protocol.replies import InProgressError, NotFoundError, UnavailableError
 from roundledger.server.aggregator.derive.deriver import Deriver
 from roundledger.server.aggregator.store.space import SpaceUse
 from roundledger.server.aggregator.store.states import HeldState, StateStore
@@ -34,6 +34,10 @@ MAX_CHARGED_REBUILD_MS = 30_000
 # each further range, so the next rebuild waits, up to the second limit.
 DOWNLOAD_IDLE_MS = 500
 MAX_EVICTION_DELAY_MS = 3_000
+# Clients take a longer silence for a failure, so they are told to ask again.
+MAX_REPLY_DELAY_MS = 5_000
+# A rebuild that takes longer counts as hanging, and clients stop waiting for this process.
+MAX_REBUILD_MS = 600_000
 
 
 class RebuildPermits:
@@ -44,6 +48,19 @@ class RebuildPermits:
         self.history = asyncio.Lock()
         # When all earlier rebuilds would have ended if they had run at the duty cycle.
         self._budget_end_ms = 0.0
+        # Of the running rebuilds.
+        self._start_times_ms: list[int] = []
+
+    @contextmanager
+    def track_rebuild(self) -> Iterator[None]:
+        self._start_times_ms.append(start_ms := get_monotonic_ms())
+        try:
+            yield
+        finally:
+            self._start_times_ms.remove(start_ms)
+
+    def has_hanging_rebuild(self) -> bool:
+        return any(get_monotonic_ms() > item + MAX_REBUILD_MS for item in self._start_times_ms)
 
     @asynccontextmanager
     async def limit_duty_cycle(self) -> AsyncIterator[None]:
@@ -95,9 +112,14 @@ class WeightsBuilder:
         digest = commit.result.weights
         if (values := self.find_weights(digest)) is not None:
             return values
+        rebuilds, rebuild = self._history_rebuilds, self._rebuild_old
         if self._is_needed_for_audits(commit):
-            return await self._audit_rebuilds.compute(digest, lambda: self._rebuild_base(commit))
-        return await self._history_rebuilds.compute(digest, lambda: self._rebuild_old(commit))
+            rebuilds, rebuild = self._audit_rebuilds, self._rebuild_base
+        with suppress(TimeoutError):
+            async with asyncio.timeout(MAX_REPLY_DELAY_MS / 1000):
+                return await rebuilds.compute(digest, lambda: rebuild(commit))
+        error_type = UnavailableError if self._permits.has_hanging_rebuild() else InProgressError
+        raise error_type(f"the weights of round {commit.round_number} are still being rebuilt")
 
     async def reconcile_files(self) -> None:
         """Store the weights of regularly spaced final rounds, which bounds every walk."""
@@ -149,7 +171,7 @@ class WeightsBuilder:
         store, branch = self._store, self._store.ledger.list_abandoned_branch(commit)
         epoch = store.ledger.state.epoch
         # A rollback may remove a round of the walk, although `commit` still exists.
-        with suppress(NotFoundError):
+        with self._permits.track_rebuild(), suppress(NotFoundError):
             values = await self._walk_lineage(commit.round_number - len(branch))
             for abandoned in branch:
                 await self._apply_delta(values, store.stripe.extract_commit(abandoned), sign=1)
