@@ -31,4 +31,16 @@ that drew without end would never report a wrong installation.
 **What remains.** If all those references of a plug-in run are fakes, its ledger is the same as that of an honest run
 seen by a wrong installation. Whatever passes one passes the other, so both are refused, and the message names both causes.
 
+A later review looked for evidence that tells the two apart. Let release V differ from the owner's on trained weights only, through a dependency.
+In one run the hosts fake with V, and the referee and a challenger are correct. In the other the hosts are correct, and those two have V.
+
+| Evidence | Why it is equal in both |
+|---|---|
+| The self-test and the manifest's pins | They cover four probes and the plug-in's own files |
+| Earlier final rounds | V matches those too, if it differs only from some round on |
+| A challenge with the referee's result | Both have one. Counting it was built, and failed `test_challenger_with_the_referees_wrong_plugin_release_convicts_nobody` |
+| The number of keys on each side | Colluders choose theirs |
+
+Only the owner knows which release is meant. Its remedy is a successor from an earlier checkpoint, which it needs anyway: every later one rests on final fakes.
+
 **Tests.** `tests/referee/test_final_fakes.py`.

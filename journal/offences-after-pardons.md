@@ -15,7 +15,12 @@ A header has no signing time. Take a key with faulty hardware that signed header
 B for the same slot after its repair and pardon. Anybody who saw A can present A and B. A cheater that signs both after
 the pardon produces the same bytes in the same order. A rule that convicts the second convicts the first, whose offence the
 owner has pardoned. The cheater gains nothing: one header fills the slot, probation audits it twice, and it convicts if it is
-false. Adding the pardon's index to headers would change their signed format, and a cheater would sign the old index.
+false.
+
+No format helps. A signature could name the pardon, as it now [names exclusions](signed-exclusions.md), but a cheater would sign the old form, which
+must not convict. Refusing that form would take away an effect that the second header does not have anyway. Convicting whenever the ledger held
+neither header before the pardon fails too: a paused aggregator can deliver two old ones late. `test_pardoned_equivocation_does_not_hide_a_new_one_from_the_leader`
+signs such a pair before the pardon, and the expected failure in `tests/referee/test_known_issues.py` signs it afterwards. No node sees a difference.
 
 The history checker used to exempt a pardoned key from every conviction. It now exempts only old evidence: a header of a round
 that had opened by the pardon, and a slot for which the key was convicted.

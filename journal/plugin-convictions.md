@@ -6,14 +6,13 @@
 |---|---|
 | A dependency of another release differs on rare inputs, or the host's hardware is faulty | A signed header that the referee's executions all contradict |
 | A random result comes out alike in all nine of the referee's executions, and otherwise on the host | The same |
-| Two machines with one key get different results for a slot | Two signed headers for one slot |
+| Two machines with one key get different results for a slot that does not vary on the referee | Two signed headers for one slot |
 
 **No rule removes these.** In each row, a cheater can sign exactly the same bytes, and nothing else about a volunteer's machine is
 observable. A rule that acquits the honest host acquits that cheater, which breaks P4. Only the rate can fall:
 
 - More confirmations make the second row rarer, by half each (`plugin_confirmations`).
-- For the third row, the referee could re-execute the slot before the conviction, and acquit if it sees the result vary. That needs
-  a new entry, and was not built. It would still convict clones whose machines differ from each other but are each deterministic.
+- For the third row, the referee [tries the slot first](equivocation-on-a-varying-slot.md), and acquits if it sees the result vary.
 - For the first row, volunteers re-execute a final contribution before they enroll. One match must pass, or
   [colluders could lock them out](final-fakes-as-references.md).
 

@@ -84,6 +84,7 @@ export function verifySignatures(run, commands) {
     },
     accept: (headers) => headers.forEach(verifyHeader),
     equivocation: (headers) => headers.forEach(verifyHeader),
+    suspicion: (headers) => headers.forEach(verifyHeader),
     variation: verifyHeader,
     recheck: (rechecks) => rechecks.forEach(([header]) => verifyHeader(header)),
     passes(passes) {

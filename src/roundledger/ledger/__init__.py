@@ -6,7 +6,7 @@ Start at `transition`, which applies an entry to the `state` through these rules
     lifecycle                        the table of a round's phases
     rounds, admission, conditions    a round's steps, and the preconditions of each
     audits                           what is audited, by whom, and what a pass changes
-    disputes, variations             verdicts, and whom they convict
+    disputes, suspicions, variations verdicts, and whom they convict
     revisions                        from which entry on changed rules apply
     rollback, bases                  what a verdict undoes, and which bases it taints
 

@@ -40,7 +40,7 @@ def iterate_signed_statements(
             yield from ((proof.claim, proof.party_index) for proof in verdict.fraud_proofs)
         case entries.RecordVariation(header):
             yield header, header.body.executor_index
-        case entries.RecordEquivocation(proof):
+        case entries.RecordEquivocation(proof) | entries.SuspectEquivocation(proof):
             yield proof.first, proof.first.body.executor_index
             yield proof.second, proof.second.body.executor_index
 

@@ -80,6 +80,9 @@ def find_finality_blocker(state: LedgerState, round_: Round, time_ms: int) -> Bl
         if dispute.holds_round(round_):
             accused = dispute.header.executor_index
             return Blocker("dispute", f"a challenge of participant {accused} holds round {number}")
+    if state.suspicions:
+        accused = state.suspicions[0].first.body.executor_index
+        return Blocker("dispute", f"a referee must check two results of participant {accused}")
     if unchecked_count := sum(item.finding is None for item in round_.struck.values()):
         return Blocker(
             "struck",

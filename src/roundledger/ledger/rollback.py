@@ -104,6 +104,11 @@ def apply_convictions(
     struck_rounds = [item for item in state.rounds.values() if _strike_convicted(state, item)]
     _rederive_rounds(state, struck_rounds, disproved)
     if convictions:
+        state.suspicions = [
+            item
+            for item in state.suspicions
+            if item.first.body.executor_index not in state.convictions
+        ]
         state.certificate_link = state.link
         audit_hooks.record_convictions(state)
 

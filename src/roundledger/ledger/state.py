@@ -26,6 +26,7 @@ from roundledger.protocol.contributions import Header, SignedHeader
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import Buffer, decode
 from roundledger.protocol.errors import RoundledgerError
+from roundledger.protocol.evidence import EquivocationProof
 from roundledger.protocol.history import (
     Advisory,
     ChainLink,
@@ -270,6 +271,8 @@ class LedgerState(Struct):
 
     next_contribution_id: ContributionId = ContributionId(0)
     disputes: list[Dispute] = field(default_factory=list)
+    # See `suspicions`.
+    suspicions: list[EquivocationProof] = field(default_factory=list)
 
     @property
     def policy(self) -> Policy:

@@ -7,7 +7,7 @@ are checked when a request arrives, and again offline with `authentication`.
 
 from dataclasses import dataclass
 
-from roundledger.ledger import disputes, participants, rounds, variations
+from roundledger.ledger import disputes, participants, rounds, suspicions, variations
 from roundledger.ledger.audits.commands import apply_audit_command
 from roundledger.ledger.losses import record_late_loss
 from roundledger.ledger.revisions import activate_revision
@@ -78,6 +78,8 @@ def _apply_command(state: LedgerState, command: Command) -> FinalRound | None:
             disputes.confirm_challenge(state, challenge.body)
         case entries.RecordEquivocation(proof):
             disputes.record_equivocation(state, proof)
+        case entries.SuspectEquivocation(proof):
+            suspicions.record_suspicion(state, proof)
         case entries.RecordVariation(header):
             variations.record_variation(state, header.body.slot)
         case _:

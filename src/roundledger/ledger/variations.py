@@ -20,11 +20,13 @@ def record_variation(state: LedgerState, slot: Slot) -> None:
     rechecked = [
         item.header.body for item in state.audits.rechecks if item.header.body.slot == slot
     ]
-    if not (records or rechecked) and len(disputes) == len(state.disputes):
+    suspicions = [item for item in state.suspicions if item.first.body.slot != slot]
+    is_open = len(disputes) < len(state.disputes) or len(suspicions) < len(state.suspicions)
+    if not (records or rechecked or is_open):
         raise RejectedCommandError("the slot is already settled")
     for header in rechecked:
         complete_recheck(state, header, is_correct=False)
-    state.disputes = disputes
+    state.disputes, state.suspicions = disputes, suspicions
     state.variations.append(Variation(state.log_index, slot))
     for contribution in records:
         contribution.finding, contribution.unconfirmed_challenges = Finding.VARYING, ()

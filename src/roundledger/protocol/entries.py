@@ -137,6 +137,12 @@ class RecordEquivocation(Record, frozen=True, tag="equivocation"):
     proof: EquivocationProof
 
 
+class SuspectEquivocation(Record, frozen=True, tag="suspicion"):
+    """Holds finality until the referee has tried whether the slot varies. Revision 1 only."""
+
+    proof: EquivocationProof
+
+
 class RecordLateLoss(Record, frozen=True, tag="late_loss"):
     """Like `RecordLoss`, but the round may have become final meanwhile. Version 2 only."""
 
@@ -183,6 +189,7 @@ Command = (
     | RecordVerdict
     | ConfirmChallenge
     | RecordEquivocation
+    | SuspectEquivocation
     | RecordVariation
     | RecordLateLoss
     | Finalize

@@ -20,6 +20,7 @@ from roundledger.protocol.recipe import (
     RecipeV2,
     TensorSpec,
 )
+from roundledger.training.built_ins import BUILT_IN_PROGRAMS
 from roundledger.training.dataset import WholeDataset, load_default_text
 from roundledger.training.execution import execute_contribution
 from roundledger.training.layout import compute_stripe_bounds
@@ -27,26 +28,21 @@ from roundledger.training.program import Program, Settings, create_initial_strip
 from roundledger.training.weights import Weights
 
 ENTRY_POINT_GROUP = "roundledger.programs"
-_BUILT_IN_PROGRAMS = {
-    "decoder": "roundledger.training.decoder.program:DecoderProgram",
-    "llama": "roundledger.training.llama.program:LlamaProgram",
-    "synthetic": "roundledger.training.synthetic:SyntheticProgram",
-}
 _SELF_TEST_TEXT_BYTES = 65536
 
 
 def is_built_in(program_name: str) -> bool:
-    return program_name in _BUILT_IN_PROGRAMS
+    return program_name in BUILT_IN_PROGRAMS
 
 
 def find_program_class(name: str) -> type[Program]:
     """Import the built-in or installed program `name`. A plug-in cannot replace a built-in."""
-    if name in _BUILT_IN_PROGRAMS:
-        entry_point = EntryPoint(name, _BUILT_IN_PROGRAMS[name], ENTRY_POINT_GROUP)
+    if name in BUILT_IN_PROGRAMS:
+        entry_point = EntryPoint(name, BUILT_IN_PROGRAMS[name], ENTRY_POINT_GROUP)
     else:
         installed = entry_points(group=ENTRY_POINT_GROUP)
         if name not in installed.names:
-            available = ", ".join(sorted({*_BUILT_IN_PROGRAMS, *installed.names}))
+            available = ", ".join(sorted({*BUILT_IN_PROGRAMS, *installed.names}))
             raise ConfigurationError(f"program {name!r} is not installed; available: {available}")
         entry_point = installed[name]
     program_class = entry_point.load()

@@ -6,17 +6,20 @@ from collections import Counter
 from contextlib import suppress
 from dataclasses import dataclass, field
 
-from roundledger.client.reference import Reference
+from roundledger.client.reader import Reader
+from roundledger.client.reference import Reference, fetch_base_weights
 from roundledger.concurrency import get_monotonic_ms, wait_for_event
 from roundledger.dispute.credentials import GameCredentials
 from roundledger.dispute.game import Game
 from roundledger.ledger.authentication import get_public_key
 from roundledger.ledger.disputes import list_convictions, needs_reexecution
+from roundledger.ledger.takedowns import has_removed_data
 from roundledger.protocol.audits import Challenge, SlotResult, get_claimed_result
-from roundledger.protocol.contributions import Header, hash_header
-from roundledger.protocol.entries import RecordVariation, RecordVerdict
+from roundledger.protocol.contributions import Header, Slot, hash_header
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.entries import RecordEquivocation, RecordVariation, RecordVerdict
 from roundledger.protocol.errors import RoundledgerError, VerificationError
-from roundledger.protocol.evidence import FraudProof, Verdict
+from roundledger.protocol.evidence import EquivocationProof, FraudProof, Verdict
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.follower import LedgerFollower
 from roundledger.server.node import NodeContext
@@ -128,6 +131,31 @@ class Judge:
         )
         await self._propose_verdict(Verdict(case.header, proofs, result, progress.exchange_count))
 
+    async def settle_suspicion(self, proof: EquivocationProof) -> None:
+        """Convict the executor, unless the slot's result varies here too."""
+        if stripe_weights := await self._fetch_base_weights(proof.first.body.slot):
+            case = Case(proof.first, stripe_weights)
+            try:
+                await self._evaluator.confirm_result(case)
+            except NoResultError as error:
+                await self._record_variation(case, error)
+                return
+        await self._propose_command(RecordEquivocation(proof))
+
+    async def _fetch_base_weights(self, slot: Slot) -> tuple[Digest, ...] | None:
+        """Return None if nobody can execute `slot`, as when its round never had that base."""
+        state, reader = self._follower.state, Reader(self._evaluator.downloader.session)
+        if has_removed_data(state, slot):
+            return None
+        if slot.round_number > state.final_round:
+            round_ = state.rounds.get(slot.round_number)
+            return round_.stripe_weights.get(slot.base_digest) if round_ else None
+        reader.session.observe_position(state.position)
+        reply = await reader.fetch_round(slot.round_number)
+        if reply.summary.base_digest != slot.base_digest:
+            return None
+        return await fetch_base_weights(reader, self._run.manifest, reply)
+
     def _compute_prompt_ms(self) -> int:
         if self._prompt_ms is not None:
             return self._prompt_ms
@@ -198,7 +226,9 @@ class Judge:
             await self.guard.permit_convictions(self._follower.state, conviction_count)
             await self._propose_command(RecordVerdict(verdict))
 
-    async def _propose_command(self, command: RecordVerdict | RecordVariation) -> None:
+    async def _propose_command(
+        self, command: RecordVerdict | RecordVariation | RecordEquivocation
+    ) -> None:
         """Retry through a failover, which must not cost another execution."""
         while True:
             try:

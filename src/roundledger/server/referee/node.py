@@ -131,7 +131,8 @@ class Referee:
         while True:
             self._job_event.clear()
             cases = [*self._suspect_cases, *list_cases(self._follower.state)]
-            self._evaluator.order_cases(cases)
+            suspected = [Case(proof.first, ()) for proof in self.state.suspicions]
+            self._evaluator.order_cases([*cases, *suspected])
             self._confirmer.round_ms = self.state.policy.round_ms
             self._judge.guard.update_problems(self._follower.state)
             jobs = self._list_jobs(cases)
@@ -151,6 +152,11 @@ class Referee:
             jobs[dispute.open_index] = partial(self._judge.play_game, dispute.challenge.body)
         for case in cases:
             jobs[case] = partial(self._repeat_job, partial(self._settle_case, case))
+        for proof in self.state.suspicions:
+            settle = partial(self._judge.settle_suspicion, proof)
+            jobs[proof] = partial(
+                self._repeat_job, partial(self._retry_executions, proof.first.body.slot, settle)
+            )
         return jobs
 
     async def _start_job(self, job: Job) -> None:
@@ -171,11 +177,18 @@ class Referee:
             await asyncio.sleep(self._settings.retry_interval_ms / 1000)
 
     async def _settle_case(self, case: Case) -> None:
-        subject = str(case.slot)
+        try:
+            await self._retry_executions(case.slot, partial(self._judge.settle_case, case))
+        finally:
+            self._suspect_cases.pop(case, None)
+            self._job_event.set()
+
+    async def _retry_executions(self, slot: Slot, settle: Job) -> None:
+        subject = str(slot)
         try:
             while True:
                 try:
-                    await self._judge.settle_case(case)
+                    await settle()
                     break
                 except ExecutionFailedError as error:
                     self._problems.report_problem("execution_failed", str(error), subject=subject)
@@ -185,8 +198,6 @@ class Referee:
                 await self._wait_one_round()
         finally:
             self._problems.clear_problem("execution_failed", subject=subject)
-            self._suspect_cases.pop(case, None)
-            self._job_event.set()
 
     async def _reexecute_stripe(self, request: ReexecuteRequest) -> ReexecuteReply:
         header, stripe_index = request.header.body, request.stripe_index

@@ -14,6 +14,7 @@ from roundledger.ledger.disputes import (
 from roundledger.ledger.order_effects import check_new_order
 from roundledger.ledger.participants import check_enrollment
 from roundledger.ledger.state import LedgerState, RejectedCommandError
+from roundledger.ledger.suspicions import check_suspicion
 from roundledger.protocol import entries, orders
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.rpc import NodeRole
@@ -34,6 +35,8 @@ def check_request(state: LedgerState, command: entries.Command, node_names: Iter
             check_assigned_limit(state, challenge.body)
         case entries.RecordEquivocation(proof):
             check_equivocation(state, proof)
+        case entries.SuspectEquivocation(proof):
+            check_suspicion(state, proof)
 
 
 def _check_referee_order(

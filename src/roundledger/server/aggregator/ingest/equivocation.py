@@ -12,12 +12,13 @@ from contextlib import suppress
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.ledger.admission import Admission, is_eligible, judge_header
 from roundledger.ledger.audits.pardons import can_convict_equivocator
+from roundledger.ledger.suspicions import build_equivocation_command
 from roundledger.ledger.takedowns import has_current_exclusions
 from roundledger.ledger.transition import Outcome
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.api.reads import Phase
 from roundledger.protocol.contributions import Header, SignedHeader, Slot
-from roundledger.protocol.entries import Accept, RecordEquivocation
+from roundledger.protocol.entries import Accept
 from roundledger.protocol.evidence import EquivocationProof
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.aggregator.endpoints import FORWARD_HEADERS, ForwardedHeaders
@@ -207,8 +208,9 @@ class EquivocationDetector:
             self._drop_headers(damaged)
             self.add_headers(signed for signed in pair if signed not in damaged)
             return
-        if can_convict_equivocator(ledger.state, proof.first.body):
-            await ledger.propose(RecordEquivocation(proof))
+        command = build_equivocation_command(ledger.state, proof)
+        if command and can_convict_equivocator(ledger.state, proof.first.body):
+            await ledger.propose(command)
         del self._proofs[key]
         if executor_index in ledger.state.convictions:
             kept = self._headers.get(executor_index, {})

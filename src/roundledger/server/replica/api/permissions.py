@@ -5,19 +5,20 @@ from roundledger.protocol.api.nodes import AggregatorReport
 from roundledger.protocol.replies import InvalidRequestError
 from roundledger.protocol.rpc import NodeRole, caller_node_name
 
-PROPOSER_ROLES: dict[type[entries.Command], NodeRole] = {
-    entries.RecordScreens: NodeRole.AGGREGATOR,
-    entries.RecordEquivocation: NodeRole.AGGREGATOR,
-    entries.RecordVerdict: NodeRole.REFEREE,
-    entries.RecordVariation: NodeRole.REFEREE,
-    entries.RecordLateLoss: NodeRole.REFEREE,
-    entries.RecordLoss: NodeRole.REFEREE,
+PROPOSER_ROLES: dict[type[entries.Command], tuple[NodeRole, ...]] = {
+    entries.RecordScreens: (NodeRole.AGGREGATOR,),
+    entries.RecordEquivocation: (NodeRole.AGGREGATOR, NodeRole.REFEREE),
+    entries.SuspectEquivocation: (NodeRole.AGGREGATOR,),
+    entries.RecordVerdict: (NodeRole.REFEREE,),
+    entries.RecordVariation: (NodeRole.REFEREE,),
+    entries.RecordLateLoss: (NodeRole.REFEREE,),
+    entries.RecordLoss: (NodeRole.REFEREE,),
 }
 
 
 def check_proposer(command: entries.Command) -> None:
-    role, node_name = PROPOSER_ROLES.get(type(command)), caller_node_name.get()
-    if role is None or not role.select_names([node_name]):
+    roles, node_name = PROPOSER_ROLES.get(type(command), ()), caller_node_name.get()
+    if not any(role.select_names([node_name]) for role in roles):
         raise InvalidRequestError(f"{node_name} may not propose {type(command).__name__}")
 
 

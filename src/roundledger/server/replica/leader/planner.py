@@ -11,6 +11,7 @@ import msgspec
 
 from roundledger.ledger import conditions
 from roundledger.ledger.state import Contribution, LedgerState, Round
+from roundledger.ledger.suspicions import build_equivocation_command
 from roundledger.ledger.transition import Outcome
 from roundledger.planning.audit_planner import create_audit_planner
 from roundledger.planning.audits.base import compute_plan_interval_ms
@@ -150,9 +151,12 @@ class Planner:
         if self.round_blocker is None and self._grace_end_ms is None:
             self._grace_end_ms = now_ms + self._settings.failover_grace_ms
         # Everything else waits, because a conviction may abandon the rounds that it would advance.
-        if proofs := self._headers.take_equivocations():
-            return [entries.RecordEquivocation(proof) for proof in proofs]
-        commands: list[Command] = []
+        proofs = self._headers.take_equivocations()
+        commands: list[Command] = [
+            command for item in proofs if (command := build_equivocation_command(self._state, item))
+        ]
+        if commands:
+            return commands
         # A beacon value must precede any seal of this plan, or it would draw that seal's sample.
         if now_ms >= self._compute_scheduling_due_ms():
             if now_ms - self._last_scheduling_ms >= MAX_SCHEDULING_GAP_MS:

@@ -1,0 +1,82 @@
+"""In a plug-in's run, an equivocation convicts only if its slot has a single result."""
+
+import asyncio
+import itertools
+
+import numpy as np
+import pytest
+
+from roundledger.harness.behaviors import Equivocate
+from roundledger.ledger.suspicions import MAX_SUSPICIONS_PER_EXECUTOR, build_equivocation_command
+from roundledger.protocol import entries
+from roundledger.protocol.contributions import Slot
+from roundledger.protocol.evidence import EquivocationProof
+from roundledger.protocol.history import Offence
+from tests.audits.script import AuditScript
+from tests.audits.test_revision import REVISION
+from tests.client.scenarios import ROUND_MS, assert_final_lineage, wait_for_completion
+from tests.ledger.script import build_header
+from tests.referee.test_mistakes import HOSTS, create_audited_cluster, edit_slot, run_cluster
+
+
+@pytest.fixture(autouse=True)
+def plugin_run(monkeypatch):
+    monkeypatch.setattr("roundledger.ledger.suspicions.BUILT_IN_PROGRAMS", {})
+
+
+def build_proof(round_number, host_index=0):
+    slot = Slot(round_number, bytes(32), host_index)
+    return EquivocationProof(*(build_header(slot, 0, variant) for variant in "ab"))
+
+
+def test_clones_that_sign_two_values_of_a_random_slot_are_not_convicted(monkeypatch):
+    counter = itertools.count(1)
+    edit_slot(monkeypatch, lambda _, seed: seed + np.uint8(next(counter)))
+    cluster = create_audited_cluster()
+    state, problems = run_cluster(
+        cluster, prepare=lambda: cluster.start_participant(0, name="clone")
+    )
+    assert not state.convictions
+    assert "varying_result" in problems
+    assert_final_lineage(cluster, [HOSTS, (1, 2), HOSTS])
+
+
+@pytest.mark.parametrize("phase", ["open", "committed", "final"])
+def test_equivocation_on_a_single_result_holds_finality_and_convicts(phase):
+    cluster = create_audited_cluster()
+
+    async def run_scenario():
+        cluster.start_nodes()
+        behaviors = [Equivocate(phase=phase, first_round=1, last_round=1)]
+        for index in HOSTS:
+            cluster.start_participant(index, is_auditor=True, behaviors=behaviors[index:])
+        cluster.kill_process("referee-0")
+        state = await cluster.wait_for_state(lambda state: state.suspicions)
+        final_round = state.final_round
+        await asyncio.sleep(5 * ROUND_MS / 1000)
+        assert (state.convictions, state.final_round) == ({}, final_round)
+        cluster.start_node("referee-0")
+        await cluster.wait_for_state(lambda state: state.convictions)
+        return await wait_for_completion(cluster)
+
+    state = cluster.loop.run(run_scenario())
+    assert {i: item.offence for i, item in state.convictions.items()} == {0: Offence.EQUIVOCATION}
+    assert not state.suspicions
+
+
+def test_suspicions_are_bounded_and_logged_once():
+    script = AuditScript(2, 1)
+    command = entries.SuspectEquivocation(build_proof(1))
+    script.expect_rejection(command, "needs revision 1")
+    script.apply(REVISION)
+    unknown = build_proof(1, host_index=9)
+    assert build_equivocation_command(script.state, unknown) == entries.RecordEquivocation(unknown)
+    script.apply(command)
+    script.expect_rejection(command, "is trying the slot")
+    script.apply(entries.RecordVariation(command.proof.first))
+    assert not script.state.suspicions
+    assert build_equivocation_command(script.state, command.proof) is None
+    for number in range(2, 3 + MAX_SUSPICIONS_PER_EXECUTOR):
+        assert not script.state.convictions
+        script.apply(build_equivocation_command(script.state, build_proof(number)))
+    assert (list(script.state.convictions), script.state.suspicions) == ([0], [])
