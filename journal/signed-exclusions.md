@@ -10,7 +10,7 @@ any attacker, an aggregator kept a late header of a round that had not opened, a
 
 **Fix.** In a round with exclusions, the signature of a header or a pass also covers their digest, which follows its 64 bytes.
 
-- Aggregators refuse a header that does not name its round's exclusions. They check again once the round is open.
+- Aggregators refuse a header that does not name its round's exclusions. They and the leader check again at admission.
 - Two headers conflict only if they name the same exclusions. A kept header with outdated ones gives way, or it would hide a real pair.
 - Replicas refuse a pass or a challenge that names other exclusions than the accepted header. Otherwise an executor could sign its
   lost header again, replay its auditor's lost answer, and get that auditor convicted.
@@ -26,6 +26,16 @@ Stored signatures name nothing, so no stored entry changes its effect, and this 
 
 **Cost.** Once a run has an exclusion, its volunteers need 0.3.0: replicas refuse earlier ones with that message. Earlier verifiers cannot
 decode proofs about its later rounds. Each header and pass there is 32 bytes longer. Other runs keep their bytes.
+
+**Mistakes of the first version.**
+
+- An independent test of the operator's tools, by a model that had not written the code, found that servers of 0.2.0 refused every update of an upgraded
+  volunteer, so no release worked on both sides of the upgrade. A host now signs as before while its duties carry the list of exclusions, as only
+  theirs do, and signs its open slots again when that changes.
+- That test and one of the clients found that nothing told the owner about earlier volunteers. The first upgrade step and `data exclude` do.
+- An independent test of the core found that a restore of the replicas alone convicted hosts, because aggregators keep the lost uploads. The signed digest
+  ended that. But only uploads were checked: an aggregator that started after the round had opened reported the lost headers from its disk, and the leader
+  accepted them. The check is now part of the admission that both apply.
 
 **Tests.** `test_header_of_a_lost_history_is_neither_a_fake_nor_an_equivocation` in `tests/client/test_restores.py`,
 `tests/replica/test_signed_exclusions.py`, and the last test of `tests/aggregator/test_evidence.py`.

@@ -88,7 +88,7 @@ def test_old_header_for_a_base_that_returns_is_accepted_only_if_it_is_correct(va
     script.accept_reported_headers()
     is_accepted = script.state.find_contribution(header.body) is not None
     assert is_accepted == (variant == "honest")
-    assert is_accepted or judge_upload(script.state, header.body) is Admission.DISPROVED
+    assert is_accepted or judge_upload(script.state, header) is Admission.DISPROVED
     assert PARDONED not in script.state.convictions
     assert list_violations(script) == []
 

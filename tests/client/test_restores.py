@@ -24,13 +24,16 @@ from roundledger.protocol.replies import InvalidRequestError, RequestError
 from roundledger.protocol.rpc import Service
 from roundledger.protocol.takedowns import ChunkRange
 from tests.client.scenarios import ROUND_MS, build_decoder_recipe, create_cluster
+from tests.simulation.loop import wait_until
 
 
 class RestorableRun:
     """Its only auditor is the referee. It takes a backup once round 1 is committed."""
 
-    def __init__(self, recipe=None):
-        self.cluster = create_cluster(recipe=recipe, policy_type=PolicyV2, start_host_count=1)
+    def __init__(self, recipe=None, **policy_fields):
+        self.cluster = create_cluster(
+            recipe=recipe, policy_type=PolicyV2, start_host_count=1, **policy_fields
+        )
         self._images = {}
 
     async def start_run(self):
@@ -40,11 +43,14 @@ class RestorableRun:
         await cluster.wait_for_state(lambda state: state.head_round)
         self._images = {name: disk.copy_image() for name, disk in cluster.disks.items()}
 
-    def restore_backup(self):
+    def restore_backup(self, is_replicas_only=False):
         cluster = self.cluster
         for name, image in self._images.items():
             cluster.kill_process(name)
-            cluster.disks[name].restore_image(image)
+            if is_replicas_only and not name.startswith("replica"):
+                cluster.disks[name].delete_file("ledger.anchor")
+            else:
+                cluster.disks[name].restore_image(image)
         cluster.observer = LedgerObserver(cluster.run, Reader(cluster.create_session("observer")))
         cluster.start_nodes()
 
@@ -164,6 +170,60 @@ def test_header_of_a_lost_history_is_neither_a_fake_nor_an_equivocation(
         assert old.slot == new.slot and old != new
 
     with patch.object(Service, "dispatch", record_upload):
+        cluster.loop.run(run_scenario())
+
+
+def test_aggregator_that_starts_late_does_not_submit_the_uploads_of_a_lost_history():
+    """Only the replicas are restored, so the aggregators still hold those."""
+    run = RestorableRun(build_decoder_recipe(), window_ms=60 * ROUND_MS)
+    cluster = run.cluster
+
+    async def run_scenario():
+        await run.start_run()
+        await cluster.wait_for_state(lambda state: state.last_opened_round == 3)
+        await run.exclude_data()
+        await cluster.wait_for_state(lambda state: state.head_round == 4)
+        cluster.kill_process("participant-0")
+        run.restore_backup(is_replicas_only=True)
+        cluster.kill_process("aggregator-0")
+        cluster.start_participant(0)
+        await cluster.wait_for_state(lambda state: state.last_opened_round == 3)
+        await asyncio.sleep(ROUND_MS / 4000)
+        cluster.kill_process("participant-0")
+        await cluster.wait_for_state(lambda state: state.last_opened_round == 4)
+        cluster.start_node("aggregator-0")
+        await asyncio.sleep(ROUND_MS / 1000)
+        cluster.start_participant(0)
+        state = await cluster.wait_for_state(lambda s: s.head_round >= 6 or s.convictions)
+        assert not state.convictions
+
+    cluster.loop.run(run_scenario())
+
+
+def test_host_signs_for_servers_of_0_2_0_and_again_after_their_upgrade():
+    run, signature_sizes = RestorableRun(build_decoder_recipe()), []
+    cluster, dispatch, is_upgraded = run.cluster, Service.dispatch, False
+
+    async def imitate_release(service, endpoint, request):
+        if endpoint is UPLOAD_STRIPE and request.header.body.slot.round_number == 3:
+            signature_sizes.append(len(request.header.signature))
+        reply = await dispatch(service, endpoint, request)
+        if endpoint is POLL_DUTIES and reply.exclusions_digest and not is_upgraded:
+            exclusions = cluster.observer.state.exclusions
+            return replace(reply, exclusions=exclusions, exclusions_digest=None)
+        return reply
+
+    async def run_scenario():
+        nonlocal is_upgraded
+        await run.start_run()
+        await cluster.wait_for_state(lambda state: state.last_opened_round == 2)
+        await run.exclude_data()
+        await wait_until(lambda: signature_sizes)
+        assert set(signature_sizes) == {64}
+        is_upgraded = True
+        await run.wait_for_credit(0, 4)
+
+    with patch.object(Service, "dispatch", imitate_release):
         cluster.loop.run(run_scenario())
 
 

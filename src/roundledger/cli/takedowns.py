@@ -88,6 +88,7 @@ def exclude_data(
         save_documents(owner.directory.owner_path, ranges, fingerprints, ())
         raise ConfigurationError(f"{_ABSENT_MESSAGE}; only successors are now checked for them")
     action = build_exclusion(owner.run.manifest.recipe, ranges)
+    print_notes("Once a run has an exclusion, it refuses volunteers of releases before 0.3.0.")
     confirm_action(f"Exclude {sum(item.stop - item.start for item in ranges)} chunks", is_confirmed)
     named_ranges = list(map(_parse_byte_range, byte_ranges or []))
     save_documents(owner.directory.owner_path, ranges, fingerprints, named_ranges)

@@ -4,8 +4,9 @@ from enum import Enum, auto
 
 from roundledger.ledger.audits.pardons import is_replayable
 from roundledger.ledger.state import LedgerState, Round
+from roundledger.ledger.takedowns import has_current_exclusions
 from roundledger.protocol.api.reads import Phase
-from roundledger.protocol.contributions import Header
+from roundledger.protocol.contributions import Header, SignedHeader
 from roundledger.protocol.history import Finding
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
@@ -25,10 +26,12 @@ class Admission(Enum):
     ROUND_FINAL = auto()
     ROUND_CLOSED = auto()
     CONVICTED = auto()
-    # The referee has proved it false. Only `judge_upload` returns this and the next.
+    # The referee has proved it false. Only `judge_upload` returns this and the next two.
     DISPROVED = auto()
     # It is from before its executor's pardon, and the referee has yet to re-execute it.
     UNCHECKED = auto()
+    # Its signature names other exclusions than its round has, as after a restore.
+    OTHER_EXCLUSIONS = auto()
     # A node that is behind the ledger can reach the remaining four wrongly.
     ROUND_NOT_OPEN = auto()
     STALE_BASE = auto()
@@ -80,12 +83,16 @@ def judge_header(state: LedgerState, header: Header) -> Admission:
     return Admission.ADMISSIBLE
 
 
-def judge_upload(state: LedgerState, header: Header) -> Admission:
-    """Also refuse an old fake, which anybody could upload again once its executor is pardoned.
+def judge_upload(state: LedgerState, signed_header: SignedHeader) -> Admission:
+    """Also refuse an old fake, which anybody could upload again after a pardon or a restore.
 
     The transition must still accept one from a stored ledger.
     """
+    header = signed_header.body
     admission = judge_header(state, header)
+    has_effect = admission in (Admission.ADMISSIBLE, Admission.EQUIVOCATION)
+    if has_effect and not has_current_exclusions(state, signed_header):
+        return Admission.OTHER_EXCLUSIONS
     if admission is Admission.ADMISSIBLE and header.executor_index in state.audits.pardons:
         records = state.rounds[header.slot.round_number].list_records(header.slot.host_index)
         if any(item.header == header and item.finding is Finding.FALSE for item in records):

@@ -112,7 +112,7 @@ class PendingUpdates:
         unaccepted = []
         for key, pending in list(self._unjudged.items()):
             if pending.log_index <= state.log_index or key[0].round_number <= state.final_round:
-                admission = judge_upload(state, pending.header.body)
+                admission = judge_upload(state, pending.header)
                 del self._unjudged[key]
                 if admission is not Admission.ADMISSIBLE:
                     self._resolve_update(key)

@@ -127,9 +127,8 @@ class UploadHandler:
         update, pardon_count = None, self._count_pardons(header)
         if (payload_bytes := len(upload.payload)) or not upload.omits_payload:
             update = await compute_by_size(payload_bytes, partial(self._verify_payload, upload))
-        admission = await self._judge_header(header)
+        admission = await self._judge_header(upload.header)
         if admission is Admission.ADMISSIBLE:
-            await self._verify_exclusions(upload.header)  # The round may have opened meanwhile.
             tracked.has_effect = not self._replicator.has_payload(header)
             if tracked.has_effect and not update:
                 self._request_payload(header)
@@ -153,7 +152,7 @@ class UploadHandler:
     def _count_pardons(self, header: Header) -> int:
         return len(self._ledger.state.audits.pardons.get(header.executor_index, ()))
 
-    async def _judge_header(self, header: Header) -> Admission:
+    async def _judge_header(self, header: SignedHeader) -> Admission:
         if (admission := judge_upload(self._ledger.state, header)) not in _PROVISIONAL_ADMISSIONS:
             return admission
         await self._ledger.synchronize()
@@ -176,11 +175,11 @@ class UploadHandler:
         if pending is None:
             return Admission.EQUIVOCATION
         await self._replicator.replicate(pending, update, wait_ms)
-        admission = await self._judge_header(header.body)
+        admission = await self._judge_header(header)
         if admission is Admission.ADMISSIBLE and pending.stage is Stage.DURABLE:
             # Another node may have answered `accepted` already, from a later state.
             await self._ledger.synchronize()
-            admission = judge_upload(self._ledger.state, header.body)
+            admission = judge_upload(self._ledger.state, header)
         # A resolved header is admissible again only if a rollback has reopened its round.
         if admission is Admission.ADMISSIBLE and pending.stage is not Stage.DURABLE:
             raise UnavailableError(
@@ -207,6 +206,8 @@ class UploadHandler:
                     "the referee is checking this header, which is older than its key's pardon",
                     retry_after_ms=self._stripe.settings.retry_interval_ms,
                 )
+            case Admission.OTHER_EXCLUSIONS:  # The round opened while the header was judged.
+                raise UnavailableError(f"round {round_number} has other exclusions than before")
             case Admission.STALE_BASE if self._is_about_to_reopen(header):
                 raise UnavailableError(
                     f"round {round_number} is about to reopen on the same base",

@@ -8,6 +8,8 @@ from roundledger.ledger.state import LedgerState
 from roundledger.protocol.contributions import SignedHeader, Slot
 from roundledger.protocol.evidence import EquivocationProof
 
+_IGNORED_ADMISSIONS = (Admission.ACCEPTED, Admission.DISPROVED, Admission.OTHER_EXCLUSIONS)
+
 
 class _PendingHeader(Struct, gc=False):
     signed_header: SignedHeader
@@ -36,7 +38,7 @@ class PendingHeaders:
         key = (header.slot, header.executor_index)
         pending = self._headers.get(key)
         if pending is None:
-            if self._judge_header(signed_header) in (Admission.ACCEPTED, Admission.DISPROVED):
+            if self._judge_header(signed_header) in _IGNORED_ADMISSIONS:
                 return
             pending = self._headers[key] = _PendingHeader(signed_header, self._all_stripes)
         if pending.signed_header.body != header:
@@ -67,12 +69,7 @@ class PendingHeaders:
 
     def reconsider_headers(self) -> None:
         """Forget the settled headers, and judge the others again at the next `take_admissible`."""
-        settled = (
-            Admission.ACCEPTED,
-            Admission.ROUND_FINAL,
-            Admission.CONVICTED,
-            Admission.DISPROVED,
-        )
+        settled = (*_IGNORED_ADMISSIONS, Admission.ROUND_FINAL, Admission.CONVICTED)
         for key, pending in list(self._headers.items()):
             if self._judge_header(pending.signed_header) in settled:
                 del self._headers[key]
@@ -86,7 +83,7 @@ class PendingHeaders:
                 self._headers.pop((header.slot, header.executor_index), None)
 
     def _judge_header(self, signed_header: SignedHeader) -> Admission:
-        admission = judge_upload(self._state, signed_header.body)
+        admission = judge_upload(self._state, signed_header)
         if admission is Admission.EQUIVOCATION:
             slot = signed_header.body.slot
             accepted = self._state.rounds[slot.round_number].contributions[slot.host_index]
