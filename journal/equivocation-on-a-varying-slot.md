@@ -8,7 +8,7 @@ equivocation. A single machine on that slot is not convicted.
 **Cause.** An equivocation convicted without the referee, who alone can see that a result varies. An [earlier entry](plugin-convictions.md) left this open
 because it needs a new command, which is no proof that it cannot be fixed.
 
-**Fix.** In a plug-in's run under revision 1, the aggregator or the leader logs `suspicion` instead. It holds finality, so P4 still removes an offender
+**Fix.** In a plug-in's run under revision 1 or of version 1, the aggregator or the leader logs `suspicion` instead. It holds finality, so P4 still removes an offender
 from every round that was not final. The referee runs its usual trials of the slot, and logs `variation` or the `equivocation`.
 
 - A slot that nobody can execute convicts without a trial: its round never had that base, is final on another one, or its data is removed.
@@ -18,8 +18,9 @@ from every round that was not final. The referee runs its usual trials of the sl
 Asking the referee outside the ledger would need no command. But rounds would become final with the offender while the referee is down, and a failover
 would lose the question.
 
-**What remains.** Clones whose machines differ but are each deterministic sign the same bytes as a cheater. A version 1 run has no revision, and convicts at once.
+**What remains.** Clones whose machines differ but are each deterministic sign the same bytes as a cheater.
 
 **Cost.** With a plug-in, an equivocation needs a working referee, and delays finality by one confirmed re-execution. Built-in programs are not affected.
+Earlier releases cannot replay a version 1 run past that command. It has no pardons, so a wrong conviction there would be worse.
 
 **Tests.** `tests/referee/test_suspicions.py`.

@@ -16,7 +16,13 @@ from tests.audits.script import AuditScript
 from tests.audits.test_revision import REVISION
 from tests.client.scenarios import ROUND_MS, assert_final_lineage, wait_for_completion
 from tests.ledger.script import build_header
-from tests.referee.test_mistakes import HOSTS, create_audited_cluster, edit_slot, run_cluster
+from tests.referee.test_mistakes import (
+    ALL_VERSIONS,
+    HOSTS,
+    create_audited_cluster,
+    edit_slot,
+    run_cluster,
+)
 
 
 @pytest.fixture(autouse=True)
@@ -29,10 +35,11 @@ def build_proof(round_number, host_index=0):
     return EquivocationProof(*(build_header(slot, 0, variant) for variant in "ab"))
 
 
-def test_clones_that_sign_two_values_of_a_random_slot_are_not_convicted(monkeypatch):
+@ALL_VERSIONS
+def test_clones_that_sign_two_values_of_a_random_slot_are_not_convicted(monkeypatch, policy_type):
     counter = itertools.count(1)
     edit_slot(monkeypatch, lambda _, seed: seed + np.uint8(next(counter)))
-    cluster = create_audited_cluster()
+    cluster = create_audited_cluster(policy_type)
     state, problems = run_cluster(
         cluster, prepare=lambda: cluster.start_participant(0, name="clone")
     )
@@ -41,9 +48,10 @@ def test_clones_that_sign_two_values_of_a_random_slot_are_not_convicted(monkeypa
     assert_final_lineage(cluster, [HOSTS, (1, 2), HOSTS])
 
 
+@ALL_VERSIONS
 @pytest.mark.parametrize("phase", ["open", "committed", "final"])
-def test_equivocation_on_a_single_result_holds_finality_and_convicts(phase):
-    cluster = create_audited_cluster()
+def test_equivocation_on_a_single_result_holds_finality_and_convicts(phase, policy_type):
+    cluster = create_audited_cluster(policy_type)
 
     async def run_scenario():
         cluster.start_nodes()

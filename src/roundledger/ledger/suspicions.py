@@ -5,6 +5,7 @@ See journal/equivocation-on-a-varying-slot.md.
 """
 
 from roundledger.ledger.disputes import check_equivocation, has_varied
+from roundledger.ledger.revisions import needs_revision
 from roundledger.ledger.state import LedgerState, RejectedCommandError
 from roundledger.protocol.entries import RecordEquivocation, SuspectEquivocation
 from roundledger.protocol.evidence import EquivocationProof
@@ -27,7 +28,7 @@ def build_equivocation_command(
     state: LedgerState, proof: EquivocationProof
 ) -> RecordEquivocation | SuspectEquivocation | None:
     """Return what the node that found `proof` logs. This is no rule of the transition."""
-    if not state.revision or state.manifest.recipe.program.name in BUILT_IN_PROGRAMS:
+    if needs_revision(state) or state.manifest.recipe.program.name in BUILT_IN_PROGRAMS:
         return RecordEquivocation(proof)
     if _is_suspected_or_varying(state, proof):
         return None
@@ -43,7 +44,7 @@ def build_equivocation_command(
 
 def check_suspicion(state: LedgerState, proof: EquivocationProof) -> None:
     check_equivocation(state, proof)
-    if not state.revision:
+    if needs_revision(state):
         raise RejectedCommandError("a suspicion needs revision 1")
     if _is_suspected_or_varying(state, proof):
         raise RejectedCommandError("the referee is trying the slot, or has found that it varies")

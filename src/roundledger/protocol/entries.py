@@ -138,7 +138,7 @@ class RecordEquivocation(Record, frozen=True, tag="equivocation"):
 
 
 class SuspectEquivocation(Record, frozen=True, tag="suspicion"):
-    """Holds finality until the referee has tried whether the slot varies. Revision 1 only."""
+    """Holds finality until the referee has tried whether the slot varies."""
 
     proof: EquivocationProof
 
