@@ -12,6 +12,8 @@ from roundledger.protocol import entries
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.evidence import EquivocationProof
 from roundledger.protocol.history import Offence
+from roundledger.verify.export import export_run
+from roundledger.verify.replay import replay_export
 from tests.audits.script import AuditScript
 from tests.audits.test_revision import REVISION
 from tests.client.scenarios import ROUND_MS, assert_final_lineage, wait_for_completion
@@ -21,7 +23,7 @@ from tests.referee.test_mistakes import (
     HOSTS,
     create_audited_cluster,
     edit_slot,
-    run_cluster,
+    list_problems,
 )
 
 
@@ -36,16 +38,25 @@ def build_proof(round_number, host_index=0):
 
 
 @ALL_VERSIONS
-def test_clones_that_sign_two_values_of_a_random_slot_are_not_convicted(monkeypatch, policy_type):
+def test_clones_that_sign_two_values_of_a_random_slot_are_not_convicted(
+    monkeypatch, tmp_path, policy_type
+):
     counter = itertools.count(1)
     edit_slot(monkeypatch, lambda _, seed: seed + np.uint8(next(counter)))
     cluster = create_audited_cluster(policy_type)
-    state, problems = run_cluster(
-        cluster, prepare=lambda: cluster.start_participant(0, name="clone")
-    )
-    assert not state.convictions
-    assert "varying_result" in problems
+
+    async def run_scenario():
+        cluster.start_nodes()
+        for index in HOSTS:
+            cluster.start_participant(index, is_auditor=True)
+        cluster.start_participant(0, name="clone")
+        assert not (await wait_for_completion(cluster)).convictions
+        assert "varying_result" in list_problems(cluster)
+        await export_run(cluster.create_session("user"), cluster.run, tmp_path)
+
+    cluster.loop.run(run_scenario())
     assert_final_lineage(cluster, [HOSTS, (1, 2), HOSTS])
+    assert replay_export(tmp_path, reexecute=True).final_rounds == 3
 
 
 @ALL_VERSIONS
