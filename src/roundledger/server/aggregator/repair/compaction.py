@@ -15,6 +15,7 @@ from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.repair.parities import iterate_parities, xor_payloads
 from roundledger.server.aggregator.store.archived_rounds import ARCHIVE_BLOCK_BYTES
 from roundledger.server.aggregator.store.final_index import PRUNED_LOCATIONS, FinalIndex, Location
+from roundledger.server.aggregator.store.history_store import build_trailer
 from roundledger.server.aggregator.store.records import Extent
 from roundledger.server.aggregator.store.space import SpaceUse
 from roundledger.server.aggregator.store.stripe_store import StripeStore
@@ -113,6 +114,7 @@ class _Compaction:
                     extents += await asyncio.to_thread(self._append_batch, segment, ordered)
             if lost_indexes:
                 raise self._outage or LostUpdatesError(lost_indexes)
+            await asyncio.to_thread(segment.append, [build_trailer(self._commit)])
             await asyncio.to_thread(segment.sync)
         if await asyncio.to_thread(self._sum.compute_digest) != self._commit.result.aggregate:
             raise VerificationError(f"the sum of {name} differs from the commit")

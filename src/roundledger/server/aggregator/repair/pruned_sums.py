@@ -9,6 +9,7 @@ from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.repair.compaction import COMPACTED_RECORD_BYTES
 from roundledger.server.aggregator.store.final_index import FinalIndex, Location
+from roundledger.server.aggregator.store.history_store import build_trailer
 from roundledger.server.aggregator.store.records import Extent
 from roundledger.server.aggregator.store.space import SpaceUse
 from roundledger.server.aggregator.store.stripe_store import StripeStore
@@ -60,7 +61,9 @@ async def write_sum(store: StripeStore, commit: StripeCommit, stripe_sum: Stripe
         checksums = [compute_checksum([record]) for record in records]
         verify_sum(store.stripe, commit, data)
         with replace_segment(store.disk, name) as segment:
-            return tuple(map(Extent, segment.append(records, checksums), map(len, records)))
+            offsets = segment.append(records, checksums)
+            segment.append([build_trailer(commit)])
+        return tuple(map(Extent, offsets, map(len, records)))
 
     store.space.allocate_bytes(store.stripe.weights_bytes, SpaceUse.OLDEST_ROUND)
     return FinalIndex(commit, Location.SUM, await asyncio.to_thread(write_file))

@@ -10,8 +10,9 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from weakref import WeakValueDictionary
 
-from roundledger.protocol.digests import Digest
+from roundledger.protocol.digests import DIGEST_BYTES, Digest, hash_object
 from roundledger.protocol.encoding import Buffer, Record, encode
+from roundledger.protocol.errors import DecodingError
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.aggregator.store.archived_rounds import ArchivedRounds, build_pruned_error
 from roundledger.server.aggregator.store.final_index import (
@@ -19,10 +20,17 @@ from roundledger.server.aggregator.store.final_index import (
     LOCAL_LOCATIONS,
     PRUNED_LOCATIONS,
     FinalIndex,
+    Location,
     RoundResult,
 )
-from roundledger.server.aggregator.store.records import decode_stored, parse_record, read_records
+from roundledger.server.aggregator.store.records import (
+    Extent,
+    decode_stored,
+    parse_record,
+    read_records,
+)
 from roundledger.server.aggregator.store.verified import matches_digest
+from roundledger.server.aggregator.stripe import StripeCommit
 from roundledger.storage.disk import DamagedRecordError, Disk, StorageError
 from roundledger.storage.framing import HEADER_BYTES
 from roundledger.storage.segment import SegmentFile
@@ -37,6 +45,30 @@ _RESULT_NAME = re.compile(rf".*/([0-9]{{10}})\.{RESULT_SUFFIX}")
 class _Deltas(Record, frozen=True):
     # The round's delta, and those of its abandoned commits.
     items: tuple[tuple[Digest, bytes], ...]
+
+
+def build_trailer(commit: StripeCommit) -> Digest:
+    """Return the last record of a compacted or sum file, whose other records name no round."""
+    return hash_object(encode(commit))
+
+
+def _verify_trailer(segment: SegmentFile, index: FinalIndex) -> None:
+    """Release 0.2.0 wrote no trailer, and a damaged one must not hide the intact updates."""
+    offset = segment.get_size() - HEADER_BYTES - DIGEST_BYTES
+    trailer = expected = build_trailer(index.commit)
+    if offset >= 0 and index.extents[-1:] != (Extent(offset, DIGEST_BYTES),):
+        with suppress(DamagedRecordError):
+            trailer = segment.read_record(offset)
+    if trailer != expected:
+        raise DamagedRecordError(f"{segment.name} belongs to another commit")
+
+
+def _verify_label(record: Buffer, round_number: int) -> None:
+    with suppress(DecodingError):
+        identity = parse_record(record)[0].identity
+        if isinstance(identity, bytes) or identity.body.slot.round_number == round_number:
+            return
+    raise DamagedRecordError(f"an upload record is not one of round {round_number}")
 
 
 class HistoryStore:
@@ -68,16 +100,12 @@ class HistoryStore:
 
     async def read_index(self, round_number: int) -> FinalIndex:
         with self._report_damage(round_number):
-            return decode_stored(
-                await asyncio.to_thread(self._read_result, round_number, 0), FinalIndex
-            )
+            return await asyncio.to_thread(self._read_index, round_number)
 
     async def find_index(self, round_number: int) -> FinalIndex | None:
         """Like `read_index`, but a missing or damaged file is not reported."""
         with suppress(DamagedRecordError):
-            return decode_stored(
-                await asyncio.to_thread(self._read_result, round_number, 0), FinalIndex
-            )
+            return await asyncio.to_thread(self._read_index, round_number)
         return None
 
     async def read_deltas(self, round_number: int) -> dict[Digest, bytes]:
@@ -169,6 +197,12 @@ class HistoryStore:
             self._on_damage(round_number)
             raise
 
+    def _read_index(self, round_number: int) -> FinalIndex:
+        index = decode_stored(self._read_result(round_number, 0), FinalIndex)
+        if index.commit.round_number != round_number:
+            raise DamagedRecordError(f"the result file of round {round_number} is another round's")
+        return index
+
     def _read_result(self, round_number: int, record_index: int) -> bytes:
         return self._read_result_records(round_number, record_index + 1)[-1]
 
@@ -187,10 +221,14 @@ class HistoryStore:
         position = 0
         name = self.format_name(index.commit.round_number, index.location)
         with SegmentFile(self._disk, name) as segment:
+            if index.location is not Location.UPLOADS:
+                _verify_trailer(segment, index)
             for extent in index.extents:
                 if start < position + extent.byte_count and position < stop:
                     if (record := read_records(segment, [extent])[0]) is None:
                         raise DamagedRecordError(f"{name} is damaged at offset {extent.offset}")
+                    if index.location is Location.UPLOADS:
+                        _verify_label(record, index.commit.round_number)
                     data = record[-extent.byte_count :]
                     parts.append(data[max(0, start - position) : stop - position])
                 position += extent.byte_count

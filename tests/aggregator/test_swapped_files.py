@@ -1,0 +1,50 @@
+"""Intact files of final rounds under the names of other rounds."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from roundledger.protocol.api.stripes import GET_SUM, ObjectRead
+from roundledger.protocol.replies import UnavailableError
+from tests.aggregator.cluster import Cluster, create_archive, run_simulated
+
+
+def swap_files(cluster, suffix):
+    disk, names = cluster.disks[0], cluster.list_files(0, f".{suffix}")
+    first, second = [name for name in names if "/final/" in name][:2]
+    for source, target in (first, "swapped"), (second, first), ("swapped", second):
+        disk.rename_file(source, target)
+
+
+@pytest.mark.parametrize("suffix", ["compacted", "result", "uploads"])
+@run_simulated
+async def test_swapped_files_are_not_served_but_repaired(suffix):
+    # With an archive, the upload segments stay as they are.
+    archive = create_archive() if suffix == "uploads" else None
+    cluster = await Cluster(1, archive=archive, archive_durability_ms=10**6).start()
+    await cluster.run_rounds(4, is_finalized=True)
+    await cluster.wait_for_history()
+    await asyncio.sleep(20)
+    swap_files(cluster, suffix)
+    with pytest.raises(UnavailableError):
+        await cluster.check_updates(0, 1)
+    await asyncio.sleep(20)
+    await cluster.check_all_rounds(0)
+
+
+@run_simulated
+async def test_swapped_sums_are_not_served_but_repaired():
+    cluster = await Cluster(8, retention_rounds=1).start()
+    await cluster.run_rounds(3)
+    replies = cluster.replica.round_replies
+    for number, (summary, *rest) in replies.items():
+        replies[number] = replace(summary, reexecuted_count=8), *rest
+    await cluster.finalize_rounds()
+    await asyncio.sleep(20)
+    swap_files(cluster, "sum")
+    request = ObjectRead(0, 1, replies[1][0].commit.results[0].aggregate)
+    with pytest.raises(UnavailableError):
+        await cluster.call(0, GET_SUM, request)
+    await asyncio.sleep(20)
+    assert await cluster.call(0, GET_SUM, request) == await cluster.call(1, GET_SUM, request)
