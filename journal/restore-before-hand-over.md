@@ -15,3 +15,10 @@ outage of the successor would then move the fleet for good. So nothing is saved,
 takes 20 s longer. While both runs answer, a volunteer stays in the one that it is in.
 
 **Tests.** The three tests about restored and unreachable runs in `tests/client/test_succession.py`.
+
+## The fix missed volunteers that were still waiting
+
+The same test then restored the old run before the successor had ever started. Those volunteers had followed nothing, and waited
+in `follow_successor` until a restart. That asked the old run for its latest hand-over, but took "none" for silence. If the old run
+answers and has none, the wait now ends, and the volunteer joins it again.
+Test: `test_wait_for_a_successor_ends_once_a_restore_has_undone_the_hand_over`.

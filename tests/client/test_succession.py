@@ -194,6 +194,12 @@ def test_running_volunteer_leaves_only_an_unreachable_run_for_one_that_trains(
         servers.join_run(60, replace_runs)
 
 
+def test_wait_for_a_successor_ends_once_a_restore_has_undone_the_hand_over(servers):
+    servers.runs, servers.training_runs = {URL_A: OLD_RUN}, [OLD_RUN]
+    assert servers.follow_successor()
+    assert servers.join_run() == OLD_RUN.run_id
+
+
 def test_restored_run_can_be_handed_over_again(servers):
     servers.follow_successor()
     servers.runs, handover = {URL_C: SECOND}, HandOver((URL_C,), system_roots=False)

@@ -60,6 +60,7 @@ async def follow_successor(
     """Wait for the successor to start. If it invites this key, `join_run` joins it from now on.
 
     `run_id` names the run that was handed over, by default the last one that the key has followed.
+    If a restore undoes the hand-over, this returns True too, and `join_run` joins that run again.
     """
     state_directory = Path(state_directory)
     invitation = await asyncio.to_thread(
@@ -78,7 +79,10 @@ async def follow_successor(
             if on_retry:
                 on_retry(error)
         await asyncio.sleep(RETRY_DELAY_MS / 1000)
-        handover = await fetch_handover(invitation, state_directory) or handover
+        with suppress(RoundledgerError):
+            if (latest := await _read_handover(invitation, state_directory)) is None:
+                return True
+            handover = latest
     await asyncio.to_thread(_verify_and_save, state_directory, invitation, successor)
     return True
 
@@ -101,15 +105,20 @@ async def _connect_saved_run(
 async def fetch_handover(invitation: Invitation, state_directory: Path) -> HandOver | None:
     """Return the run's latest hand-over, or None if it has none for this key or does not answer."""
     with suppress(RoundledgerError):
-        key = await _load_key(state_directory, invitation)
-        async with _connect_saved_run(invitation, state_directory) as connection:
-            # A poll would show this key as online in a run that still counts on it.
-            if (await connection.fetch_status()).is_run_complete:
-                presence = Presence(invitation.invite.body.participant_index, 0, False)
-                poller = DutyPoller(connection.session, key.sign(invitation.run_id, presence))
-                duties = await poller.fetch_duties(None)
-                return None if duties.is_convicted else duties.handover
+        return await _read_handover(invitation, state_directory)
     return None
+
+
+async def _read_handover(invitation: Invitation, state_directory: Path) -> HandOver | None:
+    key = await _load_key(state_directory, invitation)
+    async with _connect_saved_run(invitation, state_directory) as connection:
+        # A poll would show this key as online in a run that still counts on it.
+        if not (await connection.fetch_status()).is_run_complete:
+            return None
+        presence = Presence(invitation.invite.body.participant_index, 0, False)
+        poller = DutyPoller(connection.session, key.sign(invitation.run_id, presence))
+        duties = await poller.fetch_duties(None)
+        return None if duties.is_convicted else duties.handover
 
 
 class SuccessorWatcher:
