@@ -6,9 +6,10 @@ import pytest
 from msgspec.structs import replace
 
 from roundledger.client import participant, runner
+from roundledger.client.context import ParticipantContext
 from roundledger.client.reference import ReferenceMismatchError
 from roundledger.protocol.manifest import PolicyV2
-from roundledger.protocol.replies import EpochSupersededError
+from roundledger.protocol.replies import EpochSupersededError, NotFoundError
 from tests.client.scenarios import create_cluster
 
 
@@ -52,3 +53,27 @@ def test_rollback_between_two_reads_repeats_the_check(monkeypatch):
 
     cluster.loop.run(run_scenario())
     assert verify.await_count == 2
+
+
+def test_reference_whose_data_is_removed_meanwhile_is_given_up(monkeypatch):
+    cluster = create_cluster(policy_type=PolicyV2, start_host_count=1)
+    load_inputs, lost_slots = ParticipantContext.load_inputs, []
+
+    async def fail_first_reference(context, slot, stripe_weights):
+        if context.participant_index == 1 and slot.host_index == 0:
+            lost_slots.append(slot)
+            if slot == lost_slots[0]:
+                raise NotFoundError("the owner has removed chunk_index=0")
+        return await load_inputs(context, slot, stripe_weights)
+
+    async def run_scenario():
+        cluster.start_nodes()
+        cluster.start_participant(0)
+        await cluster.wait_for_state(lambda state: state.final_round)
+        monkeypatch.setattr(participant, "is_built_in", lambda name: False)
+        cluster.start_participant(1)
+        await cluster.wait_for_state(lambda state: 1 in state.participants, timeout_ms=30_000)
+
+    monkeypatch.setattr(ParticipantContext, "load_inputs", fail_first_reference)
+    cluster.loop.run(run_scenario())
+    assert lost_slots[-1] != lost_slots[0]

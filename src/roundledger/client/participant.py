@@ -6,7 +6,6 @@ bytes again. Only a plug-in, which may have a defect, needs a `SigningHistory`.
 
 import asyncio
 from collections.abc import Callable
-from contextlib import suppress
 from enum import StrEnum
 from functools import partial
 from random import Random
@@ -43,6 +42,7 @@ from roundledger.protocol.api.participation import ENROLL, Duties, EnrollRequest
 from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.enrollment import Enrollment
+from roundledger.protocol.errors import RoundledgerError
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
 )
@@ -51,8 +51,10 @@ from roundledger.protocol.orders import HandOver
 from roundledger.protocol.replies import EpochSupersededError, InvalidRequestError, NotFoundError
 from roundledger.protocol.rpc import Transport
 from roundledger.protocol.signatures import SigningKey
+from roundledger.training.dataset import Dataset
 from roundledger.training.execution import Execution
 from roundledger.training.registry import is_built_in
+from roundledger.training.weights import Weights
 
 # A silent machine costs a host three hedge delays: the end of a poll's wait, the poll's hedge
 # and the delta's hedge. See journal/client-hedging.md.
@@ -67,6 +69,10 @@ ENROLLMENT_HEDGE_MS_PER_HOST = 2
 MIN_SUSPICION_ROUNDS = 4
 # After an outage, the deadline approaches again while a host still waits for its next attempt.
 MAX_BACKOFF_ROUND_FRACTION = 1 / 10
+
+
+class _ReferenceLostError(RoundledgerError):
+    """The owner may have removed a reference's data since it was drawn, so draw again."""
 
 
 class Departure(StrEnum):
@@ -272,26 +278,38 @@ class Participant:
         if self._is_release_known:
             return
 
+        async def load_inputs(
+            slot: Slot, stripe_weights: tuple[Digest, ...]
+        ) -> tuple[Weights, Dataset]:
+            try:
+                return await context.load_inputs(slot, stripe_weights)
+            except NotFoundError as error:
+                raise _ReferenceLostError(str(error)) from error
+
         async def execute_slot(slot: Slot, stripe_weights: tuple[Digest, ...]) -> Execution:
-            load_inputs = partial(context.load_inputs, slot, stripe_weights)
+            inputs = await context.retry_computation(partial(load_inputs, slot, stripe_weights))
             runner = ProgramRunner(context.resources.program, context.engine)
-            return await runner.execute_slot(slot, *await context.retry_computation(load_inputs))
+            return await runner.execute_slot(slot, *inputs)
 
         reader = Reader(context.session)
         while True:
-            with suppress(EpochSupersededError):  # A rollback between two reads.
+            try:
                 status = await reader.fetch_status()
                 if status.is_run_complete and not is_required:
                     return  # It assigns no work, and this may be its successor's release.
-                try:
-                    self._is_release_known = await verify_against_references(
-                        context.run, reader, status.final_round, execute_slot
-                    )
-                except ReferenceMismatchError as error:
-                    if (device := context.resources.program.device) != "cpu":
-                        error.args = (f"{error}. Device {device!r} may be at fault; try the CPU",)
-                    raise
+                self._is_release_known = await verify_against_references(
+                    context.run, reader, status.final_round, execute_slot
+                )
                 return
+            except EpochSupersededError:  # A rollback between two reads.
+                continue
+            except _ReferenceLostError as error:
+                context.emit_event(RequestFailed(str(error)))
+                await asyncio.sleep(MAX_BACKOFF_MS / 1000)
+            except ReferenceMismatchError as error:
+                if (device := context.resources.program.device) != "cpu":
+                    error.args = (f"{error}. Device {device!r} may be at fault; try the CPU",)
+                raise
 
     def _report_progress(self, duties: Duties) -> None:
         progress = ProgressChanged(
