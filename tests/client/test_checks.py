@@ -236,10 +236,12 @@ def test_reference_is_an_audited_contribution_on_its_own_base(keyed_run):
 
 
 def test_reader_returns_exactly_the_requested_range(keyed_run):
-    async def call_replica(endpoint, request):
+    async def call_replica(endpoint, request, **options):
         if hasattr(request, "first_index"):
             assert request.first_index <= 3
-            return SimpleNamespace(entries=(request.first_index, request.first_index + 1))
+            return SimpleNamespace(
+                entries=(request.first_index, request.first_index + 1), end_digest=None
+            )
         numbers = range(request.first_round, 151)[: request.max_count]
         rounds = [SimpleNamespace(round_number=number, commit=None) for number in numbers]
         return SimpleNamespace(position=Position(0, 1), rounds=rounds)

@@ -8,6 +8,8 @@ from roundledger.protocol.api.common import Empty, Read
 from roundledger.protocol.api.ownership import GET_TAKEDOWNS, Takedowns
 from roundledger.protocol.certificates import Certificate, InclusionProof
 from roundledger.protocol.checkpoints import Checkpoint, build_checkpoint
+from roundledger.protocol.digests import Digest
+from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
     RoundNumber,
@@ -110,9 +112,22 @@ class Reader:
         self, first_index: int = 1, last_index: int | None = None
     ) -> AsyncIterator[bytes]:
         """Yield encoded entries, for `apply_entry`, as they commit, up to `last_index` if given."""
+        end_digest: Digest | None = None
+
+        def verify_continuation(reply: reads.EntriesReply) -> None:
+            if end_digest and reply.start_digest not in (None, end_digest):
+                raise VerificationError(
+                    f"the ledger has other entries before log_index={first_index} than those that "
+                    "were read, as after a restore"
+                )
+
         while last_index is None or first_index <= last_index:
             request = reads.EntriesRead(first_index, wait_ms=self.follow_wait_ms)
-            entries = (await self.session.call_replica(reads.READ_ENTRIES, request)).entries
+            reply = await self.session.call_replica(
+                reads.READ_ENTRIES, request, verify_reply=verify_continuation
+            )
+            if entries := reply.entries:
+                end_digest = reply.end_digest
             for entry in entries[: None if last_index is None else last_index - first_index + 1]:
                 yield entry
             first_index += len(entries)

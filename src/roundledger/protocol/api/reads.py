@@ -184,6 +184,10 @@ class EntriesRead(Read, frozen=True):
 class EntriesReply(Reply, frozen=True):
     # Each is an encoded `Entry`, or empty. A node limits the bytes of one reply.
     entries: tuple[bytes, ...]
+    # Opaque values that identify the log before `entries`, and with them. Those of a restored log
+    # differ. None if there are no entries, and before release 0.3.0.
+    start_digest: Digest | None = None
+    end_digest: Digest | None = None
 
 
 class CertificateRead(Read, frozen=True):

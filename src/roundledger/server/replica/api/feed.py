@@ -6,6 +6,7 @@ from roundledger.protocol.api import nodes
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.api.reads import EntriesRead, EntriesReply
 from roundledger.protocol.checksums import CheckedReply
+from roundledger.protocol.digests import Digest, hash_values
 from roundledger.protocol.encoding import decode
 from roundledger.protocol.replies import InvalidRequestError
 from roundledger.server.polls import ParkedPolls
@@ -53,7 +54,15 @@ class FeedService:
         position = state.position
         last_index = min(position.log_index, first_index + request.max_count - 1)
         async with self._read_permits:
-            return EntriesReply(position, await self._read_range(first_index, last_index))
+            entries = await self._read_range(first_index, last_index)
+        if not entries:
+            return EntriesReply(position, entries)
+        indexes = first_index - 1, first_index - 1 + len(entries)
+        return EntriesReply(position, entries, *map(self._identify_log, indexes))
+
+    def _identify_log(self, log_index: int) -> Digest:
+        """See `StateCheck.rejoin_nonce`. The chain digest of an old index would take a replay."""
+        return hash_values("log-prefix", log_index, self._log.find_rejoin_nonce(log_index))
 
     async def follow_ledger(self, request: nodes.FollowRequest) -> nodes.FollowReply:
         state, log, first_index = self._state, self._log, request.first_index
