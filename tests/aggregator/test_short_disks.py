@@ -2,11 +2,12 @@
 
 import asyncio
 import socket
+from random import Random
 
 import pytest
 
 from roundledger.storage import disk
-from tests.aggregator.cluster import Cluster, run_simulated
+from tests.aggregator.cluster import Cluster, create_archive, run_simulated
 
 HOST_COUNT, ROUND_COUNT = 12, 6
 
@@ -28,6 +29,23 @@ async def test_recomputed_rounds_fit_where_their_abandoned_uploads_were():
     await cluster.finalize_rounds()
     await cluster.wait_for_history()
     await cluster.check_all_rounds(0)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@run_simulated
+async def test_a_returning_archive_frees_a_disk_without_a_free_byte(is_restarted):
+    cluster = await Cluster(HOST_COUNT, 4000, archive=create_archive()).start()
+    with cluster.archive.fail_requests(Random(1)):
+        await cluster.run_rounds(ROUND_COUNT, is_finalized=True)
+        await asyncio.sleep(10)
+        for item in cluster.disks:
+            item.capacity_bytes = item.get_used_bytes()
+        if is_restarted:
+            cluster.restart_nodes()
+    await asyncio.sleep(60)
+    for index in cluster.indexes:
+        assert not cluster.count_local_rounds(index)
+        await cluster.check_all_rounds(index)
 
 
 @pytest.mark.skipif(not disk.BOOT_ID_PATH.exists(), reason="only Linux has containers")

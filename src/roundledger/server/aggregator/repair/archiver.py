@@ -43,6 +43,7 @@ from roundledger.server.aggregator.store.states import StateStore
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.tasks import RetrySchedule
 from roundledger.server.problems import ProblemRegistry
+from roundledger.storage.disk import StorageError
 
 # A member waits this long, times its rank, without progress before it uploads a round itself.
 TAKEOVER_DELAY_MS = 15_000
@@ -321,6 +322,14 @@ class Archiver:
         if index.location is Location.SUM:
             await self._archive.delete_updates(index.commit)
         if index != copy.archived_index:
-            await history.write_result(copy.archived_index, await history.read_result(number))
+            result = await history.read_result(number)
+            try:
+                await history.write_result(copy.archived_index, result)
+            except StorageError:
+                if self._store.space.can_open_round():
+                    raise
+                # Only the deletion frees space. After a crash here, repair reads the archive.
+                await history.delete_other_copies(copy.archived_index)
+                await history.write_result(copy.archived_index, result)
         await history.delete_other_copies(copy.archived_index)
         self._store.unarchived_rounds.discard(number)
