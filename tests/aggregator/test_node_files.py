@@ -7,7 +7,7 @@ import pytest
 from roundledger.protocol.api.stripes import GET_DATASET_CHUNK, GET_WEIGHTS, DatasetRead, ObjectRead
 from roundledger.protocol.digests import hash_object
 from roundledger.protocol.orders import Order, RemoveData
-from roundledger.protocol.takedowns import ChunkRange, RemovedChunks
+from roundledger.protocol.takedowns import ChunkRange, Exclusion, RemovedChunks
 from roundledger.server.aggregator.node import Aggregator
 from roundledger.server.aggregator.store.initial_state import InitialStateFiles
 from roundledger.storage.stored_dataset import StoredDataset
@@ -117,7 +117,26 @@ async def test_erased_chunks_that_the_ledger_lacks_are_reported(tmp_path, monkey
     await asyncio.sleep(1)
     [problem] = cluster.problems[0].list_problems()
     assert problem.code == "removal_lost" and f"--bytes 0-{chunk_bytes - 1}" in problem.message
+    # No round may open that reads the chunk, because an exclusion applies only to later ones.
+    assert cluster.replica.reports[0].stripes[0].is_rebuilding
+    cluster.nodes[0].state.exclusions = (Exclusion(1, removed.ranges, 2),)
+    await asyncio.sleep(1)
+    assert not cluster.replica.reports[0].stripes[0].is_rebuilding
     (tmp_path / "text").write_bytes(TEST_TEXT)
     await asyncio.sleep(SCRUB_SECONDS)
     assert not cluster.list_problems(0)
     await cluster.call(0, GET_DATASET_CHUNK, DatasetRead(cluster.recipe.dataset.root, 0))
+
+
+@run_simulated
+async def test_a_second_removal_that_the_ledger_lacks_is_reported(tmp_path, monkeypatch):
+    orders = []
+    cluster = create_cluster(tmp_path, monkeypatch, orders)
+    size = cluster.recipe.dataset.chunk_bytes
+    digests = tuple(hash_chunk(TEST_TEXT[start : start + size]) for start in (0, size))
+    first, second = (RemovedChunks((ChunkRange(0, count),), digests[:count]) for count in (1, 2))
+    orders.append(derive_key("owner").sign(cluster.state.run_id, Order(1, RemoveData(first, ()))))
+    StoredDataset(cluster.recipe, tmp_path / "text", tmp_path).erase_chunks(second)
+    await cluster.start()
+    await asyncio.sleep(SCRUB_SECONDS)
+    assert cluster.list_problems(0) == ["removal_lost"]

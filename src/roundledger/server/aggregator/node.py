@@ -85,7 +85,9 @@ class Aggregator:
         self._spool = HeaderSpool(context.disk, ledger, shared.detector)
         # By stripe index.
         self.members = {stripe.index: GroupMember(stripe, shared) for stripe in held_stripes}
-        self._reporter = Reporter(shared, settings, list(self.members.values()))
+        self._reporter = Reporter(
+            shared, settings, list(self.members.values()), self._dataset.awaits_exclusion
+        )
         self.service = Service(lambda: ledger.state.position, ledger.get_applied_index)
         self._bind_endpoints()
 

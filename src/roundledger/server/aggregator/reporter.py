@@ -1,8 +1,10 @@
 """Tells the leader what this aggregator holds: at every change, and periodically."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NoReturn
+
+from msgspec.structs import replace
 
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.planning.intervals import (
@@ -32,6 +34,7 @@ class Reporter:
         shared: SharedComponents,
         settings: AggregatorSettings,
         members: Sequence[GroupMember],
+        awaits_exclusion: Callable[[], bool],
     ) -> None:
         self._context = shared.context
         self._changes = shared.reportable
@@ -42,6 +45,7 @@ class Reporter:
         self._ledger = shared.ledger
         self._space = shared.space
         self._members = members
+        self._awaits_exclusion = awaits_exclusion
         self._leadership_id = 0
         self._reported_status: object = None
         self._next_report_ms = 0
@@ -77,6 +81,8 @@ class Reporter:
             ]
             unreported += entries
             stripes.append(member.build_report(tuple(entry.header for entry in entries)))
+        if self._awaits_exclusion():  # The leader opens no round while a group rebuilds.
+            stripes = [replace(stripe, is_rebuilding=True) for stripe in stripes]
         holdings = [
             (stripe.seal_results, stripe.held_seal_indexes, stripe.is_rebuilding)
             for stripe in stripes

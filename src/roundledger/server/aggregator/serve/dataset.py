@@ -11,7 +11,14 @@ from roundledger.protocol.errors import RoundledgerError, VerificationError
 from roundledger.protocol.orders import RemoveData
 from roundledger.protocol.replies import NotFoundError
 from roundledger.protocol.signatures import verify_signature
-from roundledger.protocol.takedowns import NO_REMOVED_CHUNKS, RemovedChunks, contains_chunk
+from roundledger.protocol.takedowns import (
+    NO_REMOVED_CHUNKS,
+    ChunkRange,
+    RemovedChunks,
+    contains_chunk,
+    merge_exclusions,
+    merge_ranges,
+)
 from roundledger.server.aggregator.ledger_view import LedgerView
 from roundledger.server.aggregator.repair.dataset_shards import PROBLEM_CODE, ShardRepairer
 from roundledger.server.aggregator.repair.dataset_text import obtain_text
@@ -72,7 +79,7 @@ class DatasetService:
 
     async def _check_stored_removal(self, stored: StoredDataset) -> None:
         """The stored list can be from an earlier run, or from before a restore of the replicas."""
-        while self._dataset.removed.ranges and not self._ledger.state.removed_chunks.ranges:
+        while self._has_lost_removal():
             try:
                 async with self._write_lock:
                     await asyncio.to_thread(stored.discard_removal)
@@ -84,6 +91,19 @@ class DatasetService:
                 await asyncio.sleep(self._settings.scrub_interval_ms / 1000)
         self._context.problems.clear_problem(LOST_REMOVAL_CODE)
 
+    def awaits_exclusion(self) -> bool:
+        """Return whether a new round could read erased chunks, and would then never be sealed."""
+        if not self._has_lost_removal():
+            return False
+        return self._has_removals_outside(merge_exclusions(self._ledger.state.exclusions))
+
+    def _has_lost_removal(self) -> bool:
+        return self._has_removals_outside(self._ledger.state.removed_chunks.ranges)
+
+    def _has_removals_outside(self, ranges: tuple[ChunkRange, ...]) -> bool:
+        stored = self._dataset.removed.ranges
+        return stored != ranges and merge_ranges((*ranges, *stored)) != merge_ranges(ranges)
+
     def _describe_removal(self) -> str:
         spec = self._dataset.spec
         options = " ".join(
@@ -92,7 +112,7 @@ class DatasetService:
             for item in self._dataset.removed.ranges
         )
         return (
-            "this node has erased data whose removal the ledger lacks, so hosts cannot read it; "
+            "this node has erased data whose removal the ledger lacks, so no round may read it; "
             f"restore the node directory, or repeat the takedown with `data exclude {options}`"
         )
 
@@ -116,7 +136,7 @@ class DatasetService:
             return
         # A ledger that was restored from a backup can be behind the files.
         removed = self._dataset.removed
-        if self._ledger.state.removed_chunks != NO_REMOVED_CHUNKS:
+        if self._ledger.state.removed_chunks.ranges and not self._has_lost_removal():
             removed = self._verify_removal()
         text = await obtain_text(self._context, stored, self._dataset, removed)
         await asyncio.to_thread(stored.replace_text, text, removed)
@@ -126,7 +146,7 @@ class DatasetService:
         """Erase again after every start, because the files may be from a backup."""
         erased, problems = NO_REMOVED_CHUNKS, self._context.problems
         while self._stored:
-            if self._ledger.state.removed_chunks == erased:
+            if self._ledger.state.removed_chunks == erased or self._has_lost_removal():
                 await self._ledger.wait_for_change()
                 continue
             try:
