@@ -7,7 +7,7 @@ the parent could be fetched any more.
 
 **Cause.** The draft keeps the URL, and a shard's name does not depend on its dataset.
 
-**Fix.** `hand-over` and `init --from` refuse the parent's URL for another dataset, before the old run ends. Names with the dataset's root
+**Fix.** `hand-over` and `init --from` refuse the URL of the parent, or of an ancestor whose certificate they have, for another dataset, before the old run ends. Names with the dataset's root
 would need a new manifest, which released volunteers cannot read.
 
 **Test.** `test_a_successor_with_other_data_needs_another_mirror`. The refusal follows the tokenization, because an equal dataset may share the URL.

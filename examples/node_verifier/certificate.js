@@ -5,7 +5,10 @@ import { decodeRecordFile, ensure, hashValues, isEqual, toHex, verifySigned } fr
 export function verifyCertificate(bytes, ownerKey) {
   const [[tag, certificate]] = decodeRecordFile("proof", bytes);
   ensure(tag === "certificate", "the proof file does not hold a certificate");
-  const [signedManifest, finalization, cosignatures] = certificate;
+  return verifyDecodedCertificate(certificate, ownerKey);
+}
+
+export function verifyDecodedCertificate([signedManifest, finalization, cosignatures], ownerKey) {
   const run = verifyManifest(signedManifest, ownerKey);
   const [roundNumber, checkpoint, contributionRoot, contributionCount] = finalization;
   const { 5: lineageCount, 7: [logIndex, chainDigest], 9: advisories, 10: orders } = finalization;
@@ -37,9 +40,9 @@ function verifyManifest(signedManifest, ownerKey) {
   ensure(isEqual(manifestOwnerKey, ownerKey), "the manifest has another owner_key");
   const id = hashValues("run", manifest);
   verifySigned(id, "manifest", signedManifest, ownerKey);
-  const { 8: policy } = manifest;
+  const { 8: policy, 9: parent } = manifest;
   const isSelective = policy.includes("selective");
-  return { id, version, isSelective, ownerKey, signedManifest, initialCheckpoint, replicaKeys, beaconCommitment };
+  return { id, version, isSelective, ownerKey, signedManifest, initialCheckpoint, replicaKeys, beaconCommitment, parent };
 }
 
 function replaceKeys(run, keyReplacements) {

@@ -49,6 +49,8 @@ export function computeRoot(leaves) {
   return hashBytes("merkle-root", leafCount, ...level);
 }
 
+export const hashCheckpoint = (checkpoint) => hashValues("checkpoint", ...checkpoint.map(computeRoot));
+
 export function decodeRecordFile(kind, bytes, versions = [1]) {
   const firstLine = versions
     .map((version) => Buffer.from(`roundledger ${kind} ${version}\n`))

@@ -1,10 +1,11 @@
 // Verifies a certificate, or an export's certificate and ledger, given the owner's public key.
 import { readFileSync, statSync } from "node:fs";
 import { join } from "node:path";
+import { readAncestors } from "./ancestors.js";
 import { verifyCertificate } from "./certificate.js";
 import { findContributions } from "./contributions.js";
 import { computeChainDigest, decodeCommands, readConvictions, readEntries, verifySignatures } from "./ledger.js";
-import { computeRoot, decodeRecordFile, ensure, hashValues, isEqual, toHex } from "./primitives.js";
+import { computeRoot, decodeRecordFile, ensure, hashCheckpoint, isEqual, toHex } from "./primitives.js";
 import { findFinalRounds } from "./rounds.js";
 
 function ensureCertified(name, actual, certified) {
@@ -33,7 +34,7 @@ function verifyExport(directory, ownerKey) {
   ensureCertified("contribution_count", headerDigests.length, certificate.contributionCount);
   ensureCertified("lineage_contribution_count", finalRounds.flat().length, certificate.lineageCount);
   console.log(`ledger: ${entries.length} entries, ${certificate.lineageCount} final contributions`);
-  return certificate;
+  return { ...certificate, ancestors: readAncestors(join(directory, "ancestors.bin"), run) };
 }
 
 const [path, ownerKeyText = ""] = process.argv.slice(2);
@@ -43,14 +44,17 @@ if (!/^[0-9a-f]{64}$/i.test(ownerKeyText.trim())) {
 }
 try {
   const ownerKey = Buffer.from(ownerKeyText.trim(), "hex");
-  const { run, roundNumber, checkpoint, noticeCount } = statSync(path).isDirectory()
+  const { run, roundNumber, checkpoint, noticeCount, ancestors = [] } = statSync(path).isDirectory()
     ? verifyExport(path, ownerKey)
     : verifyCertificate(readFileSync(path), ownerKey);
   console.log(`run: ${toHex(run.id)}`);
   console.log(`final round: ${roundNumber}`);
-  console.log(`checkpoint digest: ${toHex(hashValues("checkpoint", ...checkpoint.map(computeRoot)))}`);
-  if (noticeCount > 0) {
-    console.log(`advisories and withdrawals: ${noticeCount}`);
+  console.log(`checkpoint digest: ${toHex(hashCheckpoint(checkpoint))}`);
+  const { parent } = ancestors.at(-1)?.run ?? run;
+  if (parent) console.log(`not checked: ancestor run ${toHex(parent[0])}`);
+  const totalCount = ancestors.reduce((count, item) => count + item.noticeCount, noticeCount);
+  if (totalCount > 0) {
+    console.log(`advisories and withdrawals: ${totalCount}`);
     process.exit(3);
   }
 } catch (error) {

@@ -13,13 +13,16 @@ from roundledger.protocol.entries import extend_chain
 from roundledger.protocol.history import ChainLink
 from roundledger.protocol.manifest import Rederivation
 from roundledger.protocol.orders import Order, ReplaceReplicaKey
+from roundledger.verify.ancestry import Ancestry
+from roundledger.verify.export import export_run
 from roundledger.verify.export_directory import open_export
 from roundledger.verify.proof_files import CertificateEvidence, write_proof_file
 from tests.compatibility.conftest import archive_path, root
 from tests.verify.conftest import finished_run
+from tests.verify.test_reported_advisories import answer_for_ancestors, successor
 from tests.verify.test_selective_replay import train_with_late_conviction
 
-__all__ = ["archive_path", "finished_run", "root"]  # Fixtures.
+__all__ = ["archive_path", "finished_run", "root", "successor"]  # Fixtures.
 
 
 @pytest.fixture(scope="module")
@@ -183,3 +186,16 @@ def test_replicas_certify_a_key_replacement(forger, get_rejection):
     assert "invalid order signature" in get_rejection()
     forger.certify(orders=(keys.owner_key.sign(keys.run.run_id, order),))
     assert "differ in key_replacements" in get_rejection()
+
+
+def test_advisory_of_an_ancestor_is_reported(run_node, successor, tmp_path, monkeypatch):
+    child, parent = successor
+    arguments = "verify.js", tmp_path, child.owner_key.hex()
+    child.query_cluster(export_run, tmp_path)
+    result = run_node(*arguments)
+    assert result.returncode == 0 and parent.run.run_id.hex() in result.stdout
+    answer_for_ancestors(monkeypatch, parent)
+    own = child.query_cluster(export_run, tmp_path)
+    assert run_node(*arguments).returncode == 3
+    open_export(tmp_path, None).write_ancestry(Ancestry((own,)))
+    assert run_node(*arguments).returncode == 1

@@ -15,6 +15,7 @@ from roundledger.owner import handover
 from roundledger.owner.creation import create_run
 from roundledger.owner.inheritance import InheritedParticipant, write_inherited_invites
 from roundledger.owner.orders import fetch_orders
+from roundledger.owner.parent import ParentRun
 from roundledger.owner.requests import issue_orders
 from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettings, TrainingSettings
 from roundledger.owner.signing import Owner
@@ -307,3 +308,16 @@ def test_a_document_that_an_earlier_release_erased_can_be_recorded(old, new, tmp
         assert result.returncode == 1 and "not in the dataset" in result.stderr
     (tmp_path / "text").write_text(f"{TEXT[:8800]}one more line{TEXT[8800:]}")
     assert_refused_before_the_end(old, new, "excluded data")
+
+
+def test_the_mirror_of_every_ancestor_is_checked(old, new, tmp_path, monkeypatch):
+    run_json("hand-over", old, new)
+    checked = []
+    monkeypatch.setattr(ParentRun, "check_mirror", lambda run, _: checked.append(run.manifest))
+    with start_cluster(new):
+        join = ("join", run_command("invite", new).stdout, "--state-directory", tmp_path / "host")
+        with start_command(tmp_path / "next-host.log", *join):
+            wait_for_status(new, lambda status: status["final_round"])
+            run_json("hand-over", new, tmp_path / "third")
+        run_json("init", tmp_path / "next", *fetch_parent(new, tmp_path / "checkpoint"))
+    assert checked == [Owner(path).run.manifest for path in (new, old)] * 2

@@ -105,3 +105,11 @@ def test_damaged_sum_that_no_server_has_is_deleted(colluded_run, tmp_path):
     open_export(tmp_path, None).get_sum_path(FAKE_ROUND - 1, 1).write_bytes(b"damaged")
     export_after_pruning(colluded_run, tmp_path, (0, 1), has_sums=False)
     assert replay_export(tmp_path).final_rounds == ROUND_COUNT
+
+
+def test_missing_sum_is_named(colluded_run, tmp_path):
+    export_after_pruning(colluded_run, tmp_path, (0, 1))
+    path = open_export(tmp_path, None).get_sum_path(FAKE_ROUND - 1, 1)
+    path.unlink()
+    with pytest.raises(VerificationError, match=path.name):
+        replay_export(tmp_path)

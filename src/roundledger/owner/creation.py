@@ -138,6 +138,8 @@ def create_run(
         parent_run.check_shapes(recipe)
         parent_run.check_seed(recipe)
         parent_run.check_mirror(recipe)
+    for item in parent.ancestry.certificates if parent else ():
+        ParentRun(item.run.manifest).check_mirror(recipe)
     placement = plan_placement(settings.cluster, recipe.stripe_count)
     owner_seed = predecessor.owner.get_seed() if predecessor else generate_seed()
     owner_key = SigningKey(owner_seed)

@@ -181,6 +181,8 @@ class Predecessor:
     async def _check_rounds(self, session: Session, successor: Successor) -> None:
         """Raise for all that is known to refuse the checkpoint with which the run would end."""
         run, reader, ancestry = self.owner.run, Reader(session), await self._fetch_ancestry()
+        for item in ancestry.certificates:
+            ParentRun(item.run.manifest).check_mirror(successor.recipe)
         last_round = (await reader.fetch_takedowns()).last_opened_round
         status = await reader.fetch_status()
         if not status.final_round:

@@ -86,7 +86,7 @@ class ParentRun:
         is_shared = own and parents and own.rstrip("/") == parents.rstrip("/")
         if is_shared and recipe.dataset != self.recipe.dataset:
             raise ConfigurationError(
-                f"model.dataset_url={own} serves the parent run, whose shards differ; "
+                f"model.dataset_url={own} serves an earlier run, whose shards differ; "
                 "name another directory in the new run.toml"
             )
 

@@ -1,5 +1,6 @@
 """Finds a document in the dataset and the rounds that read it, and builds the orders about it."""
 
+import asyncio
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -17,6 +18,7 @@ from roundledger.owner.fingerprints import (
     build_fingerprints,
     save_fingerprints,
 )
+from roundledger.owner.served_shards import ServedShards
 from roundledger.owner.signed_removals import (
     build_removed_chunks,
     map_digests,
@@ -96,10 +98,9 @@ class TakedownPlanner:
         if recipe.shards:
             from roundledger.owner.models.token_text import TokenText
 
-            dataset = ShardedDataset(
-                self._directory.shards_path, self._spec, recipe.shards, removed
-            )
-            text = TokenText(recipe, dataset)
+            local = ShardedDataset(self._directory.shards_path, self._spec, recipe.shards, removed)
+            dataset = ServedShards(local, self._downloader)
+            text = await asyncio.to_thread(TokenText, recipe, dataset)
             groups = [text.read_documents(path, text_field) for path in paths]
             decode_chunk = text.decode_chunk
         else:
@@ -116,7 +117,9 @@ class TakedownPlanner:
                 raise ConfigurationError(f"{path} holds no document")
             names += [f"document {index} of {path}" for index, item in enumerate(group, 1) if item]
             patterns += filter(None, group)
-        occurrences = set(find_occurrences(dataset, patterns, decode_chunk))
+        occurrences = await asyncio.to_thread(
+            set, find_occurrences(dataset, patterns, decode_chunk)
+        )
         absent = sorted(set(range(len(patterns))) - {index for index, _ in occurrences})
         # A wholly erased document cannot be told from one that does not match.
         if absent and not removed.ranges:

@@ -41,6 +41,8 @@ from roundledger.verify.reporting import label_errors, require_regular_file
 
 MANIFEST_NAME = "manifest.bin"
 UPDATES_NAME = "updates"
+# The content of a `.pruned` file whose round has sums. Any other is empty.
+SUMS_MARKER = b"sums\n"
 # Version 2 can hold the revised rules and the sums of a version 2 run.
 EXPORT_VERSION = 2
 # Updates are read, hashed, validated and summed in batches that stay in the cache.
@@ -164,7 +166,7 @@ class ExportDirectory:
         return self.root / UPDATES_NAME / f"{round_number:08}-{stripe_index:04}.bin"
 
     def get_pruned_path(self, round_number: int) -> Path:
-        """Return the empty file which says that the servers have deleted a round's updates."""
+        """Return the file which says that the servers have deleted a round's updates."""
         return self.root / UPDATES_NAME / f"{round_number:08}.pruned"
 
     def get_sum_path(self, round_number: int, stripe_index: int) -> Path:
@@ -180,8 +182,11 @@ class ExportDirectory:
 
     def has_sums(self, round_number: int) -> bool:
         """Release 0.2.0 kept no sum of the rounds that it pruned."""
-        indexes = range(self.run.manifest.recipe.stripe_count)
-        return all(self.get_sum_path(round_number, index).exists() for index in indexes)
+        path = require_regular_file(self.get_pruned_path(round_number))
+        with label_errors(path):
+            if (marker := read_file(path, len(SUMS_MARKER))) not in (b"", SUMS_MARKER):
+                raise VerificationError("it is damaged")
+        return bool(marker)
 
     def get_struck_path(self, update_digest: Digest) -> Path:
         return self.root / "struck" / f"{update_digest.hex()}.bin"

@@ -27,6 +27,7 @@ from roundledger.protocol.rpc import Endpoint
 from roundledger.storage.local_files import replace_file, write_file
 from roundledger.training.layout import get_update_bytes
 from roundledger.verify.export_directory import (
+    SUMS_MARKER,
     ExportDirectory,
     get_max_sum_bytes,
     read_sum_file,
@@ -75,11 +76,12 @@ class UpdateExporter:
         except NotFoundError:
             if not all(item.is_reexecuted for item in final_round.contributions):
                 raise
-            pruned_path.parent.mkdir(exist_ok=True)
-            pruned_path.touch()
+            marker = b""
             with suppress(NotFoundError):
                 for index in range(self._manifest.recipe.stripe_count):
                     await self._ensure_sum(final_round.commit, index)
+                marker = SUMS_MARKER
+            await asyncio.to_thread(write_file, pruned_path, marker)
         else:
             pruned_path.unlink(missing_ok=True)
 

@@ -237,3 +237,14 @@ def test_chunks_that_no_source_has_can_be_removed(path, tmp_path):
         with min((run_path / "shards").iterdir()).open("r+b") as file:
             file.write(bytes(4096))
         run_json("data", "remove", run_path)
+
+
+def test_a_document_is_found_without_the_local_shards(path, tmp_path):
+    run_path = tmp_path / "run"
+    run_json("init", run_path, "--model", path, "--data", path / "text.txt", "--replicas", 1)
+    (tmp_path / "document.txt").write_text(TEXT[50_000:50_200])
+    arguments = "data", "rounds", run_path, "--document", tmp_path / "document.txt"
+    with start_cluster(run_path):
+        expected = run_json(*arguments)
+        shutil.rmtree(run_path / "shards")
+        assert run_json(*arguments) == expected

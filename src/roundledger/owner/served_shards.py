@@ -1,0 +1,36 @@
+"""The owner's shards, completed from the servers. A takedown may have deleted the local ones."""
+
+import asyncio
+from contextlib import suppress
+
+from roundledger.client.transfers import Downloader
+from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.takedowns import contains_chunk
+from roundledger.training.dataset import Dataset, DatasetChunk, PartialDataset, count_chunks
+
+DOWNLOAD_BATCH_CHUNKS = 512
+
+
+class ServedShards(Dataset):
+    """Create it in the event loop, and read it in another thread."""
+
+    def __init__(self, local: Dataset, downloader: Downloader) -> None:
+        self.spec, self.removed = local.spec, local.removed
+        self._local = local
+        self._downloader = downloader
+        self._loop = asyncio.get_running_loop()
+        self._batch = PartialDataset(self.spec)
+
+    def get_chunk(self, chunk_index: int) -> DatasetChunk:
+        if not self._batch.has_chunk(chunk_index):
+            with suppress(VerificationError):
+                return self._local.get_chunk(chunk_index)
+            stop = min(chunk_index + DOWNLOAD_BATCH_CHUNKS, count_chunks(self.spec))
+            erased = self.removed.ranges
+            kept = [
+                index for index in range(chunk_index, stop) if not contains_chunk(erased, index)
+            ]
+            self._batch = PartialDataset(self.spec)
+            download = self._downloader.fill_chunks(self._batch, kept)
+            asyncio.run_coroutine_threadsafe(download, self._loop).result()
+        return self._batch.get_chunk(chunk_index)
