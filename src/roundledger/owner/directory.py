@@ -48,7 +48,7 @@ class RunDirectory:
         # Outside `owner_path`, so that restoring that directory leaves it current.
         self.invite_count_path = path / "invite-count.bin"
         # Tells whether that file is a copy too.
-        self.invite_identity_path = path / ".invite-count.identity"
+        self.invite_identity_path = path / "invite-identity.bin"
         self.nodes_path = path / "nodes"
         self.shards_path = path / "shards"
         self.logs_path = path / "logs"
@@ -63,6 +63,7 @@ class RunDirectory:
             self.nodes_path,
             self.shards_path,
             self.invite_count_path,
+            self.invite_identity_path,
         )
         return [*(path.name for path in (*paths, self.owner_path)), MANIFEST_FILE]
 
