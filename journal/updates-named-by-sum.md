@@ -29,3 +29,6 @@ retries, and gets the final bytes. The project's own clients name the commit or 
 
 **Tests.** `tests/aggregator/test_stale_views.py`, `tests/network/test_temporary_objects.py`, and the conflict in
 `tests/aggregator/test_archive_losses.py`. **Cost.** Caches that an earlier release filled must be emptied once. A third party that reads non-final updates must add `seal_index`.
+
+Once the simulator's readers named a `seal_index`, seed 31004577 (`wrong_cache`, `--check-history`) reported an untrue `not_found`. The reply was right: that
+commit was abandoned, and a later one had the same sum. The history checker ignored `seal_index`. It now compares it, also for served ranges.

@@ -92,3 +92,15 @@ def test_round_that_is_held_in_time_keeps_its_updates(is_held_in_time, is_varyin
     request = UpdatesRead(0, 1, commit.results[0].aggregate)
     with pytest.raises(ViolationError, match="not_found") if is_held_in_time else nullcontext():
         checker.check_not_found(GET_UPDATES.name, request, script.state.log_index)
+
+
+def test_only_the_commit_that_a_seal_index_names_must_be_served():
+    script = AuditScript(2, 2)
+    script.run_rounds()
+    commit, log_index = script.state.head_commit, script.state.log_index
+    checker = DownloadChecker(build_timeline(script), retention_rounds=None)
+    request = UpdatesRead(0, 1, commit.results[0].aggregate, commit.seal_index)
+    with pytest.raises(ViolationError, match="not_found"):
+        checker.check_not_found(GET_UPDATES.name, request, log_index)
+    other = UpdatesRead(0, 1, request.digest, commit.seal_index - 1)
+    checker.check_not_found(GET_UPDATES.name, other, log_index)

@@ -100,5 +100,7 @@ class DownloadChecker:
 def _has_committed_object(
     attempt: RoundAttempt, endpoint_name: str, request: ObjectRead | UpdatesRead
 ) -> bool:
+    if isinstance(request, UpdatesRead) and request.seal_index not in (None, attempt.seal_index):
+        return False
     result = attempt.commit and attempt.commit.results[request.stripe_index]
     return result is not None and request.digest == getattr(result, _RESULT_FIELDS[endpoint_name])
