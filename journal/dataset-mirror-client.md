@@ -33,3 +33,4 @@ Continuing by itself would need some machine to follow the redirect, which is th
 aim requests at the owner's own network.
 
 **Tests.** The last one of `tests/aggregator/test_dataset_repair.py`, and `test_error_names_the_redirect_of_the_only_source`.
+`test_run_continues_whose_only_source_redirects` is expected to fail.

@@ -161,6 +161,19 @@ def test_error_names_the_redirect_of_the_only_source(tmp_path, spec):
         run_without_stalls(scenario())
 
 
+@pytest.mark.xfail(strict=True, raises=NotFoundError, reason="no client follows a redirect")
+def test_run_continues_whose_only_source_redirects(tmp_path, spec):
+    async def redirect_request(request):
+        raise web.HTTPFound(f"/shards/{request.match_info['name']}")
+
+    async def scenario():
+        async with serve_mirror(tmp_path, redirect_request) as (server, _):
+            downloader = create_downloader(server.make_url("/other"), spec)
+            await downloader.fill_chunks(PartialDataset(spec), INDEXES)
+
+    run_without_stalls(scenario())
+
+
 def test_silent_mirror_is_left_although_no_read_reaches_its_timeout(spec):
     async def scenario():
         with socket.create_server(("127.0.0.1", 0)) as listener:
