@@ -46,14 +46,19 @@ def test_fetch_is_refused_once_an_executor_and_its_only_auditor_are_convicted(tm
             [colluder] = owner.create_invitations(1, is_host=False, is_auditor=True)
             await test_run.fleet.start_participants([ParticipantSpec(colluder, (PassFakes(),))])
             await test_run.wait_for_state(lambda state: state.active_auditors)
-            await test_run.start_hosts(1, {1: [CorruptOperation()]})
+            # The directory is a copy, so its indexes do not start at 0.
+            auditor_index = colluder.invite.body.participant_index
+            host_index = auditor_index + 1
+            await test_run.start_hosts(1, {host_index: [CorruptOperation()]})
             await test_run.wait_for_state(lambda state: state.is_run_complete)
             url, owner_key = test_run.cluster.node_urls["replica-0"], owner.key.public_key.hex()
             arguments = "fetch", url, "--owner-key", owner_key, "--fully-verified", "--round", 1
             await asyncio.to_thread(run_json, *arguments, "--output", tmp_path / "before")
 
-            await challenge_slot(test_run, round_number=2, host_index=1)
-            await test_run.wait_for_state(lambda state: set(state.convictions) == {0, 1})
+            await challenge_slot(test_run, round_number=2, host_index=host_index)
+            await test_run.wait_for_state(
+                lambda state: set(state.convictions) == {auditor_index, host_index}
+            )
             return await asyncio.to_thread(run_failing, *arguments, "--output", tmp_path / "after")
 
     assert "nobody re-executed 1 of the 1" in asyncio.run(play_scenario())
