@@ -17,6 +17,13 @@ unavailable. It kept answering heartbeats, so it counted as caught up, and answe
 A read for the applier counts as failed after the same time as a hanging write, 5 s by default, until it ends. A leader then yields,
 because it could plan nothing.
 
-## Test
+The first version timed only the applier's read, which a current leader serves from memory. An independent test of that change, by a
+model that had not written it, hung a leader's reads and replaced a follower. The leader could never supply the old entries, kept
+leading, and the run stopped at the next segment. Every read of the disk is now timed, also the scrubber's.
 
-`test_replica_whose_reads_hang_neither_serves_nor_leads` in `tests/consensus/test_failing_machines.py`.
+A hanging read does not count as a failing disk in consensus. Such a replica grants no pre-vote, and here the only healthy one needs it.
+
+## Tests
+
+`test_replica_whose_reads_hang_neither_serves_nor_leads` and
+`test_leader_whose_reads_of_old_entries_hang_lets_another_supply_a_replacement` in `tests/consensus/test_failing_machines.py`.

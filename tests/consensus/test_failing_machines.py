@@ -1,6 +1,7 @@
 """One bad machine must not stop the others: a broken disk, or broken connections."""
 
 import asyncio
+from unittest.mock import patch
 
 import pytest
 
@@ -8,6 +9,7 @@ from roundledger.consensus.messages import MembershipKind
 from tests.consensus.cluster import Cluster, simulate
 from tests.consensus.test_scenarios import start_group
 from tests.simulation.disk import DEFAULT_CAPACITY_BYTES
+from tests.simulation.loop import wait_until
 
 HANGING_DELAY_MS = 10**9
 
@@ -199,6 +201,27 @@ def test_replica_whose_reads_hang_neither_serves_nor_leads(is_leader):
         await cluster.wait_until_settled()
 
     cluster.loop.run(run_scenario())
+
+
+@simulate(3)
+async def test_leader_whose_reads_of_old_entries_hang_lets_another_supply_a_replacement(cluster):
+    await cluster.commit(b"only on the disks")
+    for replica in cluster.replicas:
+        replica.restart()
+    leader, replaced, _ = await cluster.wait_until_settled()
+    read_entries = leader.log._reader._store.read_entries
+    run_in_thread = asyncio.to_thread
+
+    async def hang_reads(function, *arguments, **options):
+        if function == read_entries:
+            await asyncio.Event().wait()
+        return await run_in_thread(function, *arguments, **options)
+
+    with patch("asyncio.to_thread", hang_reads):
+        replaced.restart({})
+        await wait_until(replaced.is_serving, 15_000)
+        assert not leader.is_serving()
+        await require_commit(cluster)
 
 
 def test_restart_beside_a_dead_replica_looks_the_same_as_a_lost_commit():

@@ -16,6 +16,7 @@ from roundledger.protocol.errors import CorruptMemoryError
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.versions import FormatVersionError
 from roundledger.server.replica.log.endpoints import CopyReply, CopyRequest
+from roundledger.server.replica.log.pending_reads import PendingReads
 from roundledger.server.replica.log.reader import LogReader
 from roundledger.server.replica.log.store import STATE_FILE_NAME, LogStore
 from roundledger.storage.disk import DamagedRecordError, StorageError
@@ -49,7 +50,8 @@ def create_reader(copies_by_peer, commit_index=0, known_commit_index=0):
     store, settings = LogStore(create_damaged_disk(), is_only_copy=False), LogSettings()
     core = Consensus(0, len(copies_by_peer) + 1, store.initial_state, settings, Random(0))
     core.log.commit_index, transport = commit_index, SimpleNamespace(call=call_peer)
-    reader = LogReader(core, store, transport, settings, asyncio.Lock(), known_commit_index)
+    reads = PendingReads(settings.hanging_disk_timeout_ms)
+    reader = LogReader(core, store, transport, settings, asyncio.Lock(), known_commit_index, reads)
     return reader, core.log, store
 
 

@@ -13,6 +13,7 @@ from roundledger.consensus.settings import LogSettings
 from roundledger.protocol.replies import RequestError, UnavailableError
 from roundledger.protocol.rpc import NodeRole, Transport
 from roundledger.server.replica.log.endpoints import COPY_ENTRIES, CopyReply, CopyRequest
+from roundledger.server.replica.log.pending_reads import PendingReads
 from roundledger.server.replica.log.store import LogStore, require_intact_entries
 from roundledger.storage.disk import DamagedRecordError, StorageError
 
@@ -28,6 +29,7 @@ class LogReader:
         settings: LogSettings,
         write_lock: asyncio.Lock,
         known_commit_index: int,
+        pending_reads: PendingReads,
     ) -> None:
         """`known_commit_index` is an index that was committed before this process started."""
         self._core = core
@@ -36,6 +38,7 @@ class LogReader:
         self._transport = transport
         self._settings = settings
         self._write_lock = write_lock
+        self._pending_reads = pending_reads
         self._known_commit_index = max(
             known_commit_index, store.skipped_index, core.log.get_anchored_index()
         )
@@ -152,9 +155,10 @@ class LogReader:
     async def _read_disk(
         self, first_index: int, last_index: int, max_bytes: int
     ) -> Sequence[Entry]:
-        stored = await asyncio.to_thread(
-            self._store.read_entries, first_index, last_index, max_bytes
-        )
+        with self._pending_reads.track_read(first_index):
+            stored = await asyncio.to_thread(
+                self._store.read_entries, first_index, last_index, max_bytes
+            )
         entries = self._select_matching(stored, first_index)
         if not entries:
             raise DamagedRecordError(f"stored entry {first_index} belongs to another log")

@@ -48,6 +48,7 @@ from roundledger.server.replica.log.anchor import (
 from roundledger.server.replica.log.endpoints import MessageReply, MessageRequest, ReadIndexReply
 from roundledger.server.replica.log.loss_marker import clear_loss, record_loss
 from roundledger.server.replica.log.opening import open_log_store
+from roundledger.server.replica.log.pending_reads import PendingReads
 from roundledger.server.replica.log.read_barrier import ReadIndexBatcher
 from roundledger.server.replica.log.reader import LogReader
 from roundledger.server.replica.log.retries import retry_write
@@ -106,8 +107,7 @@ class ReplicatedLog:
         self._changed = asyncio.Event()
         self._published_state: tuple[object, ...] = ()
         self._read_error: str | None = None
-        # For how long `follow` has waited for its current read, in ticks as all timeouts here.
-        self._read_delay_ms: int | None = None
+        self._pending_reads = PendingReads(settings.hanging_disk_timeout_ms)
         self._fatal_error: RoundledgerError | None = None
         self._read_indexes = ReadIndexBatcher(self._fetch_read_index, settings.retry_interval_ms)
         self._router = MessageRouter(
@@ -201,7 +201,7 @@ class ReplicatedLog:
         return (
             self._reader is not None
             and self.has_rejoined
-            and self._read_error is None
+            and self._describe_read_failure() is None
             and self._core.has_quorum_contact(get_monotonic_ms())
         )
 
@@ -225,7 +225,7 @@ class ReplicatedLog:
             self.last_index,
             is_available,
             () if is_available else waiting_for,
-            None if is_available else self._read_error or stall_reason,
+            None if is_available else self._describe_read_failure() or stall_reason,
             replicas,
         )
 
@@ -280,15 +280,14 @@ class ReplicatedLog:
             while self.commit_index <= self.applied_index:
                 await self.wait_for_change()
             first_index = self.applied_index + 1
-            self._read_delay_ms = 0
             try:
-                payloads = await self.read_entries(first_index, self._settings.max_batch_bytes)
+                # It can also wait for a write, which repairs the entry.
+                with self._pending_reads.track_read(first_index):
+                    payloads = await self.read_entries(first_index, self._settings.max_batch_bytes)
             except UnavailableError as error:
                 self._read_error = str(error)
                 await asyncio.sleep(self._settings.retry_interval_ms / 1000)
                 continue
-            finally:
-                self._read_delay_ms = None
             yield list(enumerate(payloads, first_index))
             self.applied_index, self._read_error = first_index + len(payloads) - 1, None
             self._publish_changes()
@@ -350,6 +349,7 @@ class ReplicatedLog:
                 self._settings,
                 self._write_lock,
                 self._snapshot_index,
+                self._pending_reads,
             )
             async with self._tasks:
                 self._tasks.create_task(self._write_changes(store))
@@ -435,20 +435,17 @@ class ReplicatedLog:
         while self._fatal_error is None:
             if self._core.own.is_active:
                 self._require_snapshot_entries(self._core.rejoin_index - 1)
-            self._detect_hanging_read()
+            self._pending_reads.advance_time(self._settings.heartbeat_interval_ms)
+            if self.is_leader and self._replica_count > 1 and self._pending_reads.describe_hang():
+                self._core.yield_leadership()
             self._core.tick(get_monotonic_ms())
             self._flush_core()
             await asyncio.sleep(tick_seconds)
         raise self._fatal_error
 
-    def _detect_hanging_read(self) -> None:
-        """Heartbeats need no disk, so this replica would keep serving a state that stands still."""
-        if self._read_delay_ms is not None:
-            self._read_delay_ms += self._settings.heartbeat_interval_ms
-            if self._read_delay_ms >= self._settings.hanging_disk_timeout_ms:
-                self._read_error = f"the read of log entry {self.applied_index + 1} has not ended"
-                if self.is_leader and self._replica_count > 1:
-                    self._core.yield_leadership()
+    def _describe_read_failure(self) -> str | None:
+        """Heartbeats need no disk, so they do not show that a state or a follower stands still."""
+        return self._read_error or self._pending_reads.describe_hang()
 
     async def _send_requests(self) -> None:
         """Send the proposals and read barriers of one pass of the event loop together."""
@@ -534,9 +531,10 @@ class ReplicatedLog:
         first_index = request.previous.log_index + 1
         self._core.get_leadership(request.term)
         try:
-            entries = await self._get_reader().read_entries(
-                first_index, self.last_index, self._settings.max_batch_bytes
-            )
+            with self._pending_reads.track_read(first_index):
+                entries = await self._get_reader().read_entries(
+                    first_index, self.last_index, self._settings.max_batch_bytes
+                )
         except UnavailableError:
             if first_index > self.commit_index and self.is_leader:
                 self._core.yield_leadership()  # Nothing can commit behind an unreadable entry.
