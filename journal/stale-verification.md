@@ -26,6 +26,10 @@ becomes active is verified too, so a rolling restart needs no aggregator. An agg
 A second path had no check at all. A request that had "already taken effect" was confirmed without a proposal, although a restored
 ledger can commit an entry that the genuine one had discarded. That reply now waits for the verification too.
 
+An independent test of this change found that 3 of 5 rolling restarts still lost the verification while the aggregators were down.
+`/readyz` answered before the leader had verified the new process, and the operator then stopped the next one. Readiness now waits
+for the leader's answer, which takes about one heartbeat. `test_rolling_restart_that_waits_only_for_readiness_needs_no_aggregator` shows it.
+
 ## Options that were rejected on paper
 
 - Verifying the nonces of the log's membership entries. A cold start appends them one by one, so after the first, a majority of the

@@ -197,6 +197,21 @@ async def test_only_a_cold_start_waits_for_the_aggregators(cluster):
     await asyncio.wait_for(cluster.enroll_participant(9), 10)
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_rolling_restart_that_waits_only_for_readiness_needs_no_aggregator(seed):
+    cluster = ReplicaCluster(seed)
+
+    async def run_scenario():
+        await asyncio.sleep(1)
+        for index in range(3):
+            cluster.kill_process(f"aggregator-{index}")
+        for name in cluster.replica_names * 4:
+            await cluster.restart_replica(name)
+        await asyncio.wait_for(cluster.enroll_participant(8), 10)
+
+    cluster.run_scenario(run_scenario)
+
+
 def restore_without_aggregators(cluster, backups):
     for name in *backups, *(f"aggregator-{index}" for index in range(len(cluster.aggregators))):
         cluster.kill_process(name)

@@ -58,8 +58,10 @@ class ForkGuard:
     def build_verification(self) -> Verification:
         """Aggregators poll only the leader, and a successor may take over during their outage."""
         self.is_verified()
+        nonces = self._log.list_member_nonces()
         return Verification(
-            tuple(sorted(self._verified_nonces.intersection(self._log.list_member_nonces()))),
+            tuple(nonces),
+            tuple(nonce for nonce in nonces if nonce in self._verified_nonces),
             self._find_latest_nonce(),
             tuple(sorted(self._list_accepting_names())),
         )

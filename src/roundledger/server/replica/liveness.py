@@ -20,6 +20,8 @@ FULL_REPORT_INTERVAL_MS = 750
 class LivenessReporter:
     def __init__(self, cluster: Cluster) -> None:
         self.view = LeaderView()
+        # Whether a leader has seen this process active, and has said if it is verified.
+        self.has_leader_answered = False
         self.presence = PresenceTable()
         self.view_listeners: list[Callable[[], None]] = []
         self._cluster = cluster
@@ -71,7 +73,10 @@ class LivenessReporter:
             except RequestError:
                 self.view, reported_term = LeaderView(), None
                 self._recent_presences |= dict.fromkeys(presences)
-            forks.merge_verification(self.view.verification)
+            forks.merge_verification(verification := self.view.verification)
+            self.has_leader_answered |= self._cluster.log.nonce in verification.member_nonces
+            if verification.member_nonces and not self.has_leader_answered:
+                self._is_report_due.set()
             self.presence.update_sets(self.view.online, get_monotonic_ms())
             for listener in self.view_listeners:
                 listener()

@@ -166,6 +166,10 @@ class Replica:
                 tasks.create_task(run_part())
 
     def is_ready(self) -> bool:
+        # A rolling restart stops the next replica now, which may be the last that can verify this.
+        return self._is_serving() and self._liveness.has_leader_answered
+
+    def _is_serving(self) -> bool:
         return self.log.is_available() and not self._cluster.forks.describe_fork()
 
     def collect_metrics(self) -> dict[str, float]:
@@ -222,7 +226,7 @@ class Replica:
     async def _publish_state(self) -> None:
         while True:
             await self.applier.changes.wait_for_change()
-            if self.is_ready():
+            if self._is_serving():
                 for listener in self._context.ledger_listeners:
                     listener(self.state)
 

@@ -16,6 +16,8 @@ PEER_TIMEOUT_MS = 5_000
 class Verification(Message, frozen=True):
     """What one replica knows for `ForkGuard.is_verified`."""
 
+    # As in `ReplicatedLog.list_member_nonces`, and those of them that are verified.
+    member_nonces: tuple[Unsigned, ...] = ()
     verified_nonces: tuple[Unsigned, ...] = ()
     # The latest in its log, and the followers whose anchors that log has contained since.
     rejoin_nonce: Unsigned = 0
