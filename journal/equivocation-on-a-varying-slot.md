@@ -18,6 +18,10 @@ from every round that was not final. The referee runs its usual trials of the sl
 Asking the referee outside the ledger would need no command. But rounds would become final with the offender while the referee is down, and a failover
 would lose the question.
 
+**A mistake of the first version.** An independent test of the rules, by a model that had not written the code, stopped finality for good with two
+headers for an unfilled slot that read removed data. A removal lists only filled slots, so the referee retried the trial without end. After a removal, an
+unfilled slot of an earlier final round now convicts without a trial.
+
 **What remains.** Clones whose machines differ but are each deterministic sign the same bytes as a cheater.
 
 **Cost.** With a plug-in, an equivocation needs a working referee, and delays finality by one confirmed re-execution. Built-in programs are not affected.

@@ -128,6 +128,20 @@ def test_seal_sample_from_a_damaged_state_is_rejected():
     script.expect_rejection(command, "input_digest")
 
 
+def test_draw_that_skips_a_contribution_because_of_a_wrong_probation_is_rejected():
+    commands = []
+    for probation_count in (1, 0):
+        script = AuditScript(2, 1, sample_ppm=0)
+        script.apply(entries.ActivateRevision(1))
+        script.state.participants[0].audits.probation_count = probation_count
+        script.open_round()
+        script.accept_hosts()
+        script.seal_round()
+        commands.append(build_command(script, next_undrawn_id=2))
+    script.expect_rejection(commands[0], "input_digest")
+    script.apply(commands[1])
+
+
 def test_selection_of_an_abandoned_header_does_not_select_its_replacement():
     script = AuditScript(2, 1, sample_ppm=0)
     script.run_rounds(fakes=[0])

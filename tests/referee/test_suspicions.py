@@ -9,15 +9,28 @@ import pytest
 from roundledger.harness.behaviors import Equivocate
 from roundledger.ledger.suspicions import MAX_SUSPICIONS_PER_EXECUTOR, build_equivocation_command
 from roundledger.protocol import entries
+from roundledger.protocol.api.nodes import PROPOSE, ProposeRequest
+from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.evidence import EquivocationProof
 from roundledger.protocol.history import Offence
+from roundledger.protocol.manifest import PolicyV2
+from roundledger.protocol.orders import ExcludeData, Order, RemoveData
+from roundledger.protocol.takedowns import ChunkRange, RemovedChunks, RoundReaders
+from roundledger.training.dataset import count_chunks, hash_chunk
 from roundledger.verify.export import export_run
 from roundledger.verify.replay import replay_export
 from tests.audits.script import AuditScript
 from tests.audits.test_revision import REVISION
-from tests.client.scenarios import ROUND_MS, assert_final_lineage, wait_for_completion
+from tests.client.scenarios import (
+    ROUND_MS,
+    assert_final_lineage,
+    build_decoder_recipe,
+    create_cluster,
+    wait_for_completion,
+)
 from tests.ledger.script import build_header
+from tests.referee.scenarios import ManualAuditor
 from tests.referee.test_mistakes import (
     ALL_VERSIONS,
     HOSTS,
@@ -81,6 +94,38 @@ def test_equivocation_on_a_single_result_holds_finality_and_convicts(phase, poli
     state = cluster.loop.run(run_scenario())
     assert {i: item.offence for i, item in state.convictions.items()} == {0: Offence.EQUIVOCATION}
     assert not state.suspicions
+
+
+def test_equivocation_on_an_unfilled_slot_with_removed_data_convicts():
+    cluster = create_cluster(
+        recipe=build_decoder_recipe(), policy_type=PolicyV2, start_host_count=1, last_round=1
+    )
+    keyed_run, spec = cluster.keyed_run, cluster.run.manifest.recipe.dataset
+    ranges = (ChunkRange(0, kept_index := count_chunks(spec) - 2),)
+    offsets = range(0, kept_index * spec.chunk_bytes, spec.chunk_bytes)
+    digests = tuple(hash_chunk(keyed_run.text[start:][: spec.chunk_bytes]) for start in offsets)
+    actions = (
+        ExcludeData(ranges, kept_index + 1),
+        RemoveData(RemovedChunks(ranges, digests), (RoundReaders(1, (0,)),)),
+    )
+
+    async def run_scenario():
+        cluster.start_nodes()
+        cluster.start_participant(0)
+        await wait_for_completion(cluster)
+        session = cluster.create_session("aggregator-0")
+        for number, action in enumerate(actions, 1):
+            order = keyed_run.owner_key.sign(cluster.run.run_id, Order(number, action))
+            await session.call_replica(SUBMIT_ORDER, OrderRequest(order))
+        await ManualAuditor(cluster, 50).enroll()
+        slot = Slot(1, cluster.run.manifest.initial_checkpoint.compute_weights_digest(), 50)
+        headers = (keyed_run.sign_as(50, build_header(slot, 50, item).body) for item in "ab")
+        command = entries.SuspectEquivocation(EquivocationProof(*headers))
+        await asyncio.sleep(1)
+        await session.call_replica(PROPOSE, ProposeRequest(command))
+        await cluster.wait_for_state(lambda state: state.convictions, 10 * ROUND_MS)
+
+    cluster.loop.run(run_scenario())
 
 
 def test_suspicions_are_bounded_and_logged_once():

@@ -128,7 +128,7 @@ def hash_draw_inputs(state: LedgerState) -> Digest:
         for round_ in state.rounds.values()
         for item in map(round_.contributions.__getitem__, _list_drawable_hosts(round_))
     ]
-    values = (
+    values: tuple[object, ...] = (
         state.run_id,
         audits.beacon_position,
         audits.block_draw_count,
@@ -138,6 +138,8 @@ def hash_draw_inputs(state: LedgerState) -> Digest:
         pool.fleet_size,
         terms,
     )
+    if state.revision:  # `undrawn` does not tell these from a sealed round's other hosts.
+        values += ([round_.audits.undrawn_hosts for round_ in state.rounds.values()],)
     return hash_bytes("draw-inputs", msgpack.encode(values))
 
 

@@ -152,7 +152,10 @@ class Judge:
             return round_.stripe_weights.get(slot.base_digest) if round_ else None
         reader.session.observe_position(state.position)
         reply = await reader.fetch_round(slot.round_number)
-        if reply.summary.base_digest != slot.base_digest:
+        # A removal lists only the readers that the ledger held.
+        is_filled = any(item.body.slot == slot for item in reply.headers)
+        may_lack_data = state.removal and slot.round_number < state.exclusions[-1].first_round
+        if reply.summary.base_digest != slot.base_digest or (may_lack_data and not is_filled):
             return None
         return await fetch_base_weights(reader, self._run.manifest, reply)
 
