@@ -30,7 +30,8 @@ def test_wrong_beacon_value_is_rejected():
 def test_beacon_spreads_audits_evenly_and_never_to_the_host():
     script = LedgerScript(300, auditors=(0, 1, 2), audit={"sample_ppm": MILLION})
     script.run_rounds(5)
-    script.assign_audits()
+    for _ in range(2):  # One entry assigns at most 1,300 of the 1,500.
+        script.assign_audits()
     audits = script.state.audits.pending.values()
     assert all(audit.signed_header.body.executor_index not in audit.assignees for audit in audits)
     assert all(
