@@ -10,7 +10,7 @@ from roundledger.protocol.rpc import Service
 from roundledger.server.aggregator.store.data_format import check_format
 from roundledger.storage.snapshot import read_snapshot, write_snapshot
 from roundledger.training.aggregation import StripeSum
-from tests.aggregator.cluster import Cluster, run_simulated
+from tests.aggregator.cluster import Cluster, create_archive, run_simulated
 from tests.simulation.disk import MemoryDisk
 from tests.simulation.loop import wait_until
 
@@ -222,3 +222,19 @@ def test_a_directory_of_version_1_is_relabelled_and_a_later_one_is_refused():
     write_snapshot(disk, "format", encode([4]))
     with pytest.raises(ConfigurationError, match="format version 4; this release"):
         check_format(disk)
+
+
+@run_simulated
+async def test_a_snapshot_of_a_lost_history_does_not_displace_the_final_one():
+    cluster = await Cluster(archive=create_archive()).start()
+    await cluster.run_rounds(1, is_finalized=True)
+    await asyncio.sleep(1)
+    cluster.crash_node(0)
+    # The replicas were restored from before this commit of round 2.
+    write_snapshot(cluster.disks[0], "stripe-0/snapshots/0000000002-999.state", b"lost")
+    cluster.start_node(0)
+    await cluster.wait_until_ready()
+    await cluster.run_rounds(1, is_finalized=True)
+    await asyncio.sleep(1)
+    states = cluster.nodes[0].members[0].states
+    assert await states.load_snapshot(states.list_snapshots()[0])

@@ -120,6 +120,7 @@ class GroupMember:
         await self._weights_store.recover()
         headers = await self.store.rounds.recover()
         await self.guard.check_history(self.states.get_snapshot_round())
+        await self.states.delete_foreign_snapshots()
         await self._keeper.recover()
         for header in headers:
             self.pending.register(header, log_index=0)

@@ -84,6 +84,14 @@ class StateStore:
             elif name.endswith(TEMPORARY_SUFFIX):
                 await asyncio.to_thread(disk.delete_file, f"{self._directory}/{name}")
 
+    async def delete_foreign_snapshots(self) -> None:
+        """After a restore of the replicas, one would replace the final snapshot in its round."""
+        for key in self.list_snapshots():
+            with suppress(NotFoundError):
+                if (await self._store.load_commit(key.round_number)).seal_index == key.seal_index:
+                    continue
+            await self._delete_snapshot(key)
+
     def list_cached(self) -> list[HeldState]:
         """Return the states of the current lineage that are in memory, oldest first."""
         ledger = self._store.ledger
