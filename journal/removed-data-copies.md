@@ -13,3 +13,7 @@ until it had the whole object, so that `export` gave up when a slow archive supp
 erasure now deletes such files first, and reports `dataset_not_erased` if it cannot.
 
 **Tests.** `tests/aggregator/test_stale_views.py` and `test_node_files.py`.
+
+**A cut-off aggregator** went on serving removed chunks, because it never saw the order. A later such test noted this by reading. In a version 2 run, an
+aggregator now serves chunks only while it follows the ledger, so that ends 2 s after it loses contact. The cost is that no chunk is served while the replicas
+are down, when no round runs either. The test is `test_a_member_that_could_miss_a_takedown_serves_no_chunk`.

@@ -51,7 +51,7 @@ class DatasetCluster:
         async def wait_for_change():
             await asyncio.Event().wait()
 
-        ledger = SimpleNamespace(state=self.state, wait_for_change=wait_for_change)
+        ledger = SimpleNamespace(state=self.state, wait_for_change=wait_for_change, is_current=True)
         for index in range(3):
             name, service = f"aggregator-{index}", Service(lambda: None)
             transport = self.network.create_transport(name)

@@ -159,3 +159,12 @@ async def test_a_lagging_member_does_not_call_an_accepted_upload_superseded(monk
     monkeypatch.setattr(uploads, "judge_upload", lambda *_: Admission.SLOT_FILLED)
     with pytest.raises(UnavailableError):
         await cluster.send_upload(2, upload)
+
+
+@run_simulated
+async def test_a_member_that_could_miss_a_takedown_serves_no_chunk():
+    cluster = await Cluster(policy=SELECTIVE).start()
+    cluster.isolate_node(0)
+    await asyncio.sleep(5)
+    with pytest.raises(UnavailableError):
+        await cluster.call(0, GET_DATASET_CHUNK, DatasetRead(cluster.recipe.dataset.root, 0))

@@ -9,7 +9,7 @@ from roundledger.protocol.api.stripes import ByteRange, DatasetRead
 from roundledger.protocol.encoding import encode
 from roundledger.protocol.errors import RoundledgerError, VerificationError
 from roundledger.protocol.orders import RemoveData
-from roundledger.protocol.replies import NotFoundError
+from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.protocol.signatures import verify_signature
 from roundledger.protocol.takedowns import (
     NO_REMOVED_CHUNKS,
@@ -193,6 +193,8 @@ class DatasetService:
             raise NotFoundError(f"the owner has removed chunk_index={request.chunk_index}")
         # A takedown, which only a version 1 run lacks, cannot erase a cache's copy.
         is_permanent = self._context.run.manifest.format_version == 1
+        if not (is_permanent or self._ledger.is_current):
+            raise UnavailableError("this aggregator has lost contact with the replicas")
         chunk = await self._load_chunk(request.chunk_index)
         return select_range(request, encode(chunk), is_permanent=is_permanent)
 
