@@ -21,6 +21,12 @@ A new member and the scrubber copy missing parities from peers.
 The first version always wrote the parity, and stopped a run on a nearly full shared disk in `test_disk_space.py`. It is now skipped
 while the disk lacks the space for a new round.
 
+An independent test of the operator's tools, by a model that had not written the code, then found that no parity ever reached a peer: the reply's type broke
+the real transport's encoder, which the simulated network did not use. It does now, and a test on real processes waits for the copies.
+
+An update that read removed data failed at the referee at every attempt, and cancelled the re-executions beside it, so the parity never applied.
+It now counts as irreproducible from the start, like a proved fake.
+
 **Cost.** One update's size per round stays on each disk, and each member reads a round once more before it deletes it.
 
 **Tests.** `tests/aggregator/test_parities.py`.
@@ -29,7 +35,7 @@ while the disk lacks the space for a new round.
 
 | Loss | Why no fix exists |
 |---|---|
-| Two missed fakes of one round in the archive | Only at the price of the second option above |
+| Two updates of one archived round that are missed fakes or read removed data | Only at the price of the second option above |
 | A fake that release 0.2.0 pruned | Its bytes and its sum were deleted |
 | A round that read removed data, after a group without an archive has lost every disk | Its updates were only on those disks, and are a function of text that the owner had erased from every server. Any fix is a further copy elsewhere, which is what an archive is. Refusing `data remove` without an archive would block takedowns |
 

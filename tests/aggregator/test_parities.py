@@ -5,7 +5,12 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from roundledger.protocol.api.nodes import REEXECUTE_STRIPE
 from roundledger.protocol.api.stripes import GET_SUM, ObjectRead
+from roundledger.protocol.orders import RemoveData
+from roundledger.protocol.replies import UnavailableError
+from roundledger.protocol.rpc import Service
+from roundledger.protocol.takedowns import RemovedChunks, RoundReaders
 from tests.aggregator.cluster import Cluster, create_archive, run_simulated
 from tests.aggregator.test_archive_losses import refuse_reexecutions
 from tests.simulation.loop import wait_until
@@ -90,3 +95,21 @@ async def test_a_lost_sum_that_holds_a_fake_is_restored():
     await asyncio.sleep(90)
     request = ObjectRead(0, 1, summary.commit.results[0].aggregate)
     assert (await cluster.call(0, GET_SUM, request)).data == expected
+
+
+@run_simulated
+async def test_a_lost_update_that_read_removed_data_is_derived_from_the_parity():
+    cluster = await archive_fake()
+
+    async def reexecute_stripe(request):
+        if request.header.body.slot.host_index == 0:
+            raise UnavailableError("the owner has removed chunk_index=0")
+        await asyncio.sleep(1)
+        return await cluster._reexecute_stripe(request)
+
+    referee = Service(lambda: cluster.state.position)
+    referee.bind(REEXECUTE_STRIPE, reexecute_stripe)
+    cluster.network.attach("referee-0", referee)
+    for node in cluster.nodes.values():
+        node.state.removal = RemoveData(RemovedChunks(), (RoundReaders(1, (0,)),))
+    await check_recovery(cluster)

@@ -214,6 +214,9 @@ def test_an_archived_run_that_lost_objects_and_a_disk_exports_and_replays(
         local_copy_count = suffixes[".uploads"] + suffixes[".compacted"]
         return suffixes[".result"] == 3 * ROUND_COUNT and not local_copy_count
 
+    def has_parities():
+        return len(list((tmp_path / "run").rglob("*.parity"))) == 3 * ROUND_COUNT
+
     async def lose_objects():
         archive = S3Archive(archive_settings, tmp_path)
         names = f"{1:010}/000001", f"{2:010}/{INDEX_OBJECT_NAME}"
@@ -231,6 +234,7 @@ def test_an_archived_run_that_lost_objects_and_a_disk_exports_and_replays(
             await cluster.wipe_node("aggregator-0")
             cluster.start_nodes("aggregator-0")
             await wait_until(is_archived, interval_ms=200)
+            await wait_until(has_parities, interval_ms=200)
             cluster.kill_nodes("aggregator-1", "aggregator-2")
             session = Session(cluster.transport, owner.run.manifest.list_replica_names(), Random(0))
             await export_run(session, owner.run, tmp_path / "export")

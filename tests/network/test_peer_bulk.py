@@ -25,6 +25,7 @@ from roundledger.protocol.digests import hash_values
 from roundledger.protocol.encoding import BulkMessage
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.protocol.rpc import Endpoint
+from roundledger.server.aggregator import endpoints
 from tests.network.support import OBJECTS, Echo, start_peer, wait_until
 from tests.network.test_peers import OPEN, start_proxied_peer
 
@@ -209,3 +210,9 @@ def test_a_failed_call_frees_its_request_without_a_collection(run_scenario, byte
         run_scenario(scenario)
     finally:
         gc.enable()
+
+
+def test_every_bulk_message_ends_with_its_payloads():
+    assert endpoints.RelayRequest in BulkMessage.__subclasses__()
+    for message_type in BulkMessage.__subclasses__():
+        assert message_type.__struct_fields__[-1] == "payloads"

@@ -11,7 +11,7 @@ import contextvars
 import itertools
 import random
 
-from roundledger.protocol.encoding import decode, encode
+from roundledger.protocol.encoding import decode, encode_buffers
 from roundledger.protocol.errors import DecodingError
 from roundledger.protocol.replies import (
     InvalidRequestError,
@@ -114,12 +114,16 @@ class SimulatedNetwork:
         try:
             authorize_caller(endpoint, source)
             reply = await service.dispatch(endpoint, request)
-            outcome = encode(reply)
+            outcome = _encode_message(reply)
         except RequestError as error:
             reply = outcome = build_error(error.build_reply(service.get_position()))
         if self.observe_call:
             self.observe_call(source, target, endpoint, request, reply)
         self.transmit(target, source, _resolve_call, future, outcome)
+
+
+def _encode_message(message):
+    return b"".join(encode_buffers(message))
 
 
 def _resolve_call(future, outcome):
@@ -137,7 +141,9 @@ class SimulatedTransport:
     async def call(self, node_name, endpoint, request, *, timeout_ms):
         network, link = self._network, (self._source_name, node_name)
         future = network.loop.create_future()
-        network.transmit(*link, network.receive_request, future, *link, endpoint, encode(request))
+        network.transmit(
+            *link, network.receive_request, future, *link, endpoint, _encode_message(request)
+        )
         timer = network.loop.call_later(timeout_ms / 1000, _resolve_call, future, None)
         try:
             outcome = await future

@@ -46,7 +46,7 @@ class IndexRequest(Message, frozen=True):
     round_number: PositiveRoundField
 
 
-class ParityReply(BulkMessage, frozen=True):
+class ParityReply(Message, frozen=True):
     parity: memoryview
 
 

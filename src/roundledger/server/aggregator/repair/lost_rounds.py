@@ -1,5 +1,6 @@
 """Recomputes the parts of final rounds that neither the group nor the archive has."""
 
+from roundledger.ledger.takedowns import has_removed_data
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.aggregator.derive.deriver import Deriver
@@ -92,7 +93,13 @@ class LostRoundRepairer:
         lacking = [
             item for item in headers if not store.rounds.holds(number, item.body.update_digest)
         ]
-        reproducible = [item for item in lacking if item.body.slot not in fake_slots]
+        reproducible = [
+            item
+            for item in lacking
+            if not (
+                item.body.slot in fake_slots or has_removed_data(store.ledger.state, item.body.slot)
+            )
+        ]
         missing = await self._restorer.copy_batch(number, reproducible or lacking)
         if not (missing and number in self._keeper.failures):
             return
@@ -103,8 +110,10 @@ class LostRoundRepairer:
         if isinstance(error, LostUpdatesError) and len(lacking) < len(headers):
             return  # With the restored updates, the keeper may derive the fake from the parity.
         store.irreparable_rounds.add(number)
+        slot = missing[0].body.slot
+        reason = "is false" if slot in fake_slots else "read removed data"
         message = (
-            f"the final update of host_index={missing[0].body.slot.host_index} is false, so no "
+            f"the final update of host_index={slot.host_index} {reason}, so no "
             "re-execution reproduces it; restore a copy of a member's disk"
         )
         self._lost_fakes[number] = failure, message
