@@ -144,7 +144,11 @@ def test_rotation_withdraws_the_old_peer_key_even_without_the_node_directories(t
     shutil.rmtree(tmp_path / "nodes")
     assert rotate_node_keys(owner, "aggregator-1") == []
     new_keys = node.read_peer_identity(owner.run, "aggregator-1").peer_keys
-    assert [name for name in old_keys if old_keys[name] != new_keys[name]] == ["aggregator-1"]
+    assert new_keys.keys() == old_keys.keys() and set(new_keys.values()).isdisjoint(
+        old_keys.values()
+    )
+    for name in new_keys:
+        owner.directory.get_node_directory(name).read_peer_identity(owner.run, name)
     allowlists = [path.read_bytes() for path in tmp_path.glob("nodes/*/peers.pem")]
     assert allowlists == [node.peers_path.read_bytes()] * 7
 

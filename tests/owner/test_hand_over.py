@@ -2,6 +2,7 @@
 
 import random
 import re
+import shutil
 from contextlib import contextmanager
 from functools import partial
 from unittest.mock import Mock
@@ -21,11 +22,15 @@ from roundledger.owner.settings import ClusterSettings, RoundSettings, RunSettin
 from roundledger.owner.signing import Owner
 from roundledger.owner.takedowns import build_exclusion
 from roundledger.protocol.api.browsing import LIST_DISPUTES, LIST_PARTICIPANTS
+from roundledger.protocol.api.reads import READ_ENTRIES, EntriesRead
+from roundledger.protocol.encoding import decode
+from roundledger.protocol.entries import ApplyOrder, Entry
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.orders import Probation, Withdraw
 from roundledger.protocol.replies import UnavailableError
 from roundledger.protocol.takedowns import ChunkRange
 from tests.support.commands import (
+    create_small_run,
     run_command,
     run_failing,
     run_json,
@@ -321,3 +326,41 @@ def test_the_mirror_of_every_ancestor_is_checked(old, new, tmp_path, monkeypatch
             run_json("hand-over", new, tmp_path / "third")
         run_json("init", tmp_path / "next", *fetch_parent(new, tmp_path / "checkpoint"))
     assert checked == [Owner(path).run.manifest for path in (new, old)] * 2
+
+
+def test_an_exclusion_in_a_successor_names_the_parent(old, new):
+    run_json("hand-over", old, new)
+    with start_cluster(new):
+        result = run_command("data", "exclude", new, "--bytes", "0-9")
+    assert result.returncode == 0 and Owner(old).run.run_id.hex() in result.stderr
+
+
+def test_invites_of_another_run_are_ignored(tmp_path):
+    earlier, owner = (create_small_run(tmp_path / name, replica_count=1) for name in "ab")
+    [invitation] = earlier.create_invitations(1)
+    participant = InheritedParticipant(invitation.invite.body, derive_key("host").public_key, 3)
+    write_inherited_invites(earlier.directory, earlier.run, earlier.key, [participant])
+    shutil.copy(
+        tmp_path / "a/nodes/replica-0/keys/invites.bin", tmp_path / "b/nodes/replica-0/keys"
+    )
+    with start_cluster(tmp_path / "b"):
+        invite = run_command("invite", tmp_path / "b").stdout
+        with start_command(
+            tmp_path / "host.log", "join", invite, "--state-directory", tmp_path / "host"
+        ):
+            wait_for_status(tmp_path / "b", lambda status: status["head_round"])
+        page = query_cluster(
+            owner.directory, lambda session: session.call_replica(READ_ENTRIES, EntriesRead(1))
+        )
+    assert not any(
+        isinstance(decode(data, Entry).command, ApplyOrder) for data in page.entries if data
+    )
+
+
+def test_replay_ignores_the_withdrawal_of_later_rounds(old, tmp_path):
+    url, key = Owner(old).directory.read_urls().urls["replica-0"], Owner(old).key.public_key.hex()
+    run_json("withdraw", old, "2-", "--reason", "bad rate")
+    for round_number, exit_status in ((1, 0), (2, 3)):
+        options = "--url", url, "--owner-key", key, "--round", round_number
+        assert run_command("export", tmp_path / "export", *options).returncode == exit_status
+        assert run_command("replay", tmp_path / "export").returncode == exit_status

@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from roundledger.owner.credentials import read_peer_certificates, rotate_node_keys
 from roundledger.owner.signing import MIN_SKIPPED_INVITES, Owner
 from tests.support.commands import (
     create_small_run,
@@ -42,6 +43,15 @@ def test_a_ledger_with_later_indexes_shows_a_restore(tmp_path):
     owner = create_small_run(tmp_path, replica_count=1)
     owner.skip_used_numbers(invite_count=5, order_count=0)
     assert list_new_indexes(owner, 1)[0] >= 5 + MIN_SKIPPED_INVITES
+
+
+def test_a_rotation_from_an_old_directory_readmits_no_replaced_peer_key(tmp_path):
+    owner = create_small_run(tmp_path / "run", replica_count=1)
+    restored = Owner(shutil.copytree(tmp_path / "run", tmp_path / "backup"))
+    leaked = read_peer_certificates(owner.directory)["aggregator-0"]
+    rotate_node_keys(owner, "aggregator-0")
+    rotate_node_keys(restored, "referee-0")
+    assert leaked not in restored.directory.get_node_directory("replica-0").peers_path.read_bytes()
 
 
 @expect_failure("a restored cluster cannot know of the rounds after its backup")

@@ -136,7 +136,8 @@ def replay_directory(
     }
     del fields["ancestry"]
     print_report(fields, *lines, as_json=as_json)
-    if report.advisories or report.withdrawals or report.fakes or report.ancestry.has_advisory:
+    is_withdrawn = any(item.first_round <= report.final_rounds for item in report.withdrawals)
+    if report.advisories or is_withdrawn or report.fakes or report.ancestry.has_advisory:
         raise typer.Exit(ExitStatus.ADVISORY)
 
 

@@ -302,6 +302,11 @@ def _submit_and_report(
     record_membership(directory, actions)
     if any(isinstance(action, ExcludeData) for action in actions):
         _report_successor(directory)
+        if parent := directory.read_run().manifest.parent:
+            print_notes(
+                f"This run continues run {parent.run_id.hex()}. If that run or an earlier one has "
+                "the data, its servers publish it until you take it down there too."
+            )
 
 
 def _report_successor(directory: RunDirectory) -> None:

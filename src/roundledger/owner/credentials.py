@@ -83,7 +83,8 @@ def rotate_node_keys(owner: Owner, node_name: str) -> list[Action]:
     authority_ids = _read_authority_ids(directory, node_name)
     reissue_server_identity(owner, node_name)
     directory.revoke_certificates((node_name, item) for item in authority_ids)
-    issue_peer_identities(directory, [node_name], certificates)
+    # A restored directory can hold other nodes' keys that have leaked and been replaced since.
+    issue_peer_identities(directory, {*certificates, node_name}, certificates)
     replica_names = owner.run.manifest.list_replica_names()
     if node_name not in replica_names:
         return []

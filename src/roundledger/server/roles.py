@@ -4,10 +4,26 @@ Each role imports its own modules, so that a replica never loads NumPy or Numba.
 """
 
 from dataclasses import replace
+from itertools import islice
 
+from roundledger.protocol.api.ownership import InheritedInvite
+from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.manifest import Run
 from roundledger.protocol.rpc import NodeRole
+from roundledger.protocol.signatures import verify_signature
 from roundledger.server.config import NodeConfig, NodeDirectory
 from roundledger.server.node import Node, NodeContext
+
+
+def _read_own_invites(directory: NodeDirectory, run: Run) -> dict[int, InheritedInvite]:
+    """A directory that was installed over an earlier run's can still have that run's file."""
+    invites = directory.read_inherited_invites()
+    try:
+        for item in islice(invites.values(), 1):
+            verify_signature(run.run_id, item.invite, run.manifest.owner_key)
+    except VerificationError:
+        return {}
+    return invites
 
 
 def build_node(directory: NodeDirectory, config: NodeConfig, context: NodeContext) -> Node:
@@ -16,7 +32,7 @@ def build_node(directory: NodeDirectory, config: NodeConfig, context: NodeContex
             from roundledger.server.replica.node import Replica
 
             keys, beacons = directory.read_replica_keys(), directory.read_beacons()
-            context = replace(context, inherited_invites=directory.read_inherited_invites())
+            context = replace(context, inherited_invites=_read_own_invites(directory, context.run))
             return Replica(context, config.settings.replica, keys, beacons)
         case NodeRole.AGGREGATOR:
             return _build_aggregator(directory, config, context)
