@@ -29,6 +29,14 @@ An independent test of the fix found that a document which release 0.2.0 had who
 `data exclude` still fails for it, since a mistyped document looks the same, but now keeps its fingerprint first
 (`test_a_document_that_an_earlier_release_erased_can_be_recorded`).
 
+A second independent test found three more faults:
+
+| Symptom | Fix | Test |
+|---|---|---|
+| An excluded chunk held only a licence that other documents share, so no clean dataset was accepted | A match is accepted if the excluding run has the same bytes outside its exclusions. That costs a pass over its dataset, only after a match. An override would also have let true copies through | `test_text_that_other_documents_share_refuses_no_successor` |
+| `hand-over` ignored what an ancestor had excluded after its own hand-over | It asks them as `init --from` does, and a successor records a document that it does not have | `test_hand_over_asks_the_ancestors_for_exclusions` |
+| `init --from` did not name an ancestor of which it had no certificate | It does | `test_continuation_names_an_ancestor_without_a_certificate` |
+
 **Tests.** `test_a_document_is_recognized_among_other_text` and `test_continuation_asks_*` in `tests/owner/test_hand_over.py`,
 `test_fingerprints_of_any_length_are_found_at_any_offset`, and `test_a_hand_over_finds_an_excluded_document_in_other_tokens`.
 

@@ -2,7 +2,7 @@
 
 The documents admitted these limits. The open one has a test in `tests/owner/test_restore_limits.py` that is expected to fail.
 
-The [repeated invite index](restored-invite-indexes.md) has since been fixed.
+The [repeated invite index](restored-invite-indexes.md) has its own entry.
 
 **An old backup certifies other checkpoints.** No fix exists. Take a backup after final round n, and two histories. In the first, every
 machine is lost at once. In the second, round n + 1 becomes final, and then every machine is lost. The restored nodes have the same bytes in

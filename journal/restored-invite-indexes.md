@@ -9,13 +9,21 @@ could not enroll, and `revoke` of one barred the other.
 
 **Fix.** The counter jumps by 100,000 to 10 million if both of its files are copies, or if the ledger has a higher index. A file is a copy if its
 inode or change time differs from the recorded one. The size is random, because one backup can be restored twice: two batches of 600 then meet with
-a probability of 1 in 9,900. A copy of `owner/` alone, which is the documented way to keep it offline, causes no jump.
+a probability of about 1 in 8,000. A copy of `owner/` alone, which is the documented way to keep it offline, causes no jump.
 
 I first argued that no jump has a bound, and that random indexes break `slot_count`. The bound only has to exceed the invites since
 the backup, and indexes stay consecutive after the jump. Logging each invite was rejected: it needs a running cluster, and a restore
 of the nodes loses that record too.
 
-**Tests.** The first three of `tests/owner/test_restore_limits.py`.
+**What failed.** The first version jumped to a multiple of 1,000 in every run. An independent test of the fix, by a model that had not written
+the code, ran `chmod -R` between two invites: with `shard_count = 4` the indexes were 0, 1, 672,000 and 672,001, and half of the text was never read.
+The decoder now jumps by a multiple of `shard_count`. Llama hosts beyond `slot_count` read another shuffle, so every jump would repeat
+windows within a pass, and a plug-in may use the index in any way. A harmless copy cannot be told from a restore, and silently training on other data is
+worse than a refused enrollment. So the jump is undone for those programs, and the bug stays open there.
 
-**Cost.** Moving the run directory also causes a jump. Llama hosts on both sides of one use different shuffles, as hosts beyond `slot_count` do.
-A snapshot of the file system restores inodes and change times, so nothing but the ledger can show its rollback; the manual gives a `touch` for it.
+Another test saw a jump after a plain upgrade. A directory of an earlier release has no recorded identity, and now counts as the original.
+
+**Tests.** `tests/owner/test_restore_limits.py`.
+
+**Cost.** Moving a decoder run's directory also causes a jump. A snapshot of the file system restores inodes and change times, so only the ledger
+can show its rollback; the manual gives a `touch` for it.

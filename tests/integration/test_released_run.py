@@ -46,7 +46,6 @@ def test_fetch_is_refused_once_an_executor_and_its_only_auditor_are_convicted(tm
             [colluder] = owner.create_invitations(1, is_host=False, is_auditor=True)
             await test_run.fleet.start_participants([ParticipantSpec(colluder, (PassFakes(),))])
             await test_run.wait_for_state(lambda state: state.active_auditors)
-            # The directory is a copy, so its indexes do not start at 0.
             auditor_index = colluder.invite.body.participant_index
             host_index = auditor_index + 1
             await test_run.start_hosts(1, {host_index: [CorruptOperation()]})

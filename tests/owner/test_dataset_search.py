@@ -115,7 +115,10 @@ def test_fingerprints_of_any_length_are_found_at_any_offset(monkeypatch, is_deco
         expected = [index for index in range(1001) if dataset.text.startswith(document, index)]
         if is_decoded:
             expected = [index // 24 * 24 for index in expected]
-        assert sorted(find_fingerprints(dataset, items, decode_chunk)) == expected
+        assert (
+            sorted(offset for _, offset in find_fingerprints(dataset, items, decode_chunk))
+            == expected
+        )
 
 
 def test_many_patterns_are_searched_only_in_the_batches_that_can_hold_them(monkeypatch):

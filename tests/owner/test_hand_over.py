@@ -5,7 +5,7 @@ import re
 import shutil
 from contextlib import contextmanager
 from functools import partial
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
@@ -42,6 +42,9 @@ from tests.support.runs import derive_key
 
 TEXT = random.Random(0).randbytes(20_000).hex()
 DOCUMENT = TEXT[9000:9100]
+# It covers a whole chunk at any offset.
+LICENSE = random.Random(1).randbytes(4500).hex()
+SHARED_TEXT = TEXT[:10_000] + LICENSE + TEXT[10_000:30_000] + LICENSE + TEXT[30_000:]
 
 
 def edit_run_file(directory, **values):
@@ -52,10 +55,10 @@ def edit_run_file(directory, **values):
 
 
 @pytest.fixture
-def old(tmp_path):
+def old(tmp_path, request):
     """A paused run whose rounds, at least two, are all final."""
     path = tmp_path / "old"
-    (tmp_path / "text").write_text(TEXT)
+    (tmp_path / "text").write_text(getattr(request, "param", TEXT))
     training = TrainingSettings(
         "synthetic", str(tmp_path / "text"), program_settings={"parameter_count": 64}
     )
@@ -364,3 +367,45 @@ def test_replay_ignores_the_withdrawal_of_later_rounds(old, tmp_path):
         options = "--url", url, "--owner-key", key, "--round", round_number
         assert run_command("export", tmp_path / "export", *options).returncode == exit_status
         assert run_command("replay", tmp_path / "export").returncode == exit_status
+
+
+@pytest.mark.parametrize("old", [SHARED_TEXT], indirect=True, ids=["shared"])
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_text_that_other_documents_share_refuses_no_successor(old, new, tmp_path, is_removed):
+    options = *fetch_parent(old, tmp_path / "checkpoint"), "--parent-directory", old
+    (tmp_path / "document").write_text(document := TEXT[20_000:30_000] + LICENSE)
+    run_json("data", "exclude", old, "--document", tmp_path / "document")
+    if is_removed:
+        run_json("data", "remove", old)
+    (tmp_path / "text").write_text(SHARED_TEXT.replace(document, document[1:]))
+    assert_refused_before_the_end(old, new, "excluded data")
+    assert "excluded data" in run_failing("init", tmp_path / "next", *options)
+    (tmp_path / "text").write_text(SHARED_TEXT.replace(document, ""))
+    run_json("init", tmp_path / "next", *options)
+    run_json("hand-over", old, new)
+    with start_cluster(new):
+        assert_refused_before_the_end(new, tmp_path / "third", "no final round")
+
+
+def test_hand_over_asks_the_ancestors_for_exclusions(old, new, tmp_path):
+    (tmp_path / "text").write_text(TEXT[20_000:])
+    run_json("hand-over", old, new)
+    (tmp_path / "document").write_text(DOCUMENT)
+    run_json("data", "exclude", old, "--document", tmp_path / "document")
+    with start_cluster(new):
+        (tmp_path / "text").write_text(TEXT)
+        assert_refused_before_the_end(new, tmp_path / "third", "excluded data")
+        run_command("data", "exclude", new, "--document", tmp_path / "document")
+        (tmp_path / "text").write_text(DOCUMENT + TEXT[20_000:])
+        assert_refused_before_the_end(new, tmp_path / "third", "excluded data")
+
+
+def test_continuation_names_an_ancestor_without_a_certificate(old, new, tmp_path, monkeypatch):
+    run_json("hand-over", old, new)
+    monkeypatch.setattr("roundledger.verify.ancestry._fetch_parent", AsyncMock(return_value=None))
+    with start_cluster(new):
+        join = ("join", run_command("invite", new).stdout, "--state-directory", tmp_path / "host")
+        with start_command(tmp_path / "next-host.log", *join):
+            wait_for_status(new, lambda status: status["final_round"])
+        result = run_command("init", tmp_path / "next", *fetch_parent(new, tmp_path / "checkpoint"))
+    assert result.returncode == 0 and Owner(old).run.run_id.hex() in result.stderr

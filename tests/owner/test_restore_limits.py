@@ -3,9 +3,14 @@
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
+from roundledger.owner.creation import create_run
 from roundledger.owner.credentials import read_peer_certificates, rotate_node_keys
+from roundledger.owner.settings import RunSettings, TrainingSettings
 from roundledger.owner.signing import MIN_SKIPPED_INVITES, Owner
+from roundledger.protocol.manifest import sign_manifest
+from tests.integration.test_released_run import ARCHIVE_PATH
 from tests.support.commands import (
     create_small_run,
     run_command,
@@ -31,12 +36,48 @@ def test_a_restored_run_directory_repeats_no_invite_index(tmp_path):
     assert MIN_SKIPPED_INVITES <= first == second - 1
 
 
+def test_a_skip_keeps_the_slice_of_each_host(tmp_path):
+    training = TrainingSettings(program_settings={"shard_count": 4099})
+    owner = create_run(tmp_path, RunSettings(training=training))
+    list_new_indexes(owner, 2)
+    for path in tmp_path.rglob("*.bin"):
+        path.write_bytes(path.read_bytes())
+    (index,) = list_new_indexes(owner, 1)
+    assert index >= MIN_SKIPPED_INVITES and index % 4099 == 2
+
+
+def copy_llama_run(tmp_path):
+    """Return the owners of a run and of its copy. Invites need only the program's name."""
+    owners = [create_small_run(tmp_path / "run", replica_count=1)]
+    owners.append(Owner(shutil.copytree(tmp_path / "run", tmp_path / "copy")))
+    for owner in owners:
+        manifest = owner.run.manifest
+        recipe = replace(manifest.recipe, program=replace(manifest.recipe.program, name="llama"))
+        owner.run = sign_manifest(replace(manifest, recipe=recipe), owner.key)
+    return owners
+
+
+def test_a_copy_does_not_change_the_data_of_llama_hosts(tmp_path):
+    assert list_new_indexes(copy_llama_run(tmp_path)[1], 2) == [0, 1]
+
+
+@expect_failure("other indexes would change the data that the hosts read")
+def test_a_restored_llama_run_repeats_no_invite_index(tmp_path):
+    original, restored = copy_llama_run(tmp_path)
+    assert list_new_indexes(original, 1) != list_new_indexes(restored, 1)
+
+
 def test_a_copy_of_the_owner_directory_alone_skips_no_index(tmp_path):
     owner = create_small_run(tmp_path / "run", replica_count=1)
     for index in range(2):
         owner.directory.owner_path.rename(tmp_path / f"offline-{index}")
         shutil.copytree(tmp_path / f"offline-{index}", owner.directory.owner_path)
         assert list_new_indexes(owner, 1) == [index]
+
+
+def test_a_directory_of_an_earlier_release_skips_no_index(tmp_path):
+    shutil.unpack_archive(ARCHIVE_PATH, tmp_path)
+    assert list_new_indexes(Owner(tmp_path / "run"), 1) == [0]
 
 
 def test_a_ledger_with_later_indexes_shows_a_restore(tmp_path):

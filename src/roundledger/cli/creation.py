@@ -257,7 +257,9 @@ def create_invites(
 
     check_new_file(output)
     owner = Owner(directory)
-    refresh_restored_counters(owner, "Its invites still get new indexes.")
+    refresh_restored_counters(
+        owner, "In a Llama or plug-in run, an invite can repeat the index of one since the backup."
+    )
     # Volunteers of a version 1 run may not audit, and an absent auditor holds finality.
     role = role or (InviteRole.BOTH if owner.run.manifest.format_version > 1 else InviteRole.HOST)
     invitations = owner.create_invitations(

@@ -116,8 +116,8 @@ def create_run(
         parent = load_parent_checkpoint(
             path / settings.parent.checkpoint, parent_key, settings.parent.urls
         )
-        exclusions = ParentExclusions(settings.parent)
-        asyncio.run(exclusions.collect_exclusions(path, parent))
+        exclusions = ParentExclusions(settings.parent.skip_exclusions)
+        asyncio.run(exclusions.collect_exclusions(path, settings.parent, parent))
     parent_run = ParentRun(predecessor.owner.run.manifest) if predecessor else parent
     if predecessor and parent:
         raise ConfigurationError("a run that takes over from another has no [parent] table")
@@ -167,7 +167,8 @@ def create_run(
         parent = predecessor.end_run(successor)
         fingerprints += successor.fingerprints
     elif exclusions and (exclusions.excluded or exclusions.saved):
-        fingerprints += exclusions.check_dataset(_open_dataset(recipe, shards_path, text), recipe)
+        dataset = _open_dataset(recipe, shards_path, text)
+        fingerprints += asyncio.run(exclusions.check_dataset(dataset, recipe))
     pretrained = model.select_weights(recipe) if model and not parent else None
     get_stripe = pretrained or _select_initial_weights(recipe, parent)
     manifest = replace(manifest, initial_checkpoint=compute_initial_checkpoint(recipe, get_stripe))

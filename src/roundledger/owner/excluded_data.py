@@ -1,6 +1,6 @@
 """Looks for a run's excluded chunks, at any offset, in the dataset of a run that continues it."""
 
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -10,7 +10,7 @@ from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
 from roundledger.owner.dataset_search import find_occurrences
 from roundledger.owner.excluded_documents import iterate_document_fingerprints
-from roundledger.owner.fingerprints import Fingerprint, find_fingerprints
+from roundledger.owner.fingerprints import Fingerprint, build_fingerprint, find_fingerprints
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.manifest import Manifest
 from roundledger.protocol.recipe import Recipe
@@ -31,25 +31,36 @@ from roundledger.training.dataset import Dataset, PartialDataset, count_chunks, 
 CONTEXT_BYTES = 64
 
 
-def _refuse_copies(dataset: Dataset, offsets: Iterator[int]) -> None:
-    for offset in offsets:
-        raise ConfigurationError(
+# What matched, or None if only the position shows the data, and its offset in the new dataset.
+_Copy = tuple[Fingerprint | None, int]
+
+
+class ExcludedDataError(ConfigurationError):
+    def __init__(self, byte_count: int, offsets: dict[Fingerprint | None, int]) -> None:
+        super().__init__(
             f"an earlier run has excluded data that the new one would publish and train on "
-            f"again, at about byte {offset:,} of its {dataset.spec.byte_count:,}; delete those "
+            f"again, at about byte {min(offsets.values()):,} of its {byte_count:,}; delete those "
             "documents from the files that the new run.toml names"
         )
+        self.byte_count = byte_count
+        self.offsets = offsets
+
+
+def _refuse_copies(dataset: Dataset, copies: Iterable[_Copy]) -> None:
+    if offsets := dict(copies):
+        raise ExcludedDataError(dataset.spec.byte_count, offsets)
 
 
 def check_fingerprints(
     dataset: Dataset, recipe: Recipe, fingerprints: Collection[Fingerprint]
 ) -> None:
-    stored = [item for item in fingerprints if not item.is_decoded]
-    _refuse_copies(dataset, find_fingerprints(dataset, stored))
     if recipe.shards and (decoded := [item for item in fingerprints if item.is_decoded]):
         from roundledger.owner.models.token_text import TokenText
 
         decode_chunk = TokenText(recipe, dataset).decode_chunk
         _refuse_copies(dataset, find_fingerprints(dataset, decoded, decode_chunk))
+    stored = [item for item in fingerprints if not item.is_decoded]
+    _refuse_copies(dataset, find_fingerprints(dataset, stored))
 
 
 @dataclass(frozen=True)
@@ -67,17 +78,19 @@ class ExcludedData:
     def check_dataset(self, dataset: Dataset) -> None:
         _refuse_copies(dataset, self._find_copies(dataset))
 
-    def _find_copies(self, dataset: Dataset) -> Iterator[int]:
+    def _find_copies(self, dataset: Dataset) -> Iterator[_Copy]:
         spec = self.chunks.spec
         if dataset.spec == spec:
             erased_indexes = (item.start for item in self.removed.ranges)
-            yield spec.chunk_bytes * min([*self.served_indexes, *erased_indexes])
+            yield None, spec.chunk_bytes * min([*self.served_indexes, *erased_indexes])
+            return
         chunks = (self.chunks.get_chunk(index).data for index in self.served_indexes)
         if patterns := [data for data in chunks if len(data) >= CONTEXT_BYTES]:
-            yield from (item.start for _, item in find_occurrences(dataset, patterns))
+            offsets = {index: item.start for index, item in find_occurrences(dataset, patterns)}
+            yield from ((build_fingerprint(patterns[index]), offsets[index]) for index in offsets)
         yield from self._find_erased_copies(dataset)
 
-    def _find_erased_copies(self, dataset: Dataset) -> Iterator[int]:
+    def _find_erased_copies(self, dataset: Dataset) -> Iterator[_Copy]:
         """The bytes before and after an erased range tell where its copy would be."""
         spec, ranges = self.chunks.spec, self.removed.ranges
         # By pattern: the erased range, and the offset of its start from the pattern's.
@@ -97,12 +110,15 @@ class ExcludedData:
                 for index in range(item.start, item.stop):
                     data = self._read_chunk(dataset, start, item, index)
                     if len(data) >= CONTEXT_BYTES and hash_chunk(data) == digests[index]:
-                        yield start + (index - item.start) * spec.chunk_bytes
+                        yield (
+                            build_fingerprint(data),
+                            start + (index - item.start) * spec.chunk_bytes,
+                        )
             # The removal of shards has no digests, so only an unchanged length shows the data.
             elif (distance > 0 or start == item.start == 0) and item.stop < count_chunks(spec):
                 following = self.chunks.get_chunk(item.stop).data[:CONTEXT_BYTES]
                 if self._read_chunk(dataset, start, item, item.stop).startswith(following):
-                    yield start
+                    yield None, start
 
     def _read_chunk(self, dataset: Dataset, start: int, erased: ChunkRange, index: int) -> bytes:
         """Return what would be the old chunk `index` if `erased` began at byte `start`."""

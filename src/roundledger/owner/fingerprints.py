@@ -11,6 +11,7 @@ from xxhash import xxh3_64_intdigest
 from roundledger.owner.dataset_search import SEARCH_BATCH_CHUNKS, ChunkDecoder
 from roundledger.protocol.digests import Digest, hash_values
 from roundledger.protocol.encoding import Record, Unsigned
+from roundledger.protocol.takedowns import list_range_indexes
 from roundledger.storage.local_files import read_record_file, write_record_file
 from roundledger.training.dataset import Dataset, count_chunks, hash_chunk
 
@@ -68,8 +69,8 @@ def find_fingerprints(
     dataset: Dataset,
     fingerprints: Collection[Fingerprint],
     decode_chunk: ChunkDecoder | None = None,
-) -> Iterator[int]:
-    """Yield the offset of each copy. With `decode_chunk`, it is that of the copy's first chunk."""
+) -> Iterator[tuple[Fingerprint, int]]:
+    """Yield each copy with its offset, which with `decode_chunk` is that of its first chunk."""
     # By block size, then by block hash.
     tables = defaultdict[int, dict[int, list[tuple[int, Fingerprint]]]](dict)
     for item in fingerprints:
@@ -77,11 +78,13 @@ def find_fingerprints(
             tables[len(item.block_hashes)].setdefault(block_hash, []).append((offset, item))
     margin_bytes = max((item.byte_count for item in fingerprints), default=0)
     indexes = range(count_chunks(dataset.spec) if tables else 0)
+    removed_indexes = set(list_range_indexes(dataset.removed.ranges))
     # `data` has the stream from `data_start` on, and `ends` the end of each chunk in the stream.
     data, data_start, searched_stop, ends = bytearray(), 0, 0, array("q")
     for batch_start in indexes[::SEARCH_BATCH_CHUNKS]:
         for index in indexes[batch_start:][:SEARCH_BATCH_CHUNKS]:
-            chunk = dataset.get_chunk(index).data
+            is_removed = index in removed_indexes
+            chunk = bytes(dataset.spec.chunk_bytes) if is_removed else dataset.get_chunk(index).data
             data += decode_chunk(index, chunk) if decode_chunk else chunk
             ends.append(data_start + len(data))
         stop = ends[-1]
@@ -96,7 +99,7 @@ def find_fingerprints(
                     if hash_chunk(copy) == item.digest:
                         start += data_start
                         chunk_offset = bisect_right(ends, start) * dataset.spec.chunk_bytes
-                        yield chunk_offset if decode_chunk else start
+                        yield item, chunk_offset if decode_chunk else start
         dropped_bytes = max(0, stop - margin_bytes - data_start)
         del data[:dropped_bytes]
         data_start, searched_stop = data_start + dropped_bytes, stop

@@ -2,7 +2,9 @@
 
 import asyncio
 from collections.abc import Callable
+from contextlib import nullcontext
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -13,6 +15,7 @@ from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
 from roundledger.client.weights_cache import WeightsCache
 from roundledger.owner.excluded_data import check_fingerprints, fetch_excluded_data
+from roundledger.owner.excluded_documents import iterate_document_fingerprints
 from roundledger.owner.fingerprints import Fingerprint, build_fingerprints, read_fingerprints
 from roundledger.owner.inheritance import fetch_inherited_participants
 from roundledger.owner.orders import fetch_orders, issue_actions
@@ -23,9 +26,11 @@ from roundledger.owner.parent import (
     check_undisputed,
     find_disputed_round,
 )
+from roundledger.owner.parent_exclusions import ParentExclusions
 from roundledger.owner.placement import Placement
 from roundledger.owner.requests import open_session
 from roundledger.owner.settings import RunSettings
+from roundledger.owner.shared_text import check_unless_shared
 from roundledger.owner.signing import Owner
 from roundledger.owner.successor_draft import (
     apply_signed_terms,
@@ -41,7 +46,7 @@ from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import Signed
 from roundledger.storage.settings_files import read_settings
 from roundledger.training.aggregation import StripeState
-from roundledger.training.dataset import Dataset
+from roundledger.training.dataset import Dataset, PartialDataset
 from roundledger.training.registry import find_program_class
 from roundledger.verify.ancestry import AncestorSources, Ancestry, fetch_ancestry
 from roundledger.verify.downloads import fetch_current_certificate, fetch_optimizer_state
@@ -161,20 +166,29 @@ class Predecessor:
         check_later_amendments(successor.settings, run.manifest, orders)
         actions = (order.body.action for order in orders)
         exclusions = {action for action in actions if isinstance(action, ExcludeData)}
-        owner_path = self.owner.directory.owner_path
+        owner_path, shards_path = self.owner.directory.owner_path, self.owner.directory.shards_path
+        source = nullcontext(session), run.manifest, shards_path
         saved = set(read_fingerprints(owner_path))
         # Nobody trains during a search after the end, so it runs only for a new exclusion.
         if exclusions - successor.checked_exclusions:
-            shards_path = self.owner.directory.shards_path
             if excluded := await fetch_excluded_data(session, run.manifest, shards_path):
-                await asyncio.to_thread(excluded.check_dataset, successor.dataset)
+                await check_unless_shared(
+                    partial(excluded.check_dataset, successor.dataset), *source
+                )
                 successor.fingerprints.update(
                     build_fingerprints(excluded.chunks, excluded.served_indexes)
                 )
                 saved.update(excluded.list_document_fingerprints(owner_path))
             successor.checked_exclusions.update(exclusions)
+        # Also the documents that `data exclude` recorded without finding them.
+        saved.update(
+            iterate_document_fingerprints(
+                owner_path, (), PartialDataset(run.manifest.recipe.dataset)
+            )
+        )
         unchecked = saved - successor.fingerprints
-        await asyncio.to_thread(check_fingerprints, successor.dataset, successor.recipe, unchecked)
+        check = partial(check_fingerprints, successor.dataset, successor.recipe, unchecked)
+        await check_unless_shared(check, *source)
         successor.fingerprints.update(unchecked)
         return orders
 
@@ -183,6 +197,13 @@ class Predecessor:
         run, reader, ancestry = self.owner.run, Reader(session), await self._fetch_ancestry()
         for item in ancestry.certificates:
             ParentRun(item.run.manifest).check_mirror(successor.recipe)
+        inherited = ParentExclusions(self.skips_ancestors, "--skip-ancestors")
+        await inherited.ask_ancestors(run.manifest, ancestry, self.ancestors.urls)
+        successor.fingerprints.update(
+            await inherited.check_dataset(successor.dataset, successor.recipe)
+        )
+        for note in inherited.notes:
+            self.report_progress(note)
         last_round = (await reader.fetch_takedowns()).last_opened_round
         status = await reader.fetch_status()
         if not status.final_round:

@@ -1,16 +1,21 @@
-"""Collects what the ancestors of a run have excluded, for `init --from`."""
+"""Collects what the ancestors of a new run have excluded, and checks its dataset."""
 
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 
 from roundledger.client.connection import DEFAULT_RETRY_TIMEOUT_MS, connect_run
+from roundledger.client.reader import Reader
+from roundledger.client.session import Session
 from roundledger.owner.directory import RunDirectory
 from roundledger.owner.excluded_data import ExcludedData, check_fingerprints, fetch_excluded_data
 from roundledger.owner.excluded_documents import iterate_document_fingerprints
 from roundledger.owner.fingerprints import Fingerprint, build_fingerprints, read_fingerprints
 from roundledger.owner.parent import ParentCheckpoint
 from roundledger.owner.settings import ParentSettings
+from roundledger.owner.shared_text import check_unless_shared
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.manifest import Manifest
@@ -18,21 +23,46 @@ from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.takedowns import ChunkRange
 from roundledger.training.dataset import Dataset, PartialDataset, count_chunks
-from roundledger.verify.ancestry import ANCESTOR_RETRY_TIMEOUT_MS
+from roundledger.verify.ancestry import ANCESTOR_RETRY_TIMEOUT_MS, Ancestry
 from roundledger.verify.checkpoint_source import read_source
+
+
+@dataclass(frozen=True)
+class _Ancestor:
+    manifest: Manifest
+    run_id: Digest
+    urls: Sequence[str]
+    shards_path: Path | None = None
+    timeout_ms: int = ANCESTOR_RETRY_TIMEOUT_MS
+
+    @asynccontextmanager
+    async def open_session(self) -> AsyncIterator[Session]:
+        async with connect_run(
+            self.urls,
+            self.manifest.owner_key,
+            run_id=self.run_id,
+            system_roots=True,
+            retry_timeout_ms=self.timeout_ms,
+        ) as connection:
+            connection.session.retry_timeout_ms = DEFAULT_RETRY_TIMEOUT_MS
+            yield connection.session
 
 
 @dataclass
 class ParentExclusions:
-    settings: ParentSettings
+    # Go on if exclusions cannot be read. `skip_option` is the command's option for that.
+    skips_failures: bool
+    skip_option: str = "--skip-exclusions"
     notes: list[str] = field(default_factory=list)
-    excluded: list[ExcludedData] = field(default_factory=list)
-    # From the parent's `owner/`.
+    excluded: list[tuple[_Ancestor, ExcludedData]] = field(default_factory=list)
+    # From the `owner/` of `_parent`.
     saved: set[Fingerprint] = field(default_factory=set)
+    _parent: _Ancestor | None = None
 
-    async def collect_exclusions(self, path: Path, parent: ParentCheckpoint) -> None:
-        """Raise if the parent is known to have exclusions that it does not list now."""
-        settings = self.settings
+    async def collect_exclusions(
+        self, path: Path, settings: ParentSettings, parent: ParentCheckpoint
+    ) -> None:
+        """For `init --from`. Raise if the parent had exclusions that it does not list now."""
         run_id, source = parent.link.run_id, read_source(path / settings.checkpoint)
         urls, directory = [*parent.urls, *source.replica_urls], None
         if settings.directory:
@@ -40,19 +70,16 @@ class ParentExclusions:
             node_urls = directory.read_urls().urls
             urls += map(node_urls.__getitem__, NodeRole.REPLICA.select_names(node_urls))
             self.saved.update(read_fingerprints(directory.owner_path))
-        own = await self._ask_run(
-            parent.manifest,
-            run_id,
-            urls,
-            directory,
-            bool(parent.urls) and not settings.skip_exclusions,
-        )
+        timeout_ms = DEFAULT_RETRY_TIMEOUT_MS if parent.urls else ANCESTOR_RETRY_TIMEOUT_MS
+        shards_path = directory.shards_path if directory else None
+        self._parent = _Ancestor(parent.manifest, run_id, urls, shards_path, timeout_ms)
+        own = await self._ask_run(self._parent, is_required=bool(parent.urls))
         if len(own.exclusions if own else ()) < source.exclusion_count:
-            if not settings.skip_exclusions:
+            if not self.skips_failures:
                 raise ConfigurationError(
                     "the parent run had excluded data when the checkpoint was fetched, and no "
                     "replica lists that data now; pass --parent-url, or delete those documents "
-                    "from your files and pass --skip-exclusions"
+                    f"from your files and pass {self.skip_option}"
                 )
             self.notes.append("Not checked: all of the data that the parent run had excluded.")
         if own and directory:
@@ -61,58 +88,56 @@ class ParentExclusions:
             chunks = PartialDataset(parent.recipe.dataset)
             ranges = (ChunkRange(0, count_chunks(chunks.spec)),)
             self.saved.update(iterate_document_fingerprints(directory.owner_path, ranges, chunks))
-        child = parent.manifest
-        for item in parent.ancestry.certificates:
-            await self._ask_run(item.run.manifest, item.run.run_id, child.parent_urls, None, False)
-            child = item.run.manifest
+        await self.ask_ancestors(parent.manifest, parent.ancestry)
         if self.excluded and not directory:
             self.notes.append(
                 "Not checked: excluded documents outside a whole excluded chunk "
                 "(--parent-directory)."
             )
 
-    def check_dataset(self, dataset: Dataset, recipe: Recipe) -> set[Fingerprint]:
+    async def ask_ancestors(
+        self, manifest: Manifest, ancestry: Ancestry, urls: Sequence[str] = ()
+    ) -> None:
+        for run in (item.run for item in ancestry.certificates):
+            ancestor = _Ancestor(run.manifest, run.run_id, [*urls, *manifest.parent_urls])
+            await self._ask_run(ancestor, is_required=False)
+            manifest = run.manifest
+        if link := manifest.parent:
+            self.notes.append(
+                f"Not checked: the exclusions and advisories of ancestor run {link.run_id.hex()}."
+            )
+
+    async def check_dataset(self, dataset: Dataset, recipe: Recipe) -> set[Fingerprint]:
         """Return the fingerprints that the new run inherits."""
-        check_fingerprints(dataset, recipe, self.saved)
-        for item in self.excluded:
-            item.check_dataset(dataset)
+        checks = [(run, partial(item.check_dataset, dataset)) for run, item in self.excluded]
+        if self._parent:
+            checks.append((self._parent, partial(check_fingerprints, dataset, recipe, self.saved)))
+        for run, check in checks:
+            await check_unless_shared(check, run.open_session(), run.manifest, run.shards_path)
         return self.saved.union(
-            *(build_fingerprints(item.chunks, item.served_indexes) for item in self.excluded)
+            *(build_fingerprints(item.chunks, item.served_indexes) for _, item in self.excluded)
         )
 
-    async def _ask_run(
-        self,
-        manifest: Manifest,
-        run_id: Digest,
-        urls: Sequence[str],
-        directory: RunDirectory | None,
-        is_required: bool,
-    ) -> ExcludedData | None:
-        if manifest.format_version == 1:
+    async def _ask_run(self, run: _Ancestor, is_required: bool) -> ExcludedData | None:
+        if run.manifest.format_version == 1:
             return None
-        timeout_ms = DEFAULT_RETRY_TIMEOUT_MS if is_required else ANCESTOR_RETRY_TIMEOUT_MS
-        connecting = connect_run(
-            urls, manifest.owner_key, run_id=run_id, system_roots=True, retry_timeout_ms=timeout_ms
-        )
         try:
-            async with connecting as connection:
-                connection.session.retry_timeout_ms = DEFAULT_RETRY_TIMEOUT_MS
-                if not (await connection.fetch_takedowns()).exclusions:
+            async with run.open_session() as session:
+                if not (await Reader(session).fetch_takedowns()).exclusions:
                     return None
-                is_required = not self.settings.skip_exclusions
-                shards_path = directory.shards_path if directory else None
-                excluded = await fetch_excluded_data(connection.session, manifest, shards_path)
+                is_required = True
+                excluded = await fetch_excluded_data(session, run.manifest, run.shards_path)
         except RoundledgerError as error:
-            if is_required:
+            subject = f"the data that run {run.run_id.hex()} has excluded: {error}"
+            if is_required and not self.skips_failures:
                 raise ConfigurationError(
-                    f"cannot read the data that run {run_id.hex()} has excluded: {error}; try "
-                    "again, or delete those documents from your files and pass --skip-exclusions"
+                    f"cannot read {subject}; try again, or delete those documents from your files "
+                    f"and pass {self.skip_option}"
                 ) from error
-            self.notes.append(
-                f"Not checked: the data that run {run_id.hex()} has excluded: {error}"
-            )
+            self.notes.append(f"Not checked: {subject}")
             return None
-        self.excluded += filter(None, [excluded])
+        if excluded:
+            self.excluded.append((run, excluded))
         return excluded
 
 

@@ -30,6 +30,7 @@ from roundledger.protocol.orders import (
     ReplaceReplicaKey,
     Revoke,
 )
+from roundledger.protocol.recipe import ProgramSpec
 from roundledger.protocol.signatures import (
     KEY_SEED_BYTES,
     KeySeed,
@@ -46,7 +47,6 @@ MAX_INVITES_PER_CALL = 100_000
 # Nothing records the unredeemed invites after a backup, so a restore skips more than those. The
 # random part separates two restores of one backup.
 MIN_SKIPPED_INVITES, MAX_SKIPPED_INVITES = 100_000, 10_000_000
-_SKIP_ALIGNMENT = 1000
 # Keeps an order below the size limit of a request.
 MAX_PARTICIPANTS_PER_ORDER = 10_000
 _KEY_FILE = "owner.key"
@@ -87,9 +87,13 @@ def _identify_file(path: Path) -> str:
     return f"{status.st_ino}:{status.st_ctime_ns}"
 
 
-def _skip_invites(invite_count: int) -> int:
-    skipped_count = secrets.choice(range(MIN_SKIPPED_INVITES, MAX_SKIPPED_INVITES, _SKIP_ALIGNMENT))
-    return invite_count + -invite_count % _SKIP_ALIGNMENT + skipped_count
+def _draw_skipped_count(program: ProgramSpec) -> int:
+    """A harmless copy looks like a restore, so a skip must not change the data that hosts read."""
+    if program.name not in ("decoder", "synthetic"):
+        return 0
+    step = program.settings.get("shard_count", 1)
+    first_count = MIN_SKIPPED_INVITES + -MIN_SKIPPED_INVITES % step
+    return secrets.choice(range(first_count, MAX_SKIPPED_INVITES, step))
 
 
 class Owner:
@@ -266,6 +270,10 @@ class Owner:
         return _InviteCount()
 
     def _is_invite_count_original(self) -> bool:
+        if not self.directory.invite_identity_path.exists():
+            # An upgrade is no restore. Release 0.2.0 wrote only the count, and 0.1.0 neither file.
+            is_version_1 = self.run.manifest.format_version == 1
+            return is_version_1 or self.directory.invite_count_path.exists()
         with suppress(RoundledgerError, OSError):
             identity = read_record_file(self.directory.invite_identity_path, "identity", str)
             return identity == _identify_file(self.directory.invite_count_path)
@@ -281,7 +289,7 @@ class Owner:
             next_index = max(stored.invite_count, used.invite_count if used else 0)
             is_copied = may_be_restored and not self._is_invite_count_original()
             if is_copied or next_index > stored.invite_count:
-                next_index = _skip_invites(next_index)
+                next_index += _draw_skipped_count(self.run.manifest.recipe.program)
             last_number = max(stored.order_count, used.order_count if used else 0)
             new = _Counters(next_index + invite_count, last_number + order_count)
             write_record_file(self._counters_path, "counters", new)

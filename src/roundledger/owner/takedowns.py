@@ -122,7 +122,8 @@ class TakedownPlanner:
         )
         absent = sorted(set(range(len(patterns))) - {index for index, _ in occurrences})
         # A wholly erased document cannot be told from one that does not match.
-        if absent and not removed.ranges:
+        # The document of an ancestor's takedown need not be in this run's dataset.
+        if absent and not removed.ranges and (occurrences or not self._manifest.parent):
             raise ConfigurationError(
                 f"{names[absent[0]]} is not in the dataset; it must match exactly"
             )

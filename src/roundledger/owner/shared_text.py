@@ -1,0 +1,51 @@
+"""An excluded chunk can hold only text that other documents share, such as a licence."""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import AbstractAsyncContextManager, suppress
+from pathlib import Path
+
+from roundledger.client.reader import Reader
+from roundledger.client.session import Session
+from roundledger.client.transfers import Downloader
+from roundledger.owner.excluded_data import ExcludedDataError
+from roundledger.owner.fingerprints import Fingerprint, find_fingerprints
+from roundledger.owner.served_shards import ServedShards
+from roundledger.protocol.errors import RoundledgerError
+from roundledger.protocol.manifest import Manifest
+from roundledger.protocol.takedowns import RemovedChunks, merge_exclusions
+from roundledger.storage.dataset_shards import ShardedDataset
+from roundledger.training.dataset import Dataset, PartialDataset
+
+
+async def check_unless_shared(
+    check_dataset: Callable[[], None],
+    connecting: AbstractAsyncContextManager[Session],
+    manifest: Manifest,
+    shards_path: Path | None,
+) -> None:
+    """Accept the copies that `manifest`'s run has outside its exclusions."""
+    try:
+        await asyncio.to_thread(check_dataset)
+    except ExcludedDataError as error:
+        found = [item for item in error.offsets if item and not item.is_decoded]
+        shared: set[Fingerprint] = set()
+        if len(found) == len(error.offsets):
+            with suppress(RoundledgerError):
+                async with connecting as session:
+                    shared = await _find_kept_copies(session, manifest, shards_path, found)
+        if offsets := {item: start for item, start in error.offsets.items() if item not in shared}:
+            raise ExcludedDataError(error.byte_count, offsets) from error
+
+
+async def _find_kept_copies(
+    session: Session, manifest: Manifest, shards_path: Path | None, fingerprints: list[Fingerprint]
+) -> set[Fingerprint]:
+    local: Dataset = PartialDataset(manifest.recipe.dataset)
+    if shards_path and manifest.recipe.shards:
+        local = ShardedDataset(shards_path, local.spec, manifest.recipe.shards)
+    kept = ServedShards(local, Downloader(session, manifest))
+    kept.removed = RemovedChunks(
+        merge_exclusions((await Reader(session).fetch_takedowns()).exclusions)
+    )
+    return await asyncio.to_thread(set, (item for item, _ in find_fingerprints(kept, fingerprints)))
