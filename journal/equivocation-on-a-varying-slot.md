@@ -11,9 +11,9 @@ because it needs a new command, which is no proof that it cannot be fixed.
 **Fix.** In a plug-in's run under revision 1 or of version 1, the aggregator or the leader logs `suspicion` instead. It holds finality, so P4 still removes an offender
 from every round that was not final. The referee runs its usual trials of the slot, and logs `variation` or the `equivocation`.
 
-- A slot that nobody can execute convicts without a trial: its round never had that base, is final on another one, or its data is removed.
-- So does a slot of an unknown host. A plug-in may raise on it, which counts as varying, so one key could hold finality without end.
-- A key's 65th open suspicion convicts at once, which bounds the state while no referee runs.
+- It does so for a slot that a non-final round gave to the key, or that the key fills in a final round. At most 64 per key are open.
+- A slot of a participant that is no host convicts at once, and one whose data is removed without a trial.
+- A pair for any other slot is dropped. It has no effect, and cannot be tried.
 
 Asking the referee outside the ledger would need no command. But rounds would become final with the offender while the referee is down, and a failover
 would lose the question.
@@ -22,7 +22,11 @@ would lose the question.
 headers for an unfilled slot that read removed data. A removal lists only filled slots, so the referee retried the trial without end. After a removal, an
 unfilled slot of an earlier final round now convicts without a trial.
 
-**What remains.** Clones whose machines differ but are each deterministic sign the same bytes as a cheater.
+That test also broke the first rules for other slots. One that the ledger did not have convicted without a trial, but a restore makes the aggregators
+prove an excused pair again before its round has opened. And any participant's slot was tried, so one key held finality with pairs on which the plug-in raises.
+
+**What remains.** In a plug-in's run, an equivocation on a slot that the ledger never gave to the key convicts nobody. Clones sign the same bytes in a
+history that a restore discards, and its weights are gone. Clones whose machines differ but are each deterministic sign the same bytes as a cheater.
 
 **Cost.** With a plug-in, an equivocation needs a working referee, and delays finality by one confirmed re-execution. Built-in programs are not affected.
 Earlier releases cannot replay a version 1 run past that command. It has no pardons, so a wrong conviction there would be worse.

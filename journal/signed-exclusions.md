@@ -36,6 +36,8 @@ decode proofs about its later rounds. Each header and pass there is 32 bytes lon
 - An independent test of the core found that a restore of the replicas alone convicted hosts, because aggregators keep the lost uploads. The signed digest
   ended that. But only uploads were checked: an aggregator that started after the round had opened reported the lost headers from its disk, and the leader
   accepted them. The check is now part of the admission that both apply.
+- An independent test of the rules found that a second header escaped conviction if 0.2.0 had accepted the first without a digest. In a round that had
+  opened by the revision, any two different headers therefore conflict, as they did in 0.2.0. No restore changes an opened round's exclusions.
 
 **Tests.** `test_header_of_a_lost_history_is_neither_a_fake_nor_an_equivocation` in `tests/client/test_restores.py`,
 `tests/replica/test_signed_exclusions.py`, and the last test of `tests/aggregator/test_evidence.py`.

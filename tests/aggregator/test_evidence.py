@@ -3,11 +3,14 @@
 import asyncio
 from contextlib import suppress
 
+import pytest
 from msgspec.structs import replace
 
 from roundledger.protocol.contributions import Slot
-from roundledger.protocol.orders import Pardon
+from roundledger.protocol.entries import Accept, ActivateRevision
+from roundledger.protocol.orders import ExcludeData, Pardon
 from roundledger.protocol.replies import RequestError
+from roundledger.protocol.takedowns import ChunkRange
 from tests.aggregator.cluster import Cluster, run_simulated
 from tests.aggregator.test_selective_rollback import SELECTIVE
 
@@ -86,3 +89,22 @@ async def test_a_header_under_other_exclusions_is_no_equivocation_and_hides_none
     get_detector(cluster, 0).add_headers([first])
     await asyncio.sleep(5)
     assert CHEATER in cluster.state.convictions
+
+
+@pytest.mark.parametrize("exclusions_digest", [None, bytes(32)])
+def test_headers_of_a_round_from_before_the_revision_conflict_whatever_they_name(exclusions_digest):
+    async def run_scenario():
+        cluster = await Cluster(policy=SELECTIVE).start()
+        cluster.replica.apply_order(ExcludeData((ChunkRange(0, 1),), 2))
+        cluster.replica.open_round()
+        cluster.replica.apply(Accept((cluster.build_uploads(CHEATER)[0].header,)))
+        cluster.replica.apply(ActivateRevision(1))
+        upload = cluster.build_uploads(CHEATER, "b")[0]
+        key = cluster.keyed_run.get_participant_key(CHEATER)
+        header = key.sign(cluster.state.run_id, upload.header.body, exclusions_digest)
+        with suppress(RequestError):
+            await cluster.send_upload(0, replace(upload, header=header))
+        await asyncio.sleep(5)
+        assert CHEATER in cluster.state.convictions
+
+    run_simulated(run_scenario)()

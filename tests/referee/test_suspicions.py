@@ -45,8 +45,8 @@ def plugin_run(monkeypatch):
     monkeypatch.setattr("roundledger.ledger.suspicions.BUILT_IN_PROGRAMS", {})
 
 
-def build_proof(round_number, host_index=0):
-    slot = Slot(round_number, bytes(32), host_index)
+def build_proof(round_number, base_digest=bytes(32), host_index=0):
+    slot = Slot(round_number, base_digest, host_index)
     return EquivocationProof(*(build_header(slot, 0, variant) for variant in "ab"))
 
 
@@ -128,19 +128,37 @@ def test_equivocation_on_an_unfilled_slot_with_removed_data_convicts():
     cluster.loop.run(run_scenario())
 
 
-def test_suspicions_are_bounded_and_logged_once():
+def start_script():
     script = AuditScript(2, 1)
-    command = entries.SuspectEquivocation(build_proof(1))
-    script.expect_rejection(command, "needs revision 1")
     script.apply(REVISION)
-    unknown = build_proof(1, host_index=9)
-    assert build_equivocation_command(script.state, unknown) == entries.RecordEquivocation(unknown)
+    return script, script.open_round().base_digest
+
+
+def test_suspicions_are_bounded_and_logged_once():
+    script, base_digest = start_script()
+    command = build_equivocation_command(script.state, build_proof(1, base_digest))
+    AuditScript(2, 1).expect_rejection(command, "needs revision 1")
     script.apply(command)
     script.expect_rejection(command, "is trying the slot")
     script.apply(entries.RecordVariation(command.proof.first))
     assert not script.state.suspicions
     assert build_equivocation_command(script.state, command.proof) is None
-    for number in range(2, 3 + MAX_SUSPICIONS_PER_EXECUTOR):
-        assert not script.state.convictions
-        script.apply(build_equivocation_command(script.state, build_proof(number)))
-    assert (list(script.state.convictions), script.state.suspicions) == ([0], [])
+    for number in range(2, 2 + MAX_SUSPICIONS_PER_EXECUTOR):
+        script.apply(build_equivocation_command(script.state, build_proof(number), is_final=True))
+    assert build_equivocation_command(script.state, build_proof(99), is_final=True) is None
+    script.convict_participant(0)
+    assert not script.state.suspicions
+
+
+def test_only_a_slot_of_the_key_is_tried_and_no_slot_of_a_lost_history_convicts():
+    script, base_digest = start_script()
+    for arguments in ((2, base_digest), (1,), (1, base_digest, 1), (1, base_digest, 9)):
+        assert build_equivocation_command(script.state, build_proof(*arguments)) is None
+    proof = build_proof(1, base_digest, host_index=1000)
+    assert build_equivocation_command(script.state, proof) == entries.RecordEquivocation(proof)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="clones sign it in a lost history")
+def test_equivocation_on_a_base_that_the_round_never_had_is_logged():
+    script, _ = start_script()
+    assert build_equivocation_command(script.state, build_proof(1))

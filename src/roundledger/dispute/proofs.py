@@ -74,5 +74,6 @@ def verify_equivocation_proof(
     """Raise unless `public_key` signed two different headers for one slot."""
     verify_signature(run_id, proof.first, public_key)
     verify_signature(run_id, proof.second, public_key)
-    if not proof.is_conflicting:
+    # Whether their exclusions must be equal depends on the ledger, which the notice speaks for.
+    if not proof.has_different_results:
         raise VerificationError("the headers are not two results for one slot and executor")

@@ -7,12 +7,17 @@ See journal/equivocation-on-a-varying-slot.md.
 from roundledger.ledger.disputes import check_equivocation, has_varied
 from roundledger.ledger.revisions import needs_revision
 from roundledger.ledger.state import LedgerState, RejectedCommandError
+from roundledger.protocol.contributions import Header
 from roundledger.protocol.entries import RecordEquivocation, SuspectEquivocation
 from roundledger.protocol.evidence import EquivocationProof
 from roundledger.training.built_ins import BUILT_IN_PROGRAMS
 
-# Bounds the state while no referee runs. A further equivocation convicts at once.
+# Bounds the state while no referee runs.
 MAX_SUSPICIONS_PER_EXECUTOR = 64
+
+
+def uses_suspicions(state: LedgerState) -> bool:
+    return not (needs_revision(state) or state.manifest.recipe.program.name in BUILT_IN_PROGRAMS)
 
 
 def _is_suspected_or_varying(state: LedgerState, proof: EquivocationProof) -> bool:
@@ -24,22 +29,34 @@ def _is_suspected_or_varying(state: LedgerState, proof: EquivocationProof) -> bo
     )
 
 
+def _is_assigned_slot(state: LedgerState, header: Header) -> bool:
+    """Return whether a non-final round has, or had, this slot for the header's executor."""
+    slot, index = header.slot, header.executor_index
+    round_ = state.rounds.get(slot.round_number)
+    if round_ is None or slot.base_digest not in round_.stripe_weights:
+        return False
+    executors = {item.header.executor_index for item in round_.list_records(slot.host_index)}
+    return index in (slot.host_index, *executors, *round_.substitutions.get(slot.host_index, ()))
+
+
 def build_equivocation_command(
-    state: LedgerState, proof: EquivocationProof
+    state: LedgerState, proof: EquivocationProof, is_final: bool = False
 ) -> RecordEquivocation | SuspectEquivocation | None:
-    """Return what the node that found `proof` logs. This is no rule of the transition."""
-    if needs_revision(state) or state.manifest.recipe.program.name in BUILT_IN_PROGRAMS:
-        return RecordEquivocation(proof)
-    if _is_suspected_or_varying(state, proof):
-        return None
+    """Return what the node that found `proof` logs. This is no rule of the transition.
+
+    `is_final` says that a final round holds a header of the same slot and executor.
+    """
     header = proof.first.body
+    host = state.participants.get(header.slot.host_index)
+    if not uses_suspicions(state) or (host and not host.is_host):
+        return RecordEquivocation(proof)
+    # Any other slot may be from a history that a restore has discarded, and has no effect here.
+    is_real = is_final or _is_assigned_slot(state, header)
     count = sum(
         item.first.body.executor_index == header.executor_index for item in state.suspicions
     )
-    # A plug-in may raise on a slot of an unknown host, which would acquit without a limit.
-    if header.slot.host_index in state.participants and count < MAX_SUSPICIONS_PER_EXECUTOR:
-        return SuspectEquivocation(proof)
-    return RecordEquivocation(proof)
+    is_new = count < MAX_SUSPICIONS_PER_EXECUTOR and not _is_suspected_or_varying(state, proof)
+    return SuspectEquivocation(proof) if is_real and is_new else None
 
 
 def check_suspicion(state: LedgerState, proof: EquivocationProof) -> None:

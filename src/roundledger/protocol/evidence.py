@@ -26,17 +26,21 @@ OperationCounts = Annotated[tuple[Unsigned, ...], msgspec.Meta(max_length=MAX_CL
 
 
 class EquivocationProof(Record, frozen=True):
-    """Two different headers that one executor signed for one slot, under the same exclusions."""
+    """Two different headers that one executor signed for one slot."""
 
     first: SignedHeader
     second: SignedHeader
 
     @property
-    def is_conflicting(self) -> bool:
+    def has_different_results(self) -> bool:
         first, second = self.first.body, self.second.body
         is_same_claim = (first.slot, first.executor_index) == (second.slot, second.executor_index)
+        return is_same_claim and first != second
+
+    @property
+    def is_conflicting(self) -> bool:
         has_same_data = self.first.exclusions_digest == self.second.exclusions_digest
-        return is_same_claim and has_same_data and first != second
+        return self.has_different_results and has_same_data
 
 
 class TraceClaim(Statement, frozen=True):

@@ -12,7 +12,7 @@ from contextlib import suppress
 from roundledger.concurrency import get_monotonic_ms
 from roundledger.ledger.admission import Admission, is_eligible, judge_header
 from roundledger.ledger.audits.pardons import can_convict_equivocator
-from roundledger.ledger.suspicions import build_equivocation_command
+from roundledger.ledger.suspicions import build_equivocation_command, uses_suspicions
 from roundledger.ledger.takedowns import has_current_exclusions
 from roundledger.ledger.transition import Outcome
 from roundledger.protocol.api.common import Empty
@@ -163,7 +163,8 @@ class EquivocationDetector:
         kept = self._headers.get(header.executor_index)
         if not kept or (other := kept.get(header.slot)) is None:
             return False
-        if other.exclusions_digest != signed.exclusions_digest:
+        is_revised = header.slot.round_number > self._ledger.state.last_unrevised_round
+        if is_revised and other.exclusions_digest != signed.exclusions_digest:
             # An exclusion was logged after one of them arrived. That one must hide no later pair.
             if has_current_exclusions(self._ledger.state, other):
                 return True
@@ -208,7 +209,8 @@ class EquivocationDetector:
             self._drop_headers(damaged)
             self.add_headers(signed for signed in pair if signed not in damaged)
             return
-        command = build_equivocation_command(ledger.state, proof)
+        is_final = await self._has_final_header(proof.first.body)
+        command = build_equivocation_command(ledger.state, proof, is_final)
         if command and can_convict_equivocator(ledger.state, proof.first.body):
             await ledger.propose(command)
         del self._proofs[key]
@@ -216,6 +218,14 @@ class EquivocationDetector:
             kept = self._headers.get(executor_index, {})
             for slot in [slot for slot, item in kept.items() if item.body not in self._unsettled]:
                 del kept[slot]
+
+    async def _has_final_header(self, header: Header) -> bool:
+        """Only a plug-in's run needs the answer, so no other proof waits for a read."""
+        ledger, slot = self._ledger, header.slot
+        if slot.round_number > ledger.state.final_round or not uses_suspicions(ledger.state):
+            return False
+        content = await ledger.fetch_round(slot.round_number)
+        return content.judge_header(header) in (Admission.ACCEPTED, Admission.EQUIVOCATION)
 
     def _drop_headers(self, damaged: Sequence[SignedHeader]) -> None:
         """Search by value, because a wrong value also changes a header's keys."""
