@@ -11,9 +11,12 @@ because it needs a new command, which is no proof that it cannot be fixed.
 **Fix.** In a plug-in's run under revision 1 or of version 1, the aggregator or the leader logs `suspicion` instead. It holds finality, so P4 still removes an offender
 from every round that was not final. The referee runs its usual trials of the slot, and logs `variation` or the `equivocation`.
 
-- It does so for a slot that a non-final round gave to the key, or that the key fills in a final round. At most 64 per key are open.
+- It does so only for a slot that the key may fill now, or for which the ledger holds its header. At most 64 per key are open.
 - A slot of a participant that is no host convicts at once, and one whose data is removed without a trial.
 - A pair for any other slot is dropped. It has no effect, and cannot be tried.
+
+A key therefore gains nothing. For each such slot it could upload a fake, or has, and a challenge then makes the referee run the same trial with the same
+inputs while finality waits. That trial ends alike: with a conviction, or once per slot with a variation, which needs a defect of the program on that slot.
 
 Asking the referee outside the ledger would need no command. But rounds would become final with the offender while the referee is down, and a failover
 would lose the question.

@@ -154,6 +154,9 @@ def test_only_a_slot_of_the_key_is_tried_and_no_slot_of_a_lost_history_convicts(
     script, base_digest = start_script()
     for arguments in ((2, base_digest), (1,), (1, base_digest, 1), (1, base_digest, 9)):
         assert build_equivocation_command(script.state, build_proof(*arguments)) is None
+    script.accept_hosts([1])
+    script.seal_round()
+    assert build_equivocation_command(script.state, build_proof(1, base_digest)) is None
     proof = build_proof(1, base_digest, host_index=1000)
     assert build_equivocation_command(script.state, proof) == entries.RecordEquivocation(proof)
 

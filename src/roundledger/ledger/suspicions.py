@@ -4,6 +4,7 @@ Two honest machines with one key then sign two headers.
 See journal/equivocation-on-a-varying-slot.md.
 """
 
+from roundledger.ledger.admission import Admission, judge_header
 from roundledger.ledger.disputes import check_equivocation, has_varied
 from roundledger.ledger.revisions import needs_revision
 from roundledger.ledger.state import LedgerState, RejectedCommandError
@@ -30,13 +31,13 @@ def _is_suspected_or_varying(state: LedgerState, proof: EquivocationProof) -> bo
 
 
 def _is_assigned_slot(state: LedgerState, header: Header) -> bool:
-    """Return whether a non-final round has, or had, this slot for the header's executor."""
-    slot, index = header.slot, header.executor_index
+    """Return whether the executor may fill this slot of a non-final round, or has filled it."""
+    slot = header.slot
     round_ = state.rounds.get(slot.round_number)
-    if round_ is None or slot.base_digest not in round_.stripe_weights:
-        return False
-    executors = {item.header.executor_index for item in round_.list_records(slot.host_index)}
-    return index in (slot.host_index, *executors, *round_.substitutions.get(slot.host_index, ()))
+    held = [item.header for item in round_.list_records(slot.host_index)] if round_ else []
+    return judge_header(state, header) is Admission.ADMISSIBLE or any(
+        (item.slot, item.executor_index) == (slot, header.executor_index) for item in held
+    )
 
 
 def build_equivocation_command(
