@@ -13,6 +13,7 @@ from every round that was not final. The referee runs its usual trials of the sl
 
 - It does so only for a slot that the key may fill now, or for which the ledger holds its header. At most 64 per key are open.
 - A slot of a participant that is no host convicts at once, and one whose data is removed without a trial.
+- Once a slot has varied, replicas refuse another referee's `equivocation` for it.
 - A pair for any other slot is dropped. It has no effect, and cannot be tried.
 
 A key therefore gains nothing. For each such slot it could upload a fake, or has, and a challenge then makes the referee run the same trial with the same

@@ -60,14 +60,17 @@ export function findContributions(run, commands, finalizeIndexes, pardonIndexes,
       const previous = rounds.get(number);
       const records = previous && isEqual(previous.base, base) ? previous.records : new Map();
       const struck = previous?.struck ?? [];
-      rounds.set(number, { number, phase: "open", base, records, struck, openIndex: logIndex, voidIndex: 0 });
+      const { hosts, removedHosts } = previous ?? { hosts: new Set(), removedHosts: new Set() };
+      const indexes = { openIndex: logIndex, voidIndex: 0 };
+      rounds.set(number, { number, phase: "open", base, records, struck, hosts, removedHosts, ...indexes });
     },
     accept([headers], logIndex) {
       for (const [header] of headers) {
         const [[number, base, hostIndex]] = header;
         const round = rounds.get(number);
         if (round?.phase !== "open" || !isEqual(base, round.base)) continue;
-        if (round.records.has(hostIndex) || isConvicted(header)) continue;
+        if (round.records.has(hostIndex) || round.removedHosts.has(hostIndex) || isConvicted(header)) continue;
+        round.hosts.add(hostIndex);
         round.records.set(hostIndex, { header, acceptIndex: logIndex });
       }
     },
@@ -112,6 +115,9 @@ export function findContributions(run, commands, finalizeIndexes, pardonIndexes,
     },
     variation([[[slot]]], logIndex) {
       const isVarying = ([otherSlot]) => isEqual(otherSlot, slot);
+      const [number, base, hostIndex] = slot;
+      const round = rounds.get(number);
+      if (round?.hosts.has(hostIndex) && isEqual(base, round.base)) round.removedHosts.add(hostIndex);
       rollBack(logIndex, isVarying, isVarying);
     },
     verdict([[[header], fraudProofs, reexecution]], logIndex) {

@@ -10,6 +10,7 @@ from roundledger.ledger.state import create_state
 from roundledger.ledger.transition import apply_entry
 from roundledger.protocol import entries, orders
 from roundledger.protocol.manifest import MILLION, Coverage
+from roundledger.server.referee.cases import list_cases
 from tests.audits.script import AuditScript
 from tests.ledger.script import AUDITORS, LedgerScript
 
@@ -146,3 +147,14 @@ def test_stored_entry_still_reassigns_every_overdue_audit():
     script = build_overdue_backlog(4)
     script.apply(entries.AssignAudits((), (), ()))
     assert all(audit.deadline_ms > script.time_ms for audit in script.state.audits.pending.values())
+
+
+def test_reassignment_between_two_auditors_does_not_cancel_the_referees_case():
+    script = AuditScript(4, 2, version=1)
+    script.run_rounds(2)
+    script.run_planner()
+    skipped = script.get_audit(1, 0)
+    script.answer_audits(lambda _, task: task.contribution_id != skipped.contribution_id)
+    for _ in range(3):
+        script.advance_time(script.state.policy.audit_timeout_ms + 250)
+        assert [case.header for case in list_cases(script.state)] == [skipped.signed_header]

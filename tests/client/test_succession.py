@@ -200,6 +200,25 @@ def test_wait_for_a_successor_ends_once_a_restore_has_undone_the_hand_over(serve
     assert servers.join_run() == OLD_RUN.run_id
 
 
+def test_volunteer_returns_from_a_restored_run_once_its_successor_answers(servers):
+    servers.follow_successor()
+    servers.training_runs, servers.runs = [OLD_RUN, FIRST], {URL_A: OLD_RUN}
+    with pytest.raises(succession.OtherRunActiveError):
+        servers.join_run(30, lambda: servers.runs.update({URL_B: FIRST}))
+    assert servers.join_run() == FIRST.run_id
+
+
+def test_start_follows_a_new_hand_over_of_an_earlier_ancestor(servers):
+    servers.follow_successor()
+    servers.runs[URL_C] = grandchild = build_child_run("grandchild", FIRST.run_id)
+    handover = HandOver((URL_C,), system_roots=False)
+    SimulatedLoop().run(succession.follow_successor(INVITATION, servers.directory, handover))
+    assert servers.find_latest_run() == grandchild.run_id
+    servers.handover_url = "https://d.invalid"
+    servers.runs = {URL_A: OLD_RUN, servers.handover_url: SECOND}
+    assert servers.join_run() == SECOND.run_id
+
+
 def test_restored_run_can_be_handed_over_again(servers):
     servers.follow_successor()
     servers.runs, handover = {URL_C: SECOND}, HandOver((URL_C,), system_roots=False)

@@ -55,8 +55,24 @@ def test_final_headers_of_a_random_ledger(run_node, tmp_path, seed):
     if seed % 2:
         script.apply(entries.ActivateRevision(1))
     script.run_actions(500)
+    assert script.state.audits.pardons
+    compare_final_headers(run_node, tmp_path, script)
+
+
+def test_header_that_a_variation_overtook_is_not_final(run_node, tmp_path):
+    script = RandomScript(0)
+    script.open_round()
+    script.accept_hosts([0, 1])
+    script.apply(entries.RecordVariation(script.get_header(1, 0)))
+    script.accept_hosts([0])
+    script.close_round()
+    script.settle_rounds()
+    assert script.state.final_round == 1
+    compare_final_headers(run_node, tmp_path, script)
+
+
+def compare_final_headers(run_node, tmp_path, script):
     state = script.state
-    assert state.audits.pardons
     inputs = (state.run_id, state.manifest.initial_checkpoint, script.encoded_entries)
     (tmp_path / "input").write_bytes(encode((*inputs, state.final_round)))
     write_convictions(SimpleNamespace(root=tmp_path), build_conviction_list(state))

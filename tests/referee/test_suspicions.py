@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from roundledger.harness.behaviors import Equivocate
+from roundledger.ledger.state import RejectedCommandError
 from roundledger.ledger.suspicions import MAX_SUSPICIONS_PER_EXECUTOR, build_equivocation_command
 from roundledger.protocol import entries
 from roundledger.protocol.api.nodes import PROPOSE, ProposeRequest
@@ -17,6 +18,7 @@ from roundledger.protocol.history import Offence
 from roundledger.protocol.manifest import PolicyV2
 from roundledger.protocol.orders import ExcludeData, Order, RemoveData
 from roundledger.protocol.takedowns import ChunkRange, RemovedChunks, RoundReaders
+from roundledger.server.replica.request_checks import check_request
 from roundledger.training.dataset import count_chunks, hash_chunk
 from roundledger.verify.export import export_run
 from roundledger.verify.replay import replay_export
@@ -143,6 +145,8 @@ def test_suspicions_are_bounded_and_logged_once():
     script.apply(entries.RecordVariation(command.proof.first))
     assert not script.state.suspicions
     assert build_equivocation_command(script.state, command.proof) is None
+    with pytest.raises(RejectedCommandError, match="varies"):
+        check_request(script.state, entries.RecordEquivocation(command.proof), ())
     for number in range(2, 2 + MAX_SUSPICIONS_PER_EXECUTOR):
         script.apply(build_equivocation_command(script.state, build_proof(number), is_final=True))
     assert build_equivocation_command(script.state, build_proof(99), is_final=True) is None

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
+from itertools import pairwise
 from pathlib import Path
 from typing import NoReturn
 
@@ -40,11 +41,11 @@ class SuccessorReplacedError(RoundledgerError):
 
 
 class OtherRunActiveError(SuccessorReplacedError):
-    """The volunteer's run is unreachable while another of its runs trains, as after a restore."""
+    """The volunteer's run is unreachable or superseded, and another of its runs trains."""
 
-    def __init__(self, failed_run_id: Digest, run_id: Digest) -> None:
+    def __init__(self, left_run_id: Digest, run_id: Digest) -> None:
         super().__init__(
-            f"run {failed_run_id.hex()} does not answer, and run {run_id.hex()} is not complete"
+            f"leaving run {left_run_id.hex()} for run {run_id.hex()}, which is not complete"
         )
         self.run_id = run_id
 
@@ -130,14 +131,15 @@ class SuccessorWatcher:
         self.check_requested = asyncio.Event()
         self._state_directory = state_directory
         self._current = current
-        self._others = [item for item in invitations if item != current]
         index = invitations.index(current)
+        self._earlier, self._later = invitations[:index], invitations[index + 1 :]
         self._predecessor = invitations[index - 1] if index else None
 
     async def run(self, *, is_failing: bool = False) -> NoReturn:
         """Raise `SuccessorReplacedError` once another run has taken the place of `current`."""
         while True:
-            if not is_failing:
+            # A restored predecessor answers, so no failure would lead back to its successor.
+            if not (is_failing or self._later):
                 await self.check_requested.wait()
             await asyncio.sleep(REPLACEMENT_CHECK_INTERVAL_MS / 1000)
             self.check_requested.clear()
@@ -149,7 +151,7 @@ class SuccessorWatcher:
         await self._check_predecessor()
         own_urls = HandOver(self._current.replica_urls, system_roots=self._current.system_roots)
         for parent in filter(None, (self._current, self._predecessor)):
-            await self._switch_run(parent, own_urls)
+            await self._switch_run(parent, own_urls, self._current)
         await self._check_other_runs()
 
     async def _check_other_runs(self) -> None:
@@ -157,38 +159,46 @@ class SuccessorWatcher:
 
         Nothing is saved, because the successor may only have an outage.
         """
-        if not self._others:
+        for invitation in reversed(self._later):
+            await self._leave_for_training_run(invitation)
+        if not self._earlier:
             return
-        directory = self._state_directory
         with suppress(RoundledgerError):
-            async with _connect_saved_run(self._current, directory):
+            async with _connect_saved_run(self._current, self._state_directory):
                 return
-        for invitation in reversed(self._others):
-            try:
-                await _load_key(directory, invitation)
-                async with _connect_saved_run(invitation, directory) as connection:
-                    status = await connection.fetch_status()
-            except RoundledgerError:
-                continue
-            if not status.is_run_complete:
-                raise OtherRunActiveError(self._current.run_id, invitation.run_id)
+        for parent, child in reversed(list(pairwise((*self._earlier, self._current)))):
+            is_complete = await self._leave_for_training_run(parent)
+            is_unasked = is_complete and parent != self._predecessor
+            if is_unasked and (handover := await fetch_handover(parent, self._state_directory)):
+                await self._switch_run(parent, handover, child)
+
+    async def _leave_for_training_run(self, invitation: Invitation) -> bool:
+        """Raise `OtherRunActiveError` if that run is not complete. Return whether it answered."""
+        try:
+            await _load_key(self._state_directory, invitation)
+            async with _connect_saved_run(invitation, self._state_directory) as connection:
+                status = await connection.fetch_status()
+        except RoundledgerError:
+            return False
+        if not status.is_run_complete:
+            raise OtherRunActiveError(self._current.run_id, invitation.run_id)
+        return True
 
     async def _check_predecessor(self) -> None:
         parent = self._predecessor
         if parent and (handover := await fetch_handover(parent, self._state_directory)):
-            await self._switch_run(parent, handover)
+            await self._switch_run(parent, handover, self._current)
 
-    async def _switch_run(self, parent: Invitation, handover: HandOver) -> None:
+    async def _switch_run(self, parent: Invitation, handover: HandOver, child: Invitation) -> None:
         try:
             key = await _load_key(self._state_directory, self._current)
             successor = await _claim_invite(parent, key, handover, None)
         except RoundledgerError:
             return
-        if successor.run_id != self._current.run_id:
+        if successor.run_id != child.run_id:
             await asyncio.to_thread(_verify_and_save, self._state_directory, parent, successor)
             raise SuccessorReplacedError(
-                f"the owner has replaced run {self._current.run_id.hex()} "
-                f"by run {successor.run_id.hex()}"
+                f"the owner has replaced run {child.run_id.hex()} by run {successor.run_id.hex()}"
             )
 
 

@@ -37,7 +37,8 @@ class RollbackRules:
         if attempt.final_index != NEVER:
             return
         if slot.base_digest == attempt.base_digest:
-            attempt.barred_hosts.setdefault(slot.host_index, log_index)
+            if accepted or slot.host_index in attempt.earlier_hosts:
+                attempt.barred_hosts.setdefault(slot.host_index, log_index)
             if accepted:
                 self._strike_slot(attempt, accepted, log_index)
         for varying in self._timeline.list_slot_headers(slot):

@@ -81,7 +81,10 @@ def _iterate_skipped_audits(state: LedgerState) -> Iterator[Case]:
         if len(audit.assignees or audit.assignments) < min_late_count:
             continue
         late_indexes = [index for index, item in audit.assignments.items() if item.is_expired]
-        late_indexes += audit.assignees[: None if state.time_ms >= audit.deadline_ms else -1]
+        # In version 1, an audit that every live auditor has had is reassigned as soon as it is due.
+        is_circulating = len(audit.assignees) >= len(state.audits.capacities)
+        is_late = is_circulating or state.time_ms >= audit.deadline_ms
+        late_indexes += audit.assignees[: None if is_late else -1]
         if not audit.is_required or len(set(late_indexes)) < min_late_count:
             continue
         pass_ids = _find_latest_passes(state) if pass_ids is None else pass_ids

@@ -10,11 +10,12 @@ from roundledger.ledger.disputes import (
     check_challenge,
     check_equivocation,
     check_replayed_challenge,
+    has_varied,
 )
 from roundledger.ledger.order_effects import check_new_order
 from roundledger.ledger.participants import check_enrollment
 from roundledger.ledger.state import LedgerState, RejectedCommandError
-from roundledger.ledger.suspicions import check_suspicion
+from roundledger.ledger.suspicions import check_suspicion, uses_suspicions
 from roundledger.protocol import entries, orders
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.rpc import NodeRole
@@ -35,6 +36,9 @@ def check_request(state: LedgerState, command: entries.Command, node_names: Iter
             check_assigned_limit(state, challenge.body)
         case entries.RecordEquivocation(proof):
             check_equivocation(state, proof)
+            # A second referee's trial can end after the first one's variation.
+            if uses_suspicions(state) and has_varied(state, proof.first.body.slot):
+                raise RejectedCommandError("a referee has found that the slot's result varies")
         case entries.SuspectEquivocation(proof):
             check_suspicion(state, proof)
 
