@@ -34,6 +34,7 @@ A second independent test found three more faults:
 | Symptom | Fix | Test |
 |---|---|---|
 | An excluded chunk held only a licence that other documents share, so no clean dataset was accepted | A match is accepted if the excluding run has the same bytes outside its exclusions. That costs a pass over its dataset, only after a match. An override would also have let true copies through | `test_text_that_other_documents_share_refuses_no_successor` |
+| That still refused the tester's corpus: the last chunk, a footer and the next document's start, recurred after the previous footer | `data exclude` marks a document's first and last chunk, which then do not count. A stranger cannot know them, and gets an override | `test_a_shared_footer_before_a_neighbour_refuses_no_successor` |
 | `hand-over` ignored what an ancestor had excluded after its own hand-over | It asks them as `init --from` does, and a successor records a document that it does not have | `test_hand_over_asks_the_ancestors_for_exclusions` |
 | `init --from` did not name an ancestor of which it had no certificate | It does | `test_continuation_names_an_ancestor_without_a_certificate` |
 

@@ -44,6 +44,9 @@ TEXT = random.Random(0).randbytes(20_000).hex()
 DOCUMENT = TEXT[9000:9100]
 # It covers a whole chunk at any offset.
 LICENSE = random.Random(1).randbytes(4500).hex()
+# The second footer ends 220 bytes into a chunk, which recurs without the second document.
+FOOTER = LICENSE[:350]
+FOOTER_TEXT = FOOTER.join((TEXT[:10_000], TEXT[10_000:20_000], TEXT[20_000:]))
 SHARED_TEXT = TEXT[:10_000] + LICENSE + TEXT[10_000:30_000] + LICENSE + TEXT[30_000:]
 
 
@@ -409,3 +412,20 @@ def test_continuation_names_an_ancestor_without_a_certificate(old, new, tmp_path
             wait_for_status(new, lambda status: status["final_round"])
         result = run_command("init", tmp_path / "next", *fetch_parent(new, tmp_path / "checkpoint"))
     assert result.returncode == 0 and Owner(old).run.run_id.hex() in result.stderr
+
+
+@pytest.mark.parametrize("old", [FOOTER_TEXT], indirect=True, ids=["footers"])
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_a_shared_footer_before_a_neighbour_refuses_no_successor(old, new, tmp_path, is_removed):
+    options = fetch_parent(old, tmp_path / "checkpoint")
+    (tmp_path / "document").write_text(document := TEXT[10_000:20_000] + FOOTER)
+    run_json("data", "exclude", old, "--document", tmp_path / "document")
+    if is_removed:
+        run_json("data", "remove", old)
+    (tmp_path / "text").write_text(FOOTER_TEXT.replace(document, ""))
+    run_json("init", tmp_path / "owned", *options, "--parent-directory", old)
+    assert "excluded data" in run_failing("init", tmp_path / "foreign", *options)
+    run_json("init", tmp_path / "foreign", *options, "--skip-exclusions")
+    run_json("hand-over", old, new)
+    with start_cluster(new):
+        assert_refused_before_the_end(new, tmp_path / "third", "no final round")

@@ -83,7 +83,7 @@ def initialize_run(
         Path | None, typer.Option(help="With --from: that run's directory, for its exclusions.")
     ] = None,
     skip_exclusions: Annotated[
-        bool, typer.Option("--skip-exclusions", help="With --from: go on if those cannot be read.")
+        bool, typer.Option("--skip-exclusions", help="With --from: go on despite exclusions.")
     ] = False,
     as_json: JsonOption = False,
 ) -> None:

@@ -3,7 +3,7 @@
 from array import array
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from pathlib import Path
 
 from xxhash import xxh3_64_intdigest
@@ -44,6 +44,18 @@ def build_fingerprint(data: bytes, is_decoded: bool = False) -> Fingerprint:
     starts = range(offset, offset + block_bytes)
     hashes = tuple(xxh3_64_intdigest(data[start : start + block_bytes]) for start in starts)
     return Fingerprint(len(data), hash_chunk(data), offset, hashes, is_decoded)
+
+
+def build_edge_fingerprint(chunk: bytes) -> Fingerprint:
+    """Mark a chunk that holds a known document only in part. It has no blocks, so it never matches.
+
+    The chunk can recur without that document, if another one starts or ends alike.
+    """
+    return Fingerprint(len(chunk), hash_chunk(chunk), 0, ())
+
+
+def select_edge_digests(fingerprints: Iterable[Fingerprint]) -> set[Digest]:
+    return {item.digest for item in fingerprints if not item.block_hashes}
 
 
 def build_fingerprints(dataset: Dataset, chunk_indexes: Sequence[int]) -> list[Fingerprint]:

@@ -172,13 +172,12 @@ class Predecessor:
         # Nobody trains during a search after the end, so it runs only for a new exclusion.
         if exclusions - successor.checked_exclusions:
             if excluded := await fetch_excluded_data(session, run.manifest, shards_path):
-                await check_unless_shared(
-                    partial(excluded.check_dataset, successor.dataset), *source
-                )
+                saved.update(excluded.list_document_fingerprints(owner_path))
+                check = partial(excluded.check_dataset, successor.dataset)
+                await check_unless_shared(check, *source, saved)
                 successor.fingerprints.update(
                     build_fingerprints(excluded.chunks, excluded.served_indexes)
                 )
-                saved.update(excluded.list_document_fingerprints(owner_path))
             successor.checked_exclusions.update(exclusions)
         # Also the documents that `data exclude` recorded without finding them.
         saved.update(
@@ -188,7 +187,7 @@ class Predecessor:
         )
         unchecked = saved - successor.fingerprints
         check = partial(check_fingerprints, successor.dataset, successor.recipe, unchecked)
-        await check_unless_shared(check, *source)
+        await check_unless_shared(check, *source, saved | successor.fingerprints)
         successor.fingerprints.update(unchecked)
         return orders
 
@@ -197,7 +196,9 @@ class Predecessor:
         run, reader, ancestry = self.owner.run, Reader(session), await self._fetch_ancestry()
         for item in ancestry.certificates:
             ParentRun(item.run.manifest).check_mirror(successor.recipe)
-        inherited = ParentExclusions(self.skips_ancestors, "--skip-ancestors")
+        inherited = ParentExclusions(
+            self.skips_ancestors, "--skip-ancestors", saved=successor.fingerprints
+        )
         await inherited.ask_ancestors(run.manifest, ancestry, self.ancestors.urls)
         successor.fingerprints.update(
             await inherited.check_dataset(successor.dataset, successor.recipe)

@@ -10,7 +10,12 @@ from roundledger.client.connection import DEFAULT_RETRY_TIMEOUT_MS, connect_run
 from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.owner.directory import RunDirectory
-from roundledger.owner.excluded_data import ExcludedData, check_fingerprints, fetch_excluded_data
+from roundledger.owner.excluded_data import (
+    ExcludedData,
+    ExcludedDataError,
+    check_fingerprints,
+    fetch_excluded_data,
+)
 from roundledger.owner.excluded_documents import iterate_document_fingerprints
 from roundledger.owner.fingerprints import Fingerprint, build_fingerprints, read_fingerprints
 from roundledger.owner.parent import ParentCheckpoint
@@ -113,7 +118,14 @@ class ParentExclusions:
         if self._parent:
             checks.append((self._parent, partial(check_fingerprints, dataset, recipe, self.saved)))
         for run, check in checks:
-            await check_unless_shared(check, run.open_session(), run.manifest, run.shards_path)
+            source = run.open_session(), run.manifest, run.shards_path
+            try:
+                await check_unless_shared(check, *source, self.saved)
+            except ExcludedDataError as error:
+                # Without the parent's `owner/`, a shared footer looks like its document.
+                if not (self.skips_failures and self._parent and not self.saved):
+                    raise
+                self.notes.append(f"Ignored because of {self.skip_option}: {error}.")
         return self.saved.union(
             *(build_fingerprints(item.chunks, item.served_indexes) for _, item in self.excluded)
         )

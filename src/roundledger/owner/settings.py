@@ -305,7 +305,8 @@ class ParentSettings(Struct, frozen=True, forbid_unknown_fields=True):
     urls: Annotated[tuple[str, ...], Meta(max_length=MAX_REPLICA_COUNT)] = ()
     # That run's directory, if it is yours. Its owner/ recognizes the documents that it excluded.
     directory: str | None = None
-    # Go on although that run has excluded data which its servers no longer list or serve.
+    # Go on although that run has excluded data which its servers no longer list or serve, or,
+    # without `directory`, although the dataset has an excluded chunk.
     skip_exclusions: bool = False
 
 

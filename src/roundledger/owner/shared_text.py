@@ -1,7 +1,7 @@
 """An excluded chunk can hold only text that other documents share, such as a licence."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import AbstractAsyncContextManager, suppress
 from pathlib import Path
 
@@ -9,7 +9,7 @@ from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
 from roundledger.owner.excluded_data import ExcludedDataError
-from roundledger.owner.fingerprints import Fingerprint, find_fingerprints
+from roundledger.owner.fingerprints import Fingerprint, find_fingerprints, select_edge_digests
 from roundledger.owner.served_shards import ServedShards
 from roundledger.protocol.errors import RoundledgerError
 from roundledger.protocol.manifest import Manifest
@@ -23,17 +23,20 @@ async def check_unless_shared(
     connecting: AbstractAsyncContextManager[Session],
     manifest: Manifest,
     shards_path: Path | None,
+    saved: Iterable[Fingerprint],
 ) -> None:
-    """Accept the copies that `manifest`'s run has outside its exclusions."""
+    """Accept the copies that `manifest`'s run has outside its exclusions, or `saved` as edges."""
     try:
         await asyncio.to_thread(check_dataset)
     except ExcludedDataError as error:
-        found = [item for item in error.offsets if item and not item.is_decoded]
-        shared: set[Fingerprint] = set()
-        if len(found) == len(error.offsets):
+        edge_digests = select_edge_digests(saved)
+        stored = [item for item in error.offsets if item and not item.is_decoded]
+        found = [item for item in stored if item.digest not in edge_digests]
+        shared = set(stored).difference(found)
+        if found and len(stored) == len(error.offsets):
             with suppress(RoundledgerError):
                 async with connecting as session:
-                    shared = await _find_kept_copies(session, manifest, shards_path, found)
+                    shared |= await _find_kept_copies(session, manifest, shards_path, found)
         if offsets := {item: start for item, start in error.offsets.items() if item not in shared}:
             raise ExcludedDataError(error.byte_count, offsets) from error
 

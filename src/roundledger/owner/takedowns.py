@@ -14,6 +14,7 @@ from roundledger.owner.excluded_data import collect_chunks
 from roundledger.owner.excluded_documents import iterate_document_fingerprints
 from roundledger.owner.fingerprints import (
     Fingerprint,
+    build_edge_fingerprint,
     build_fingerprint,
     build_fingerprints,
     save_fingerprints,
@@ -131,6 +132,15 @@ class TakedownPlanner:
             self.report_note(f"Not found: {names[index]} is erased already, or does not match.")
         self.fingerprints += (build_fingerprint(item, bool(decode_chunk)) for item in patterns)
         size = self._spec.chunk_bytes
+        # A range of shards is of whole chunks, although the document need not be.
+        edge_indexes = {
+            (item.start if is_start else item.stop - 1) // size
+            for _, item in occurrences
+            for is_start in (True, False)
+            if decode_chunk or (item.start if is_start else item.stop) % size
+        }
+        edges = (dataset.get_chunk(index).data for index in sorted(edge_indexes))
+        self.fingerprints += await asyncio.to_thread(list, map(build_edge_fingerprint, edges))
         lost_ranges = [range(index * size, (index + 1) * size) for index in lost]
         if lost:
             self.report_note(f"Included: {len(lost)} erased chunks that the ledger does not list.")
