@@ -29,7 +29,8 @@ keep aborting each other.
 128 times as many.
 
 **Not covered.** Uploads, and replies that are encoded whole, cannot be split. Many addresses can still fill
-their limits, which takes a firewall, as for any such flood.
+their limits, which takes a firewall, as for any such flood. Checking an upload's signed header before its body is
+reserved might help, and was not built. `tests/network/test_limits.py` has the expected failure.
 
 **Tests.** `test_slow_readers_at_many_addresses_leave_room_for_a_download` and
 `test_slow_readers_beyond_the_limit_hold_a_bounded_quota_each` in `tests/network/test_limits.py`.

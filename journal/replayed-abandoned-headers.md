@@ -16,7 +16,10 @@ Refusing all of them was simpler, but the pardoned key would sign the same bytes
 **The same mistake elsewhere.** The leader forgot a convicted key's reported headers only at a rollback, an opening or an order. If that order was the
 pardon, it then accepted them. It now reconsiders at every verdict and equivocation.
 
-An upload that is still in flight at the pardon counts as new work. Its key was then convicted and pardoned within one open round.
+**What remains.** A fake that is still in flight at the pardon counts as new work, and convicts. That takes a conviction and a pardon within one open round.
+Its bytes are those of a fake that is signed afterwards, [which must convict](offences-after-pardons.md), so no rule on today's headers helps. Delaying the
+pardon until that round is sealed would stop a run whose round waits for this very key. A signature that names the pardon would help, but 0.2.0's auditors
+could not decode it, in any run with a pardon. That was not built. The owner avoids it by pardoning in a later round, or repeats the pardon.
 
 **Cost.** One re-execution per such header, before that key can fill the slot.
 

@@ -104,3 +104,19 @@ def test_leader_does_not_accept_a_fake_that_was_pending_at_its_executors_convict
     script.apply_order(Pardon((PARDONED,)))
     script.accept_reported_headers()
     assert not script.state.open_round.contributions
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a header has no signing time")
+def test_fake_that_was_in_flight_from_before_a_pardon_does_not_convict_again():
+    script = LeaderScript(3, 1)
+    script.apply(REVISION)
+    script.start_leader()
+    script.open_round()
+    fake = script.build_header(PARDONED, "fake")
+    script.convict_participant(PARDONED)
+    script.apply_order(Pardon((PARDONED,)))
+    script.report_header(fake)
+    script.accept_reported_headers()
+    if script.state.find_contribution(fake.body):
+        script.reexecute_header(fake)
+    assert PARDONED not in script.state.convictions

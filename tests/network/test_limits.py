@@ -252,6 +252,19 @@ def test_upload_bytes(open_connections, caplog):
     assert not caplog.records
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each address gets one whole body")
+def test_slow_senders_at_many_addresses_leave_room_for_an_upload(open_connections):
+    async def scenario():
+        async with start_http(max_upload_bytes=10_000_000) as fixture:
+            for index in range(20):
+                open_connections(fixture.port, 1, UNFINISHED_UPLOAD, f"127.0.1.{1 + index}")
+            await wait_until(lambda: fixture.get_metric("requests_total") == 20)
+            await fixture.call(ECHO, Echo())
+            return fixture.get_metric("upload_bytes")
+
+    assert uvloop.run(scenario()) < 10_000_000
+
+
 def test_download_bytes(open_connections, caplog):
     async def scenario():
         async with start_http(max_download_bytes=6 * SEGMENT_BYTES) as fixture:
