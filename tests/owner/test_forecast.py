@@ -10,8 +10,9 @@ from roundledger.owner.forecast.fleet import Workload
 from roundledger.owner.forecast.simulation import FleetSimulation
 from roundledger.owner.settings import RoundSettings, RunSettings
 from roundledger.protocol.manifest import MILLION, AuditPolicy, Coverage, PolicyV2
-from roundledger.server.aggregator.settings import AggregatorSettings
+from roundledger.server.aggregator.settings import AggregatorSettings, ArchiveSettings
 from roundledger.server.config import NodeSettings
+from roundledger.training.layout import get_update_bytes
 from tests.client.scenarios import create_cluster
 from tests.support.commands import run_command, run_failing, run_json
 from tests.support.observation import measure_steady_state
@@ -150,3 +151,14 @@ def test_permanent_growth_includes_the_sums_that_retention_keeps():
 
     sum_bytes = 4 * RunSettings().training.build_recipe().parameter_count
     assert count_round_bytes(retention_rounds=2) - count_round_bytes() == 3 * sum_bytes
+
+
+def test_permanent_growth_includes_the_parities_of_an_archive():
+    def count_round_bytes(archive):
+        nodes = NodeSettings(aggregator=AggregatorSettings(archive=archive))
+        rounds = RoundSettings(round_seconds=86_400)
+        return forecast_disks(RunSettings(rounds=rounds, nodes=nodes), 600).permanent_bytes_per_day
+
+    archive = ArchiveSettings("https://example.org", "bucket", "key", "secret")
+    update_bytes = get_update_bytes(RunSettings().training.build_recipe(), 0)
+    assert count_round_bytes(archive) - count_round_bytes(None) == 3 * update_bytes

@@ -181,7 +181,7 @@ def _describe_disks(forecast: DiskForecast) -> dict[str, str]:
         "bound; less can delay rounds, and none opens below "
         f"{format_bytes(forecast.min_disk_bytes)}",
         "never deleted": f"{format_bytes(forecast.permanent_bytes_per_day)} per day, on all "
-        "aggregators: deltas, weights, and the sums that retention keeps",
+        "aggregators: deltas, weights, and an archive's parities or the sums that retention keeps",
     }
     if retained_bytes := forecast.retained_update_bytes:
         rows["with retention"] = (

@@ -19,8 +19,8 @@ class DiskForecast(Struct, frozen=True):
     # On the fullest machine: the least with which rounds open, and enough for the history bound.
     min_disk_bytes: int
     history_bound_disk_bytes: int
-    # On all aggregators: the deltas and stored weights, and what retention leaves of old rounds
-    # unless an archive holds that.
+    # On all aggregators: the deltas and stored weights, and either the parities of archived rounds
+    # or what retention leaves of old ones.
     permanent_bytes_per_day: int
     # One copy of the updates that `retention_rounds` keeps, or None without that setting.
     retained_update_bytes: int | None
@@ -69,7 +69,9 @@ def forecast_disks(
 
     def count_permanent_bytes(stripe: StripeSizes) -> float:
         byte_count = stripe.delta_bytes + stripe.weights_bytes / stripe.weights_interval_rounds
-        if aggregator.retention_rounds is None or aggregator.archive:
+        if aggregator.archive:
+            return byte_count + stripe.payload_bytes
+        if aggregator.retention_rounds is None:
             return byte_count
         if stripe.is_sum_worth_storing(host_count):
             return byte_count + stripe.weights_bytes
