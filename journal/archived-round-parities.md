@@ -35,7 +35,7 @@ It now counts as irreproducible from the start, like a proved fake.
 
 | Loss | Why no fix exists |
 |---|---|
-| Two updates of one archived round that are missed fakes or read removed data | Only at the price of the second option above |
+| Two missed fakes of one archived round, or two readers of removed data in a round whose archived sum is lost | Only at the price of the second option above |
 | A fake that release 0.2.0 pruned | Its bytes and its sum were deleted |
 | A round that read removed data, after a group without an archive has lost every disk | Its updates were only on those disks, and are a function of text that the owner had erased from every server. Any fix is a further copy elsewhere, which is what an archive is. Refusing `data remove` without an archive would block takedowns |
 

@@ -10,3 +10,14 @@ archived updates only through that index. And nothing was re-executed, because t
 delta. If a block is lost too, the round is re-executed. The same applies when the member already has a later state, and while a member is absent.
 
 **Test.** `test_a_lost_group_derives_deltas_that_the_archive_lacks` in `tests/aggregator/test_archive_losses.py`.
+
+## The rest
+
+A later independent test of storage found that such a group still stopped if the round held a missed fake, whose block was intact.
+
+| Also lost | Cause | Fix |
+|---|---|---|
+| The index | Nothing read a block without it | The blocks' names follow from the commit, their metadata has their digests, and the sum verifies them. Blocks with another sum are ignored |
+| The delta and another block | The whole round was re-executed | The sum is collected per update from every source, so only the lost updates are |
+
+**Test.** `test_a_lost_group_uses_the_block_that_holds_a_fake`.

@@ -306,6 +306,40 @@ async def test_a_lost_group_derives_deltas_that_the_archive_lacks(
     assert bool(sum_metric(cluster, "reexecuted_updates_total")) == (len(lost_names) > 1)
 
 
+@pytest.mark.parametrize(
+    "lost_names", [("index",), ("delta-", "000002"), ("index", "delta-", "000002")]
+)
+@run_simulated
+async def test_a_lost_group_uses_the_block_that_holds_a_fake(monkeypatch, lost_names):
+    reduce_block_size(monkeypatch, 100)
+    archive = create_archive()
+    cluster = await Cluster(archive=archive).start()
+    refuse_reexecutions(cluster, {0})
+    await cluster.run_rounds(1, is_finalized=True)
+    await cluster.wait_until_archived()
+    expected = dict(archive.objects)
+    cluster.restart_nodes(wiped_indexes=cluster.indexes)
+    for key in [key for key in archive.objects if key.rpartition("/")[2].startswith(lost_names)]:
+        del archive.objects[key]
+    await asyncio.sleep(120)
+    assert archive.objects == expected
+    await cluster.check_all_rounds(0)
+
+
+@run_simulated
+async def test_wrong_blocks_without_an_index_do_not_prevent_reexecution():
+    archive = create_archive()
+    cluster = await Cluster(stripe_groups=((0,),), archive=archive).start()
+    await cluster.run_rounds(2, is_finalized=True)
+    await cluster.wait_until_archived()
+    first, second = sorted(key for key in archive.objects if key.endswith("/000000"))
+    await archive.write_object(first, archive.objects[second])
+    cluster.restart_nodes(wiped_indexes=cluster.indexes)
+    del archive.objects[first.removesuffix("000000") + "index"]
+    await asyncio.sleep(60)
+    await cluster.check_all_rounds(0)
+
+
 @run_simulated
 async def test_a_loss_is_found_although_the_store_refuses_most_writes():
     archive = create_archive()

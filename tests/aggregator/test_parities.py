@@ -97,12 +97,14 @@ async def test_a_lost_sum_that_holds_a_fake_is_restored():
     assert (await cluster.call(0, GET_SUM, request)).data == expected
 
 
+@pytest.mark.parametrize(("host_indexes", "delay_seconds"), [((0,), 0), ((0, 2, 3), 5)])
 @run_simulated
-async def test_a_lost_update_that_read_removed_data_is_derived_from_the_parity():
+async def test_lost_updates_that_read_removed_data_are_restored(host_indexes, delay_seconds):
+    """The parity restores one at once, and the members soon keep a copy of each."""
     cluster = await archive_fake()
 
     async def reexecute_stripe(request):
-        if request.header.body.slot.host_index == 0:
+        if request.header.body.slot.host_index in host_indexes:
             raise UnavailableError("the owner has removed chunk_index=0")
         await asyncio.sleep(1)
         return await cluster._reexecute_stripe(request)
@@ -111,5 +113,8 @@ async def test_a_lost_update_that_read_removed_data_is_derived_from_the_parity()
     referee.bind(REEXECUTE_STRIPE, reexecute_stripe)
     cluster.network.attach("referee-0", referee)
     for node in cluster.nodes.values():
-        node.state.removal = RemoveData(RemovedChunks(), (RoundReaders(1, (0,)),))
+        node.state.removal = RemoveData(RemovedChunks(), (RoundReaders(1, host_indexes),))
+    if delay_seconds:
+        cluster.replica.open_round()
+        await asyncio.sleep(delay_seconds)
     await check_recovery(cluster)

@@ -141,14 +141,10 @@ async def test_a_damaged_archive_object_is_not_recovered(object_name):
     objects = cluster.archive.objects
     [(key, data)] = [item for item in objects.items() if object_name in item[0]]
     objects[key] = data[:-1] + bytes([data[-1] ^ 1])
-    # A round without an intact index would be re-executed.
     cluster.network.block([f"aggregator-{index}" for index in cluster.indexes], ["referee-0"])
     wipe_group(cluster)
     await asyncio.sleep(30)
-    if object_name == "index":
-        assert cluster.get_metric(0, "incomplete_final_rounds") == 1
-        objects[key] = data
     await cluster.wait_for_history()
-    # A delta is derived again from the archived updates, and replaces the damaged one.
+    # It is derived again from the archived updates, and replaces the damaged one.
     assert objects[key] == data
     await cluster.check_all_rounds(0)

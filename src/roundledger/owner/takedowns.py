@@ -4,6 +4,9 @@ import asyncio
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
+from typing import TypeVar
+
+from msgspec.structs import replace
 
 from roundledger.client.reader import Reader
 from roundledger.client.session import Session
@@ -26,7 +29,13 @@ from roundledger.owner.signed_removals import (
     read_saved_digests,
     save_removal,
 )
-from roundledger.protocol.api.stripes import GET_SUM, GET_UPDATES, ObjectRead, UpdatesRead
+from roundledger.protocol.api.stripes import (
+    GET_SUM,
+    GET_UPDATES,
+    ByteRange,
+    ObjectRead,
+    UpdatesRead,
+)
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import ConfigurationError
 from roundledger.protocol.history import Offence
@@ -34,6 +43,7 @@ from roundledger.protocol.identifiers import RoundNumber
 from roundledger.protocol.orders import ExcludeData, RemoveData
 from roundledger.protocol.recipe import Recipe
 from roundledger.protocol.replies import NotFoundError
+from roundledger.protocol.rpc import Endpoint
 from roundledger.protocol.takedowns import (
     MAX_EXCLUDED_RANGES,
     ChunkRange,
@@ -44,6 +54,7 @@ from roundledger.protocol.takedowns import (
     merge_exclusions,
     merge_ranges,
 )
+from roundledger.server.aggregator.store.archived_rounds import ARCHIVE_BLOCK_BYTES
 from roundledger.storage.dataset_shards import ShardedDataset
 from roundledger.storage.local_files import read_file
 from roundledger.training.dataset import Dataset, PartialDataset, hash_chunk
@@ -51,6 +62,7 @@ from roundledger.training.exclusions import reads_chunks
 from roundledger.training.registry import load_program
 
 MAX_DOCUMENT_BYTES = 64 * 1024**2
+_ReadT = TypeVar("_ReadT", ObjectRead, UpdatesRead)
 
 
 def build_exclusion(recipe: Recipe, ranges: tuple[ChunkRange, ...]) -> ExcludeData:
@@ -223,12 +235,20 @@ class TakedownPlanner:
             fields = stripe_index, round_number, result.aggregate
             for name in self._manifest.list_group_names(stripe_index):
                 with suppress(NotFoundError):
-                    await self._session.call([name], GET_UPDATES, UpdatesRead(*fields, max_bytes=1))
+                    await self._probe_blocks(name, GET_UPDATES, UpdatesRead(*fields, max_bytes=1))
                     continue
                 try:
-                    await self._session.call([name], GET_SUM, ObjectRead(*fields, max_bytes=1))
+                    await self._probe_blocks(name, GET_SUM, ObjectRead(*fields, max_bytes=1))
                 except NotFoundError as error:
                     raise ConfigurationError(
                         f"{name} has neither the updates of round {round_number} nor their sum, so "
                         f"replay needs the excluded data to recompute them: {error}"
                     ) from error
+
+    async def _probe_blocks(
+        self, name: str, endpoint: Endpoint[_ReadT, ByteRange], request: _ReadT
+    ) -> None:
+        """To serve one byte, a member verifies the whole archive object that holds it."""
+        total_bytes = (await self._session.call([name], endpoint, request)).total_bytes
+        for offset in range(ARCHIVE_BLOCK_BYTES, total_bytes, ARCHIVE_BLOCK_BYTES):
+            await self._session.call([name], endpoint, replace(request, offset=offset))

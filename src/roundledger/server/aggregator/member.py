@@ -24,6 +24,7 @@ from roundledger.server.aggregator.repair.archiver import Archiver
 from roundledger.server.aggregator.repair.final_rounds import HistoryKeeper
 from roundledger.server.aggregator.repair.final_state import FinalStateRepairer
 from roundledger.server.aggregator.repair.initial_state import InitialStateRepairer
+from roundledger.server.aggregator.repair.kept_updates import RemovedDataKeeper
 from roundledger.server.aggregator.repair.ledger_guard import LedgerGuard
 from roundledger.server.aggregator.repair.lost_rounds import LostRoundRepairer
 from roundledger.server.aggregator.repair.open_rounds import OpenRoundRepairer
@@ -129,7 +130,7 @@ class GroupMember:
         store, states, context = self.store, self.states, self._shared.context
         scrubber = Scrubber(store, states, self._weights_store, context.random, self._shared.pacer)
         lost_rounds = LostRoundRepairer(
-            store, self._keeper, self.deriver, self._restorer, context.problems
+            store, self.peers, self._keeper, self.deriver, self._restorer, context.problems
         )
         reconcilers = [
             scrubber.repair_segments,
@@ -143,6 +144,8 @@ class GroupMember:
             self._final_state.reconcile,
             AbandonedUploadCollector(store, self.pending).reconcile,
         ]
+        if store.archive:
+            reconcilers.append(RemovedDataKeeper(store).reconcile)
         if retention_rounds := self.stripe.settings.retention_rounds:
             reconcilers.append(Pruner(store, self.peers, retention_rounds).reconcile)
         async with asyncio.TaskGroup() as tasks:

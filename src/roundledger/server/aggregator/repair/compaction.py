@@ -1,7 +1,7 @@
 """Writes a final round's accepted payloads to one file, from whichever copies have them."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from itertools import groupby
 
@@ -61,6 +61,11 @@ async def write_compacted(
         raise
 
 
+async def collect_sum(store: StripeStore, peers: PeerGroup, commit: StripeCommit) -> StripeSum:
+    """Like `write_compacted`, but only return the verified sum."""
+    return await _Compaction(store, peers, commit, 0).add_updates()
+
+
 async def _attempt_compaction(
     store: StripeStore, peers: PeerGroup, commit: StripeCommit, attempt_index: int, name: str
 ) -> tuple[Extent, ...]:
@@ -68,6 +73,12 @@ async def _attempt_compaction(
     first = _Compaction(store, peers, commit, attempt_index)
     try:
         return await first.write_file(name)
+    except VerificationError:
+        if not first.is_index_inferred:
+            raise
+        second = _Compaction(store, peers, commit, attempt_index)
+        second.has_asked_archive = True  # Its blocks may be those of another history.
+        return await second.write_file(name)
     except LostUpdatesError as error:
         if store.archive and len(error.update_indexes) == 1:
             async for parity in iterate_parities(store, peers, commit.round_number):
@@ -91,7 +102,7 @@ class _Compaction:
         self._sum = StripeSum(store.stripe.recipe, store.stripe.index)
         # An outage of the archive does not mean that updates are lost.
         self._outage: UnavailableError | None = None
-        self._has_asked_archive = False
+        self.has_asked_archive = self.is_index_inferred = False
         self._unadopted_index: FinalIndex | None = None
         # The XOR of the payloads that were found, if there is an archive.
         self.parity = bytearray(store.stripe.payload_bytes if store.archive else 0)
@@ -99,26 +110,37 @@ class _Compaction:
         self.derived_payloads: dict[int, memoryview] = {}
 
     async def write_file(self, name: str) -> tuple[Extent, ...]:
-        disk, stripe = self._store.disk, self._store.stripe
-        extents: list[Extent] = []
-        lost_indexes: list[int] = []
+        disk, extents = self._store.disk, list[Extent]()
         await asyncio.to_thread(disk.delete_file, name)
         with await asyncio.to_thread(SegmentFile, disk, name, create=True) as segment:
-            for indexes in stripe.split_batches(range(self._commit.update_count)):
-                payloads = await self._obtain_payloads(indexes)
-                if self.parity:
-                    await asyncio.to_thread(xor_payloads, self.parity, payloads.values())
-                lost_indexes += [index for index in indexes if index not in payloads]
-                if not lost_indexes:
-                    ordered = [payloads[index] for index in indexes]
-                    extents += await asyncio.to_thread(self._append_batch, segment, ordered)
-            if lost_indexes:
-                raise self._outage or LostUpdatesError(lost_indexes)
+            await self._process_batches(
+                lambda payloads: extents.extend(self._append_batch(segment, payloads))
+            )
             await asyncio.to_thread(segment.append, [build_trailer(self._commit)])
             await asyncio.to_thread(segment.sync)
-        if await asyncio.to_thread(self._sum.compute_digest) != self._commit.result.aggregate:
-            raise VerificationError(f"the sum of {name} differs from the commit")
         return tuple(extents)
+
+    async def add_updates(self) -> StripeSum:
+        add_payloads = self._store.stripe.add_unverified_payloads
+        await self._process_batches(lambda payloads: add_payloads(self._sum, b"".join(payloads)))
+        return self._sum
+
+    async def _process_batches(self, add_batch: Callable[[list[memoryview]], None]) -> None:
+        """`add_batch` runs on a thread, and adds the payloads to the sum."""
+        lost_indexes: list[int] = []
+        for indexes in self._store.stripe.split_batches(range(self._commit.update_count)):
+            payloads = await self._obtain_payloads(indexes)
+            if self.parity:
+                await asyncio.to_thread(xor_payloads, self.parity, payloads.values())
+            lost_indexes += [index for index in indexes if index not in payloads]
+            if not lost_indexes:
+                await asyncio.to_thread(add_batch, [payloads[index] for index in indexes])
+        if lost_indexes:
+            raise self._outage or LostUpdatesError(lost_indexes)
+        if await asyncio.to_thread(self._sum.compute_digest) != self._commit.result.aggregate:
+            raise VerificationError(
+                f"these updates of round {self._commit.round_number} have another sum"
+            )
 
     def _append_batch(self, segment: SegmentFile, payloads: list[memoryview]) -> list[Extent]:
         """The checksums precede the sum, for the reason given in `store.verified`."""
@@ -143,6 +165,8 @@ class _Compaction:
         if len(payloads) < len(indexes) and (index := await self._find_unadopted_index()):
             with suppress(UnavailableError):
                 await self._read_missing(index, indexes, payloads)
+        if self._store.archive and self._store.ledger.state.removal:
+            await self._read_kept_updates(indexes, payloads)
         if outage and len(payloads) < len(indexes):
             if isinstance(outage, BackoffError):
                 raise outage
@@ -168,13 +192,26 @@ class _Compaction:
         if index and index.commit == commit and index.location not in PRUNED_LOCATIONS:
             await self._read_missing(index, indexes, payloads)
 
+    async def _read_kept_updates(
+        self, indexes: Sequence[int], payloads: dict[int, memoryview]
+    ) -> None:
+        history, number = self._store.history, self._commit.round_number
+        for index in indexes:
+            if index not in payloads and (payload := await history.find_kept_update(number, index)):
+                payloads[index] = memoryview(payload)
+
     async def _find_unadopted_index(self) -> FinalIndex | None:
         """The archive's index may have been unreadable when this member began to re-execute."""
         store = self._store
-        if not self._has_asked_archive:
-            self._has_asked_archive = True
+        if not self.has_asked_archive:
+            self.has_asked_archive = True
             index = await store.find_archived_index(self._commit, Location.ARCHIVED)
-            if index != await store.history.find_index(self._commit.round_number):
+            own_index = await store.history.find_index(self._commit.round_number)
+            if store.archive and not (index or own_index):
+                with suppress(UnavailableError):
+                    index = await store.archive.infer_index(self._commit)
+                self.is_index_inferred = index is not None
+            if index != own_index:
                 self._unadopted_index = index
         return self._unadopted_index
 

@@ -1,13 +1,15 @@
 """Recomputes the parts of final rounds that neither the group nor the archive has."""
 
 from roundledger.ledger.takedowns import has_removed_data
+from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.aggregator.derive.deriver import Deriver
-from roundledger.server.aggregator.repair.compaction import LostUpdatesError
+from roundledger.server.aggregator.peers import PeerGroup
+from roundledger.server.aggregator.repair.compaction import LostUpdatesError, collect_sum
 from roundledger.server.aggregator.repair.final_rounds import HistoryKeeper
 from roundledger.server.aggregator.repair.updates import UpdateRestorer
-from roundledger.server.aggregator.store.final_index import ARCHIVED_LOCATIONS
+from roundledger.server.aggregator.store.final_index import ARCHIVED_LOCATIONS, Location
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.stripe import StripeCommit
 from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS, ItemFailure
@@ -24,12 +26,14 @@ class LostRoundRepairer:
     def __init__(
         self,
         store: StripeStore,
+        peers: PeerGroup,
         keeper: HistoryKeeper,
         deriver: Deriver,
         restorer: UpdateRestorer,
         problems: ProblemRegistry,
     ) -> None:
         self._store = store
+        self._peers = peers
         self._keeper = keeper
         self._deriver = deriver
         self._restorer = restorer
@@ -82,12 +86,13 @@ class LostRoundRepairer:
         elif number <= self._deriver.get_derived_round():
             is_held = store.rounds.holds(number, commit.result.delta)
             is_lost = isinstance(error, NotFoundError) and not is_held
-            if is_lost and not await self._restore_from_archive(commit):
+            if is_lost and (not headers or await self._restore_from_archive(commit, headers)):
                 await self._deriver.rederive_delta(number)
             return
-        elif not isinstance(
-            error, NotFoundError | UnavailableError
-        ) or await self._restore_from_archive(commit):
+        elif isinstance(error, NotFoundError | UnavailableError):
+            if not (headers := await self._restore_from_archive(commit, headers)):
+                return
+        else:
             return
         fake_slots = self._restorer.final_fakes
         lacking = [
@@ -118,22 +123,29 @@ class LostRoundRepairer:
         )
         self._lost_fakes[number] = failure, message
 
-    async def _restore_from_archive(self, commit: StripeCommit) -> bool:
-        """Return whether the archive supplies the round. Derive its delta if only that is lost.
+    async def _restore_from_archive(
+        self, commit: StripeCommit, headers: tuple[SignedHeader, ...]
+    ) -> tuple[SignedHeader, ...]:
+        """Return the `headers` that the archive does not supply. Derive the delta if it is lost.
 
         The keeper stores no index without the delta, and a replay reads no block without an index.
         """
         store, archive, number = self._store, self._store.archive, commit.round_number
-        index, digest = archive and await archive.find_index(number), commit.result.delta
-        if not (
-            archive and index and index.commit == commit and index.location in ARCHIVED_LOCATIONS
-        ):
-            return False
+        if archive is None:
+            return headers
+        index, digest = await archive.find_index(number), commit.result.delta
+        if index and (index.commit != commit or index.location not in ARCHIVED_LOCATIONS):
+            return headers
         if store.rounds.holds(number, digest) or await archive.find_delta(number, digest):
-            return True
+            return () if index else headers
         try:
-            stripe_sum = await archive.compute_sum(index)
+            if index and index.location is Location.ARCHIVED_SUM:
+                stripe_sum = await archive.compute_sum(index)
+            else:
+                stripe_sum = await collect_sum(store, self._peers, commit)
+        except LostUpdatesError as error:
+            return tuple(headers[update_index] for update_index in error.update_indexes)
         except (DamagedRecordError, VerificationError):
-            return False
+            return headers
         await self._deriver.rederive_delta(number, stripe_sum)
-        return True
+        return ()

@@ -89,6 +89,17 @@ class ArchivedRounds:
             return None
         return decode(data[DIGEST_BYTES:], FinalIndex)
 
+    async def infer_index(self, commit: StripeCommit) -> FinalIndex | None:
+        """Replace a lost index by the blocks' own digests. Only the sum verifies those blocks."""
+        digests = []
+        for block_index in range(self.count_blocks(FinalIndex(commit, Location.ARCHIVED))):
+            name = format_block_name(Location.ARCHIVED, block_index)
+            info = await self.client.inspect_object(self.format_key(commit.round_number, name))
+            digests.append(info.summary.digest if info else b"")
+        if not any(digests):
+            return None
+        return FinalIndex(commit, Location.ARCHIVED, block_digests=tuple(digests))
+
     async def find_pruned_index(self, index: FinalIndex) -> FinalIndex | None:
         """Return the archive's index if another member has pruned the updates of `index`."""
         if index.location in PRUNED_LOCATIONS:

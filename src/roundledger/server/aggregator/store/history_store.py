@@ -170,14 +170,21 @@ class HistoryStore:
 
     async def find_parity(self, round_number: int) -> bytes | None:
         """Return the XOR of a round's updates, unless it is missing or damaged."""
-        name = self.format_name(round_number, PARITY_SUFFIX)
-        with suppress(DamagedRecordError):
-            return await asyncio.to_thread(read_snapshot, self._disk, name)
-        return None
+        return await self._find_file(self.format_name(round_number, PARITY_SUFFIX))
 
     async def write_parity(self, round_number: int, parity: Buffer) -> None:
         name = self.format_name(round_number, PARITY_SUFFIX)
         await asyncio.to_thread(write_snapshot, self._disk, name, parity)
+
+    async def find_kept_update(self, round_number: int, update_index: int) -> bytes | None:
+        """Return the payload of an update that read removed data, if this disk has it intact."""
+        return await self._find_file(self._format_kept_name(round_number, update_index))
+
+    async def write_kept_update(
+        self, round_number: int, update_index: int, payload: Buffer
+    ) -> None:
+        name = self._format_kept_name(round_number, update_index)
+        await asyncio.to_thread(write_snapshot, self._disk, name, payload)
 
     async def delete_other_copies(self, index: FinalIndex) -> None:
         """Delete the round's update files that `index` does not refer to."""
@@ -185,6 +192,14 @@ class HistoryStore:
             if location is not index.location:
                 name = self.format_name(index.commit.round_number, location)
                 await asyncio.to_thread(self._disk.delete_file, name)
+
+    async def _find_file(self, name: str) -> bytes | None:
+        with suppress(DamagedRecordError):
+            return await asyncio.to_thread(read_snapshot, self._disk, name)
+        return None
+
+    def _format_kept_name(self, round_number: int, update_index: int) -> str:
+        return self.format_name(round_number, f"{update_index}.update")
 
     def _format_directory(self, round_number: int) -> str:
         return f"{self._directory}/{round_number // ROUNDS_PER_DIRECTORY:07}"

@@ -1,0 +1,42 @@
+"""Keeps the updates that read removed data on the disk, because nothing can execute them again."""
+
+from roundledger.protocol.takedowns import RoundReaders
+from roundledger.server.aggregator.store.final_index import PRUNED_LOCATIONS
+from roundledger.server.aggregator.store.space import SpaceUse
+from roundledger.server.aggregator.store.stripe_store import StripeStore
+from roundledger.server.aggregator.tasks import RetrySchedule
+
+
+class RemovedDataKeeper:
+    """Only a member with an archive needs it. Each process checks each copy once."""
+
+    def __init__(self, store: StripeStore) -> None:
+        self._store = store
+        self._kept: set[RoundReaders] = set()
+        self._retries: RetrySchedule[RoundReaders] = RetrySchedule(store.stripe.settings)
+        self._completed_removal: object = None
+
+    async def reconcile(self) -> None:
+        store, removal = self._store, self._store.ledger.state.removal
+        if removal is None or removal is self._completed_removal:
+            return
+        if store.space.has_room(store.stripe.payload_bytes, SpaceUse.OPTIONAL):
+            readers = [item for item in removal.readers if item not in self._kept]
+            await self._retries.attempt_all(readers, self._keep_updates)
+            self._completed_removal = removal
+
+    async def _keep_updates(self, readers: RoundReaders) -> None:
+        store, history, number = self._store, self._store.history, readers.round_number
+        content, size = await store.ledger.fetch_round(number), store.stripe.payload_bytes
+        commit = store.stripe.extract_commit(content.commit)
+        for update_index, header in enumerate(content.headers):
+            is_reader = header.body.slot.host_index in readers.host_indexes
+            if not is_reader or await history.find_kept_update(number, update_index):
+                continue
+            if (index := await history.find_index(number)) and index.location in PRUNED_LOCATIONS:
+                break
+            store.space.allocate_bytes(size, SpaceUse.OPTIONAL)
+            start = update_index * size
+            payload = await store.read_updates(commit, start, start + size)
+            await history.write_kept_update(number, update_index, payload)
+        self._kept.add(readers)
