@@ -11,12 +11,15 @@ result files gave lasting 404s.
 | File | Names its round in |
 |---|---|
 | `.result` | Its index |
-| `.uploads` | The header of each record |
+| `.uploads` | The header of each record, and a new last record with the hash of the index |
 | `.compacted`, `.sum` | A new last record with the hash of the commit |
+
+The headers alone were not enough. A later independent test copied a peer's `.uploads` file, which has the same round in another order, so the same sum.
+It was served permuted, and replacements copied it. The hash of the index covers that order and the stripe.
 
 A first record or a label in each would change the layout, so a crash between a repair's rename and its new index would lose the file. A check of the sum in the
 scrubber would come days late in a long run, and hold 4 bytes per parameter in memory all the time.
 
-**Limit.** Compacted files of release 0.2.0 have no such record. `export` checks their updates against the headers.
+**Limit.** Files of release 0.2.0 have no such record. `export` checks their updates against the headers.
 
 **Cost.** One more small read per range. **Test.** `tests/aggregator/test_swapped_files.py`.

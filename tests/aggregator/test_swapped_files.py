@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from roundledger.protocol.api.stripes import GET_SUM, ObjectRead
 from roundledger.protocol.replies import UnavailableError
+from roundledger.server.aggregator.store.verified import verify_update
 from tests.aggregator.cluster import Cluster, create_archive, run_simulated
 
 
@@ -48,3 +49,25 @@ async def test_swapped_sums_are_not_served_but_repaired():
         await cluster.call(0, GET_SUM, request)
     await asyncio.sleep(20)
     assert await cluster.call(0, GET_SUM, request) == await cluster.call(1, GET_SUM, request)
+
+
+@run_simulated
+async def test_a_peers_upload_segment_in_another_order_is_not_served():
+    cluster = await Cluster(2, archive=create_archive(), archive_durability_ms=10**6).start()
+    cluster.replica.open_round()
+    uploads = [cluster.build_uploads(host_index)[0] for host_index in (0, 1)]
+    for index, ordered in (0, uploads), (1, uploads[::-1]):
+        store = cluster.nodes[index].members[0].store
+        for item in ordered:
+            await store.store_updates([verify_update(store.stripe, item.header, (), item.payload)])
+    await cluster.run_rounds(1, is_finalized=True)
+    await cluster.wait_for_history()
+    [name] = cluster.list_files(0, "0000000001.uploads")
+    cluster.disks[0].delete_file(name)
+    file = cluster.disks[0].open_file(name, create=True)
+    file.append([cluster.disks[1].copy_image()[name]])
+    file.close()
+    with pytest.raises(UnavailableError):
+        await cluster.check_updates(0, 1)
+    await asyncio.sleep(20)
+    await cluster.check_updates(0, 1)

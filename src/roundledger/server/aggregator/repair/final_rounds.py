@@ -165,6 +165,7 @@ class HistoryKeeper:
             await store.rounds.retire(
                 round_number, history.format_name(round_number, index.location), dict(reusable)
             )
+            await history.append_trailer(index)
         else:
             known = [stored] if stored else await self._fetch_peer_indexes(commit)
             index = await self._find_remote_index(

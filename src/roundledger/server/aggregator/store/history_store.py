@@ -52,15 +52,21 @@ def build_trailer(commit: StripeCommit) -> Digest:
     return hash_object(encode(commit))
 
 
+def _build_index_trailer(index: FinalIndex) -> Digest:
+    """Each member has its own order of uploads, so their trailer covers the extents too."""
+    is_uploads = index.location is Location.UPLOADS
+    return hash_object(encode(index)) if is_uploads else build_trailer(index.commit)
+
+
 def _verify_trailer(segment: SegmentFile, index: FinalIndex) -> None:
     """Release 0.2.0 wrote no trailer, and a damaged one must not hide the intact updates."""
     offset = segment.get_size() - HEADER_BYTES - DIGEST_BYTES
-    trailer = expected = build_trailer(index.commit)
+    trailer = expected = _build_index_trailer(index)
     if offset >= 0 and index.extents[-1:] != (Extent(offset, DIGEST_BYTES),):
         with suppress(DamagedRecordError):
             trailer = segment.read_record(offset)
     if trailer != expected:
-        raise DamagedRecordError(f"{segment.name} belongs to another commit")
+        raise DamagedRecordError(f"{segment.name} belongs to another commit or member")
 
 
 def _verify_label(record: Buffer, round_number: int) -> None:
@@ -168,6 +174,16 @@ class HistoryStore:
 
         await asyncio.to_thread(write_file)
 
+    async def append_trailer(self, index: FinalIndex) -> None:
+        """Mark a final upload segment. It is valid without this record, so that needs no sync."""
+
+        def append_record() -> None:
+            name = self.format_name(index.commit.round_number, index.location)
+            with suppress(StorageError), SegmentFile(self._disk, name) as segment:
+                segment.append([_build_index_trailer(index)])
+
+        await asyncio.to_thread(append_record)
+
     async def find_parity(self, round_number: int) -> bytes | None:
         """Return the XOR of a round's updates, unless it is missing or damaged."""
         return await self._find_file(self.format_name(round_number, PARITY_SUFFIX))
@@ -236,8 +252,7 @@ class HistoryStore:
         position = 0
         name = self.format_name(index.commit.round_number, index.location)
         with SegmentFile(self._disk, name) as segment:
-            if index.location is not Location.UPLOADS:
-                _verify_trailer(segment, index)
+            _verify_trailer(segment, index)
             for extent in index.extents:
                 if start < position + extent.byte_count and position < stop:
                     if (record := read_records(segment, [extent])[0]) is None:
