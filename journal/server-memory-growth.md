@@ -25,6 +25,9 @@ At the end, 193 MB of the heap were in use before the fix, of which a collection
 collection each minute, or less often if that would take over 0.1% of its time. Collecting when the resident size grows was rejected: that size does not
 fall after a collection, so each would raise the next one's limit.
 
+In `benchmarks.endurance` with 300 hosts, one run each, the replica that never restarts had 164 MB at round 1,000 and 176 MB at round 2,500 before the fix, and 162 and 164 MB
+after it. The aggregator still went from 273 to 286 MB by round 3,000, with 36 to 39 MB of its heap in use. A run of 10,000 rounds, or of 6,000 hosts, was not repeated.
+
 **Cost.** A pause of 30 to 100 ms with 300 hosts on a loaded machine, at most once a minute.
 
 **Tests.** `test_a_failed_call_frees_its_request_without_a_collection` in `tests/network/test_peer_bulk.py`, and `tests/network/test_garbage_collection.py`.
