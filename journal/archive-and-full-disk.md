@@ -5,7 +5,7 @@ files took the reserve. The archive returned and got all 69 final rounds, but no
 
 **Cause.** A member replaces a round's result file before it deletes the updates, and that write needs space.
 
-**Fix.** If the write fails on a short disk, the member deletes the updates first. The archive's copy has proved durable by then. After a crash between the
+**Fix.** If the write fails, for lack of bytes or of inodes, the member deletes the updates first. The archive's copy has proved durable by then. After a crash between the
 two steps, the index names a missing file, and repair copies the round from the archive.
 
 **Test.** `test_a_returning_archive_frees_a_disk_without_a_free_byte` in `tests/aggregator/test_short_disks.py`.

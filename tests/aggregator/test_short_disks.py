@@ -48,6 +48,26 @@ async def test_a_returning_archive_frees_a_disk_without_a_free_byte(is_restarted
         await cluster.check_all_rounds(index)
 
 
+@run_simulated
+async def test_the_archive_frees_a_disk_without_a_free_inode():
+    cluster = await Cluster(archive=create_archive()).start()
+    with cluster.archive.fail_requests(Random(1)):
+        await cluster.run_rounds(ROUND_COUNT, is_finalized=True)
+        await asyncio.sleep(10)
+    item = cluster.disks[0]
+    open_file, max_count = item.open_file, len(item.copy_image())
+
+    def open_within_limit(name, *, create=False, **options):
+        if create and len(item.copy_image()) >= max_count:
+            raise disk.StorageError("no inode is free")
+        return open_file(name, create=create, **options)
+
+    item.open_file = open_within_limit
+    await asyncio.sleep(60)
+    assert not cluster.count_local_rounds(0)
+    await cluster.check_all_rounds(0)
+
+
 @pytest.mark.skipif(not disk.BOOT_ID_PATH.exists(), reason="only Linux has containers")
 def test_containers_recognize_a_shared_volume(tmp_path, monkeypatch):
     expected = disk.identify_file_system(tmp_path)

@@ -18,6 +18,7 @@ from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.store.final_index import UPDATE_LOCATIONS, FinalIndex
 from roundledger.server.aggregator.store.space import SpaceUse
 from roundledger.server.aggregator.store.stripe_store import StripeStore
+from roundledger.storage.disk import StorageError
 
 
 def xor_payloads(parity: bytearray, payloads: Iterable[Buffer]) -> None:
@@ -33,7 +34,8 @@ async def store_parity(store: StripeStore, index: FinalIndex) -> None:
         parity = bytearray(store.stripe.payload_bytes)
         async for _, payloads in store.iterate_payloads(index.commit):
             await asyncio.to_thread(xor_payloads, parity, payloads)
-        await store.history.write_parity(index.commit.round_number, parity)
+        with suppress(StorageError):  # The disk may need the deletion; peers have a parity too.
+            await store.history.write_parity(index.commit.round_number, parity)
 
 
 async def restore_parity(store: StripeStore, peers: PeerGroup, round_number: int) -> None:
