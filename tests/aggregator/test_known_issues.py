@@ -14,6 +14,7 @@ from roundledger.protocol.replies import RequestError, UnavailableError
 from roundledger.protocol.takedowns import ChunkRange, RemovedChunks, RoundReaders
 from roundledger.server.aggregator.ingest.equivocation import MAX_HEADERS_PER_EXECUTOR
 from roundledger.server.aggregator.repair import compaction
+from roundledger.server.aggregator.store.final_index import FinalIndex, Location
 from roundledger.training.dataset import count_chunks, hash_chunk
 from tests.aggregator.cluster import Cluster, create_archive, run_simulated
 from tests.aggregator.test_archive_losses import refuse_reexecutions
@@ -28,20 +29,41 @@ from tests.client.scenarios import (
 
 
 @pytest.mark.xfail(strict=True, raises=UnavailableError, reason="a parity restores one update")
+@pytest.mark.parametrize(("fake_indexes", "has_parity"), [({0, 1}, True), ({0}, False)])
 @run_simulated
-async def test_a_round_stays_replayable_after_the_archive_loses_two_of_its_missed_fakes():
+async def test_a_round_stays_replayable_after_the_archive_loses_its_missed_fakes(
+    fake_indexes, has_parity
+):
     cluster = await Cluster(archive=create_archive()).start()
-    refuse_reexecutions(cluster, {0, 1})
+    refuse_reexecutions(cluster, fake_indexes)
     await cluster.run_rounds(1, is_finalized=True)
     await cluster.wait_until_archived()
     [key] = [key for key in cluster.archive.objects if key.endswith("/000000")]
     del cluster.archive.objects[key]
+    for index in () if has_parity else cluster.indexes:
+        cluster.disks[index].delete_file(*cluster.list_files(index, ".parity"))
     await asyncio.sleep(60)
     with suppress(RequestError):
         digest = cluster.state.final_commit.results[0].aggregate
         await cluster.call(0, GET_SUM, ObjectRead(0, 1, digest))
         return
     await cluster.check_updates(0, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=RequestError, reason="release 0.2.0 kept no sum")
+@run_simulated
+async def test_a_fake_that_an_earlier_release_pruned_stays_replayable():
+    cluster = await Cluster(retention_rounds=1).start()
+    refuse_reexecutions(cluster, {0})
+    await cluster.run_rounds(2, is_finalized=True)
+    await cluster.wait_for_history()
+    for node in cluster.nodes.values():
+        history = node.members[0].store.history
+        index = FinalIndex((await history.read_index(1)).commit, Location.PRUNED)
+        await history.write_result(index, await history.read_result(1))
+        await history.delete_other_copies(index)
+    await asyncio.sleep(60)
+    await cluster.call(0, GET_SUM, ObjectRead(0, 1, index.commit.result.aggregate))
 
 
 async def lose_isolated_member(cluster, upload):

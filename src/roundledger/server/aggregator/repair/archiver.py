@@ -326,7 +326,7 @@ class Archiver:
             try:
                 await history.write_result(copy.archived_index, result)
             except StorageError:
-                # The deletion frees bytes and an inode. After a crash here, repair reads the archive.
+                # The deletion frees bytes and an inode. After a crash, repair reads the archive.
                 await history.delete_other_copies(copy.archived_index)
                 await history.write_result(copy.archived_index, result)
         await history.delete_other_copies(copy.archived_index)
