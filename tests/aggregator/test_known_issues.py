@@ -4,6 +4,7 @@ import asyncio
 from contextlib import suppress
 
 import pytest
+from msgspec.structs import replace
 
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.api.stripes import GET_SUM, ObjectRead
@@ -64,6 +65,25 @@ async def test_a_fake_that_an_earlier_release_pruned_stays_replayable():
         await history.delete_other_copies(index)
     await asyncio.sleep(60)
     await cluster.call(0, GET_SUM, ObjectRead(0, 1, index.commit.result.aggregate))
+
+
+@pytest.mark.xfail(strict=True, raises=RequestError, reason="a parity restores one update")
+@run_simulated
+async def test_a_pruned_round_that_read_removed_data_outlives_the_loss_of_its_archived_sum():
+    cluster = await Cluster(8, archive=create_archive(), retention_rounds=1).start()
+    await cluster.run_rounds(1)
+    summary, *rest = cluster.replica.round_replies[1]
+    cluster.replica.round_replies[1] = replace(summary, reexecuted_count=8), *rest
+    await cluster.run_rounds(1, is_finalized=True)
+    await asyncio.sleep(20)
+    for node in cluster.nodes.values():
+        node.state.removal = RemoveData(RemovedChunks(), (RoundReaders(1, (0, 1)),))
+    cluster.replica.open_round()
+    await asyncio.sleep(5)
+    [key] = [key for key in cluster.archive.objects if key.endswith("/sum-000000")]
+    del cluster.archive.objects[key]
+    await asyncio.sleep(90)
+    await cluster.call(0, GET_SUM, ObjectRead(0, 1, summary.commit.results[0].aggregate))
 
 
 async def lose_isolated_member(cluster, upload):
