@@ -3,6 +3,7 @@
 import asyncio
 from unittest.mock import AsyncMock
 
+import msgspec
 import pytest
 from msgspec.structs import force_setattr, replace
 
@@ -12,6 +13,7 @@ from roundledger.protocol.errors import CorruptMemoryError
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.replica.log.endpoints import MessageRequest, OutlineRequest
 from roundledger.server.replica.log.store import STATE_FILE_NAME, LogStore
+from roundledger.storage.snapshot import read_snapshot
 from tests.consensus.cluster import Cluster, simulate
 from tests.consensus.test_replicated_log import FIRST_SEGMENT
 from tests.simulation.loop import wait_until
@@ -147,3 +149,9 @@ async def test_log_that_has_not_read_its_disk_takes_no_message(cluster):
     follower.process.thread_delay_ms = (500, 500)
     await asyncio.sleep(0.3)
     assert follower.log.term == 0
+
+
+@simulate(3)
+async def test_state_file_has_a_version_that_release_0_2_0_refuses(cluster):
+    for replica in await cluster.wait_until_settled():
+        assert msgspec.msgpack.decode(read_snapshot(replica.disk, STATE_FILE_NAME))[0] > 2

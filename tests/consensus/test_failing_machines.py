@@ -6,6 +6,7 @@ from unittest.mock import patch
 import pytest
 
 from roundledger.consensus.messages import MembershipKind
+from roundledger.storage.disk import StorageError
 from tests.consensus.cluster import Cluster, simulate
 from tests.consensus.test_scenarios import start_group
 from tests.simulation.disk import DEFAULT_CAPACITY_BYTES
@@ -222,6 +223,35 @@ async def test_leader_whose_reads_of_old_entries_hang_lets_another_supply_a_repl
         await wait_until(replaced.is_serving, 15_000)
         assert not leader.is_serving()
         await require_commit(cluster)
+
+
+@pytest.mark.parametrize("is_hanging", [True, False])
+def test_replica_that_can_append_but_create_no_file_is_suspended(is_hanging):
+    cluster = Cluster(3)
+    run_in_thread = asyncio.to_thread
+
+    async def run_scenario():
+        _, restarted, broken = await cluster.wait_until_settled()
+
+        def fail_rename(*_):
+            raise StorageError("no free inodes")
+
+        async def hang_renames(*arguments, **options):
+            try:
+                return await run_in_thread(*arguments, **options)
+            except StorageError:
+                if is_hanging:
+                    await asyncio.Event().wait()
+                raise
+
+        broken.disk.rename_file = fail_rename
+        with patch("asyncio.to_thread", hang_renames):
+            await commit_for(cluster, 45)
+            assert broken.index not in await list_unsuspended(cluster)
+            restarted.restart()
+            await require_commit(cluster)
+
+    cluster.loop.run(run_scenario())
 
 
 def test_restart_beside_a_dead_replica_looks_the_same_as_a_lost_commit():

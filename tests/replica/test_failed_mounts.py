@@ -353,3 +353,67 @@ async def test_unwritable_node_directory_is_reported_and_tried_again(cluster):
     disk.failure_rate = 0.0
     await asyncio.sleep(6)
     assert disk.list_files() and not list_problem_codes(cluster, "replica-0")
+
+
+async def fork_lagging_replica(cluster):
+    """Two replicas run on a backup beside the third, and then get their latest disks back."""
+    backups = copy_images(cluster)
+    lagging_name = cluster.list_follower_names()[0]
+    cluster.kill_process(lagging_name)
+    del backups[lagging_name]
+    await cluster.finalize_rounds(2)
+    await asyncio.sleep(5)
+    images = {name: copy_images(cluster)[name] for name in backups}
+    restart_replicas(cluster, backups)
+    cluster.start_node(lagging_name)
+    await asyncio.sleep(5)
+    restart_replicas(cluster, images | {lagging_name: copy_images(cluster)[lagging_name]})
+    await asyncio.sleep(15)
+    return lagging_name
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_conflict_says_whether_the_aggregators_contradict_the_replicas_own_log(seed):
+    cluster = ReplicaCluster(seed)
+
+    async def run_scenario():
+        lagging_name = await fork_lagging_replica(cluster)
+        names = [name for name in cluster.replica_names if list_problem_codes(cluster, name)]
+        assert names
+        for name in names:
+            message = (await cluster.fetch_status(name)).waiting_for.message
+            verdict = "lacks committed entries that" if name == lagging_name else "has every entry"
+            assert f"This replica's own log {verdict}" in message
+
+        restart_replicas(cluster, {lagging_name: {}})
+        await wait_until(
+            lambda: all(item.state.final_round == 2 for item in cluster.nodes.values())
+        )
+        await cluster.finalize_rounds(1)
+
+    cluster.run_scenario(run_scenario)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a replica that has rejoined a restored ledger stays in conflict with the genuine one",
+)
+@simulate()
+async def test_run_continues_unaided_after_a_lagging_replica_followed_a_backup(cluster):
+    await fork_lagging_replica(cluster)
+    assert any(map(cluster.is_ready, cluster.replica_names))
+
+
+@simulate()
+async def test_single_emptied_replica_gives_no_advice_to_delete_its_marker(cluster):
+    emptied_name, dead_name = cluster.list_follower_names()
+    cluster.kill_process(dead_name)
+    images = copy_images(cluster) | {emptied_name: {}}
+    del images[dead_name]
+    restart_replicas(cluster, images)
+    await asyncio.sleep(5)
+    assert not list_problem_codes(cluster, emptied_name)
+    assert (
+        f"waiting for {dead_name}" in (await cluster.fetch_status(emptied_name)).waiting_for.message
+    )

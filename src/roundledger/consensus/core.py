@@ -200,7 +200,8 @@ class Consensus:
     def list_lost_indexes(self) -> list[int]:
         """Return the replicas that have lost their logs, if that prevents every cold quorum."""
         incarnations = [self.own, *(sender for sender, _ in self._last_heard.values())]
-        if self.log.outline.origin and not self.log.membership.is_log_lost(incarnations):
+        has_log = self.log.outline.origin or not all(item.is_new for item in incarnations)
+        if has_log and not self.log.membership.is_log_lost(incarnations):
             return []
         return sorted(item.replica_index for item in incarnations if item.has_lost_log)
 

@@ -198,6 +198,9 @@ class Log:
         if hash(self.outline) != self._outline_hash:
             raise CorruptMemoryError("the outline of the log has changed in memory")
 
+    def request_write(self) -> None:
+        self._has_changes = True
+
     def set_hard_state(self, hard_state: HardState) -> None:
         self._has_changes |= hard_state != self.hard_state
         self.hard_state = hard_state

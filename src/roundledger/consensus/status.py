@@ -51,8 +51,8 @@ def explain_commit_delay(replicas: tuple[ReplicaHealth, ...], commit_index: int)
 def explain_conflict(replica_indexes: list[int]) -> str:
     return (
         f"the log of {_format_names(replica_indexes)} has another history than this replica's, so "
-        "it ignores their messages; start every replica on its latest data directory, or on an "
-        "empty one if it has only the history that you abandon"
+        "it ignores their messages; start every replica on its latest data directory. If the "
+        "conflict remains, move aside the directories with the history that you abandon"
     )
 
 

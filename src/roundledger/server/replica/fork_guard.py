@@ -84,12 +84,11 @@ class ForkGuard:
             return False
         if self._has_first_start_ended():
             self._verified_nonces.add(log.nonce)
-        nonces, names = log.list_member_nonces(), self._list_accepting_names()
+        nonces = log.list_member_nonces()
         replica_count = len(self._context.run.manifest.replica_keys)
         verified_count = len(self._verified_nonces.intersection(nonces))
-        is_verified = _intersects_every_majority(verified_count, replica_count) or all(
-            _intersects_every_majority(len(names.intersection(group)), len(group))
-            for group in self._groups
+        is_verified = (
+            _intersects_every_majority(verified_count, replica_count) or self._is_accepted()
         )
         if is_verified and log.is_leader:
             self._verified_nonces.update(nonces)
@@ -111,22 +110,24 @@ class ForkGuard:
 
         No round can commit then. Fewer followers must not stop the genuine ledger.
         """
-        now_ms = get_monotonic_ms()
-        self._anchors = {
-            name: (anchor, seen_ms)
-            for name, (anchor, seen_ms) in self._anchors.items()
-            if now_ms - seen_ms < ANCHOR_LIFETIME_MS
-            and is_intact(anchor)
-            and not self._contains(anchor)
-        }
-        for group in self._groups if self._anchors else ():
-            names = [name for name in group if name in self._anchors]
-            if len(names) >= compute_majority(len(group)):
-                return (
-                    f"its ledger lacks committed entries that {', '.join(names)} have applied; "
-                    "start the replicas on their latest data directories"
-                )
+        if names := self._list_contradicting_names():
+            return (
+                f"its ledger lacks committed entries that {', '.join(names)} have applied; "
+                "start the replicas on their latest data directories"
+            )
         return None
+
+    def describe_conflict(self) -> str | None:
+        """Only one side may notice a conflict, and it need not be the side with the right log."""
+        conflict = self._log.describe_conflict()
+        if conflict and (names := self._list_contradicting_names()):
+            return (
+                f"{conflict}. This replica's own log lacks committed entries that "
+                f"{', '.join(names)} have applied, so keep the others' directories"
+            )
+        if conflict and self._is_accepted():
+            return f"{conflict}. This replica's own log has every entry that the aggregators name"
+        return conflict
 
     def guard_binding(self, binding: Binding[Any, Any]) -> Binding[Any, Any]:
         async def handle_request(request: object) -> object:
@@ -145,7 +146,7 @@ class ForkGuard:
                 self._polls.notify()
             for code, message in (
                 ("ledger_forked", self.describe_fork() if log.is_available() else None),
-                ("ledger_conflict", log.describe_conflict()),
+                ("ledger_conflict", self.describe_conflict()),
                 ("ledger_missing", log.describe_lost_logs()),
             ):
                 if message:
@@ -153,6 +154,21 @@ class ForkGuard:
                     problems.report_problem(code, message, is_disabling=is_disabling)
                 else:
                     problems.clear_problem(code)
+
+    def _list_contradicting_names(self) -> list[str]:
+        now_ms = get_monotonic_ms()
+        self._anchors = {
+            name: (anchor, seen_ms)
+            for name, (anchor, seen_ms) in self._anchors.items()
+            if now_ms - seen_ms < ANCHOR_LIFETIME_MS
+            and is_intact(anchor)
+            and not self._contains(anchor)
+        }
+        for group in self._groups if self._anchors else ():
+            names = [name for name in group if name in self._anchors]
+            if len(names) >= compute_majority(len(group)):
+                return names
+        return []
 
     def _has_first_start_ended(self) -> bool:
         """A new ledger does not wait long for aggregators, which may never have run."""
@@ -168,6 +184,13 @@ class ForkGuard:
         """An anchor from before the latest start of a replica says nothing about a restore."""
         latest_nonce = self._find_latest_nonce()
         return {name for name, nonce in self._acceptances.items() if nonce == latest_nonce}
+
+    def _is_accepted(self) -> bool:
+        names = self._list_accepting_names()
+        return all(
+            _intersects_every_majority(len(names.intersection(group)), len(group))
+            for group in self._groups
+        )
 
     def _require_no_fork(self) -> None:
         if self._log.is_available() and (cause := self.describe_fork()):

@@ -115,6 +115,8 @@ class StatusService:
         status = self._cluster.log.get_status()
         if status.is_available and (cause := self._cluster.forks.describe_fork()):
             return replace(status, is_available=False, stall_reason=cause)
+        if not status.is_available and (cause := self._cluster.forks.describe_conflict()):
+            return replace(status, stall_reason=cause)
         return status
 
     def _sample_durations(self) -> None:

@@ -53,15 +53,24 @@ def build_missing_entry_error(anchor: LogPosition) -> LogDivergedError:
     )
 
 
-async def save_anchors(disk: Disk, find_anchor: Callable[[], LogPosition | None]) -> NoReturn:
+async def save_anchors(
+    disk: Disk,
+    find_anchor: Callable[[], LogPosition | None],
+    timeout_ms: int,
+    report_failure: Callable[[], None],
+) -> NoReturn:
     saved_position = None
     while True:
         await asyncio.sleep(POLL_INTERVAL_MS / 1000)
         if (position := find_anchor()) is None or position == saved_position:
             continue
+        timer = asyncio.get_running_loop().call_later(timeout_ms / 1000, report_failure)
         try:
             await asyncio.to_thread(write_anchor, disk, position)
             saved_position = position
         except StorageError as error:
             logger.debug("cannot write %s: %s", ANCHOR_FILE_NAME, error)
+            report_failure()
+        finally:
+            timer.cancel()
         await asyncio.sleep(MIN_WRITE_INTERVAL_MS / 1000)

@@ -360,8 +360,7 @@ class ReplicatedLog:
                 self._tasks.create_task(self._clear_loss_marker())
                 self._tasks.create_task(reader.scrub_entries())
                 if not is_only_copy:
-                    find_anchor = self._core.log.find_next_anchor
-                    self._tasks.create_task(save_anchors(self._disk, find_anchor))
+                    self._tasks.create_task(self._save_anchors(store))
                 self._reader = reader
                 try:
                     await self._send_ticks()
@@ -371,6 +370,19 @@ class ReplicatedLog:
             raise errors.exceptions[0] from None
         finally:
             store.close()
+
+    async def _save_anchors(self, store: LogStore) -> None:
+        def rewrite_state_file() -> None:
+            """Appends can outlast the ability to replace a file, which every `REJOIN` needs."""
+            store.needs_state_file = True
+            self._core.log.request_write()
+            self._has_changes.set()
+
+        find_anchor, timeout_ms = (
+            self._core.log.find_next_anchor,
+            self._settings.hanging_disk_timeout_ms,
+        )
+        await save_anchors(self._disk, find_anchor, timeout_ms, rewrite_state_file)
 
     async def _yield_while_disconnected(self) -> None:
         """Reports, forwarded requests and state checks need direct calls in both directions."""

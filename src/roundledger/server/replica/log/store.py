@@ -26,8 +26,9 @@ REBUILD_BATCH_BYTES = 4 * 1024 * 1024
 
 
 class _StateFile(Record, frozen=True):
-    # It also versions the entries. Version 1 ends after `outline`.
-    format_version: Literal[1, 2]
+    # It also versions the entries. Version 1 ends after `outline`. Version 3 equals version 2, and
+    # keeps out release 0.2.0, which knows neither the later entries nor `log/anchor`.
+    format_version: Literal[1, 2, 3]
     hard_state: HardState
     outline: Outline
     # The file was written when the log had at least this length. It may be an old copy, so a
@@ -70,7 +71,9 @@ class LogStore:
         self._is_closed = False
         # None unless the file is known to be durable: its writer may have died after the rename.
         self._state_file: _StateFile | None = None
-        state_file = _StateFile(2, HardState(), Outline())
+        # Set it to have the next write replace the file, even with the same content.
+        self.needs_state_file = False
+        state_file = _StateFile(3, HardState(), Outline())
         with suppress(DamagedRecordError):
             payload = read_snapshot(disk, STATE_FILE_NAME)
             check_encoded_version(STATE_FILE_NAME, payload, _StateFile)
@@ -140,10 +143,10 @@ class LogStore:
     def _write_state_file(self, state: StoredState, stored_index: int) -> None:
         described_index = round_down_to_segment(stored_index)
         state_file = _StateFile(
-            2, state.hard_state, state.outline, described_index, self.skipped_index
+            3, state.hard_state, state.outline, described_index, self.skipped_index
         )
-        if state_file != self._state_file:
-            self._state_file = None
+        if self.needs_state_file or state_file != self._state_file:
+            self._state_file, self.needs_state_file = None, False
             write_snapshot(self._disk, STATE_FILE_NAME, encode(state_file))
             self._state_file = state_file
 
