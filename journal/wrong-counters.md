@@ -24,7 +24,10 @@ Only the incarnation, the term with its vote, and the anchor were compared with 
 - A commit uses the lower of a follower's `durable_index` and `matched_index`. A hash cannot detect a value that was wrong when it
   was stored, which is what the original test does by assigning it.
 - Every node compares its settings, signing keys, beacon chains and manifest with checksums twice a second, and replaces its process
-  on a mismatch. The peers' addresses and public keys change with the referees, and are not covered; a wrong one breaks one connection.
+  on a mismatch. The peers' addresses and public keys get new checksums at each order.
+- A thread replaces the process once one callback of the event loop has used 10 minutes of CPU. An earlier plan was dropped because
+  a pause or a compiling kernel looks like a stall; the CPU time of that thread excludes the first, and the limit the second. The thread
+  needs the interpreter lock, so it cannot end a single native call that never returns it.
 
 ## What failed
 

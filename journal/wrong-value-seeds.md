@@ -10,5 +10,4 @@ Seeds 30,000,000 to 30,003,999 ran with `--check-history`: 2,000 of `wrong_cache
 [early reveals](confirmed-reveals.md). The shared machine had no time for 10,000, and at the earlier rate of one failure in 5,000,
 4,000 clean seeds prove little.
 
-Settings, keys, the manifest and the counters of consensus have [their own checks](wrong-counters.md). Nothing restarts a node whose
-event loop is stuck.
+Settings, keys, the manifest and the counters of consensus have [their own checks](wrong-counters.md).

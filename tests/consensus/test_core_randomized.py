@@ -195,9 +195,11 @@ def test_committed_entries_survive_an_interrupted_suspension(replica_count, seed
 
 @pytest.mark.parametrize("bug_name", PLANTED_BUGS)
 def test_planted_bug_is_detected(bug_name):
-    run_type = InterruptedSuspensionRun if bug_name == "one-phase-suspend" else RandomRun
+    run_type, seed_count = RandomRun, 2000
+    if bug_name == "one-phase-suspend":
+        run_type, seed_count = InterruptedSuspensionRun, 100  # The seeds of the test above.
     with patch.object(*PLANTED_BUGS[bug_name]):
-        assert next(find_unsafe_seeds(run_type, 3, range(2000)), None) is not None
+        assert next(find_unsafe_seeds(run_type, 3, range(seed_count)), None) is not None
 
 
 if __name__ == "__main__":

@@ -1,6 +1,7 @@
 """A replica that makes one value wrong: its state at SIGUSR1, its next commit at SIGUSR2.
 
-SIGRTMIN and the next signals change a setting, a signing key, a beacon chain and the manifest.
+SIGRTMIN and the next signals change a setting, a signing key, a beacon chain, the manifest and
+a peer's address and key. The one after those makes the event loop spin.
 """
 
 import asyncio
@@ -9,7 +10,7 @@ import signal
 from msgspec import Struct
 from msgspec.structs import force_setattr, replace
 
-from roundledger.server import process
+from roundledger.server import process, watchdog
 from roundledger.server.replica.leader.reports import GroupReports
 from roundledger.server.roles import build_node
 
@@ -28,6 +29,12 @@ def corrupt_next_commit(find_results=GroupReports.find_results):
     GroupReports.find_results = find_wrong_results
 
 
+def spin_forever():
+    watchdog.MAX_ITERATION_CPU_SECONDS = 1
+    while True:
+        pass
+
+
 def build_corruptible_node(*arguments):
     node, loop = build_node(*arguments), asyncio.get_running_loop()
     loop.add_signal_handler(signal.SIGUSR1, corrupt_state, node)
@@ -42,6 +49,11 @@ def build_corruptible_node(*arguments):
     ):
         set_value = force_setattr if isinstance(holder, Struct) else setattr
         loop.add_signal_handler(signal.SIGRTMIN + offset, set_value, holder, name, value)
+    transport = node._context.transport
+    peer, peer_keys = transport._peers["replica-1"], transport._identity.peer_keys
+    loop.add_signal_handler(signal.SIGRTMIN + 4, setattr, peer, "port", 0)
+    loop.add_signal_handler(signal.SIGRTMIN + 5, peer_keys.update, {"replica-1": bytes(32)})
+    loop.add_signal_handler(signal.SIGRTMIN + 6, spin_forever)
     return node
 
 

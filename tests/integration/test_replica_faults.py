@@ -68,10 +68,19 @@ def test_wrong_settings_keys_and_manifest_heal_without_a_supervisor(tmp_path):
             cluster.node_modules[name] = corruptible_node.__name__
             cluster.restart_nodes(name)
             pid = cluster.get_pids()[name]
-            for offset, subject in enumerate(["settings", "signing_keys", "beacons", "manifest"]):
+            subjects = [
+                "settings",
+                "signing_keys",
+                "beacons",
+                "manifest",
+                "peer_addresses",
+                "peer_keys",
+            ]
+            texts = [f"the node's {subject} changed in memory" for subject in subjects]
+            for offset, text in enumerate([*texts, "one callback of the event loop"]):
                 await cluster.wait_until_ready()
                 os.kill(pid, signal.SIGRTMIN + offset)
-                await wait_for_log_text(test_run, name, f"the node's {subject} changed in memory")
+                await wait_for_log_text(test_run, name, text)
             await cluster.wait_until_ready()
             assert cluster.get_pids()[name] == pid
 

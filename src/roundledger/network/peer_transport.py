@@ -155,6 +155,9 @@ class PeerTransport:
         except DecodingError as error:
             raise UnavailableError(f"{node_name}: {error}") from error
 
+    def list_addresses(self) -> list[tuple[str, str, int]]:
+        return [(name, peer.host, peer.port) for name, peer in self._peers.items()]
+
     def add_peer(self, node_name: str, address: str) -> None:
         self._peers.setdefault(node_name, _Peer(*parse_address(address)))
 

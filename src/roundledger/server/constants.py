@@ -4,6 +4,8 @@ A wrong setting, key or manifest would otherwise last until somebody restarted t
 """
 
 import asyncio
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import NoReturn
 
 import msgspec
@@ -15,6 +17,7 @@ CHECK_INTERVAL_MS = 500
 
 
 def _compute_checksum(value: object) -> int:
+    value = value() if callable(value) else value
     return xxh3_64_intdigest(msgspec.msgpack.encode(value, enc_hook=vars))
 
 
@@ -23,12 +26,19 @@ class Constants:
         self._values: dict[str, tuple[object, int]] = {}
 
     def add_values(self, **values: object) -> None:
+        """A function stands for its result."""
         self._values |= {name: (value, _compute_checksum(value)) for name, value in values.items()}
 
     def verify_values(self) -> None:
         for name, (value, checksum) in self._values.items():
             if _compute_checksum(value) != checksum:
                 raise CorruptMemoryError(f"the node's {name} changed in memory")
+
+    @contextmanager
+    def permit_changes(self) -> Iterator[None]:
+        self.verify_values()
+        yield
+        self.add_values(**{name: value for name, (value, _) in self._values.items()})
 
     async def watch_values(self) -> NoReturn:
         while True:

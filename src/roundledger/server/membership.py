@@ -10,9 +10,10 @@ from roundledger.network.peer_handshake import PeerIdentity
 from roundledger.network.peer_server import PeerServer
 from roundledger.network.peer_transport import PeerTransport
 from roundledger.protocol.errors import ConfigurationError
-from roundledger.protocol.orders import AddReferee, RemoveReferee
+from roundledger.protocol.orders import AddReferee, Order, RemoveReferee
 from roundledger.protocol.rpc import NodeRole
-from roundledger.protocol.signatures import PublicKey
+from roundledger.protocol.signatures import PublicKey, Signed
+from roundledger.server.constants import Constants
 from roundledger.server.referee_orders import verify_referee_order
 
 logger = logging.getLogger(__name__)
@@ -41,6 +42,8 @@ class Membership:
         self._transport = transport
         self._server = server
         self._tls_contexts = tls_contexts
+        # For the tables that only this object changes.
+        self.constants = Constants()
         self._applied_count = 0
         self._removed_names: set[str] = set()
 
@@ -48,19 +51,24 @@ class Membership:
         """`state` must be current, or it may lack a removal."""
         self.apply_orders(state)
         if len(self._caller_keys) != len(self._peer_keys):
-            self._caller_keys.update(self._peer_keys)
+            with self.constants.permit_changes():
+                self._caller_keys.update(self._peer_keys)
 
     def apply_orders(self, state: LedgerState) -> None:
         for order in state.orders[self._applied_count :]:
             self._applied_count += 1
-            match order.body.action:
-                case AddReferee() as action:
-                    try:
-                        self._add_referee(action)
-                    except (ConfigurationError, ssl.SSLError) as error:
-                        logger.warning("ignoring order %d: %s", order.body.sequence_number, error)
-                case RemoveReferee(index):
-                    self._remove_referee(NodeRole.REFEREE.format_name(index))
+            with self.constants.permit_changes():
+                self._apply_order(order)
+
+    def _apply_order(self, order: Signed[Order]) -> None:
+        match order.body.action:
+            case AddReferee() as action:
+                try:
+                    self._add_referee(action)
+                except (ConfigurationError, ssl.SSLError) as error:
+                    logger.warning("ignoring order %d: %s", order.body.sequence_number, error)
+            case RemoveReferee(index):
+                self._remove_referee(NodeRole.REFEREE.format_name(index))
 
     def _add_referee(self, action: AddReferee) -> None:
         """The node's own files take precedence: they change when a referee moves or a key leaks."""

@@ -40,6 +40,7 @@ from roundledger.server.membership import Membership, omit_referees
 from roundledger.server.node import Node, NodeContext
 from roundledger.server.roles import build_node
 from roundledger.server.telemetry import MetricsPage, collect_log_metrics, configure_logging
+from roundledger.server.watchdog import watch_event_loop
 from roundledger.storage.disk import FileDisk, identify_file_system, lock_directory
 
 # More than the cores need, so that an fsync never queues behind computations.
@@ -82,12 +83,21 @@ def run_node(
             _raise_setup_error(error)
             if ExceptionGroup("", [error]).subgroup(CorruptMemoryError):
                 logger.exception("starting again, because a value in memory is wrong")
-                logging.shutdown()
-                os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
+                _replace_process()
             logger.exception("the node failed")
             return 1
     logger.info("stopped")
     return 0
+
+
+def _replace_process() -> None:
+    logging.shutdown()
+    os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
+
+
+def _restart_stalled_node(cause: str) -> None:
+    logger.error("starting again, because %s", cause)
+    _replace_process()
 
 
 def _raise_setup_error(error: Exception) -> None:
@@ -186,6 +196,11 @@ async def _serve_node(
     membership = Membership(
         urls, identity, caller_keys, transport, peer_server, (caller_context, peer_context)
     )
+    membership.constants.add_values(
+        node_urls=urls,
+        peer_addresses=transport.list_addresses,
+        peer_keys=(identity.peer_keys, caller_keys),
+    )
     membership.apply_orders(node.state)
     context.ledger_listeners.append(membership.admit_referees)
     http_listener, peer_listener = map(_bind_listener, (addresses.listen, addresses.peer_listen))
@@ -204,6 +219,8 @@ async def _serve_node(
             _monitor_health(context, config, checks, certificate, http_server),
             _track_connection_count(http_server),
             context.constants.watch_values(),
+            membership.constants.watch_values(),
+            watch_event_loop(_restart_stalled_node),
             collect_garbage_periodically(),
         )
     finally:
