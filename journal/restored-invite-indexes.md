@@ -21,7 +21,8 @@ The decoder now jumps by a multiple of `shard_count`. Llama hosts beyond `slot_c
 windows within a pass, and a plug-in may use the index in any way. A harmless copy cannot be told from a restore, and silently training on other data is
 worse than a refused enrollment. So the jump is undone for those programs, and the bug stays open there.
 
-Another test saw a jump after a plain upgrade. A directory of an earlier release has no recorded identity, and now counts as the original.
+Another test saw a jump after a plain upgrade from 0.1.0, which recorded no identity. Counting such a directory as the original made a restored
+backup of an earlier release repeat an index, as a third test showed. The jump is the smaller harm, so it stays, and the changelog names it.
 
 **Tests.** `tests/owner/test_restore_limits.py`.
 

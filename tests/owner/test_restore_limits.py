@@ -75,9 +75,20 @@ def test_a_copy_of_the_owner_directory_alone_skips_no_index(tmp_path):
         assert list_new_indexes(owner, 1) == [index]
 
 
-def test_a_directory_of_an_earlier_release_skips_no_index(tmp_path):
+def test_a_restored_directory_of_an_earlier_release_skips_indexes(tmp_path):
     shutil.unpack_archive(ARCHIVE_PATH, tmp_path)
-    assert list_new_indexes(Owner(tmp_path / "run"), 1) == [0]
+    assert list_new_indexes(Owner(tmp_path / "run"), 1)[0] >= MIN_SKIPPED_INVITES
+
+
+@expect_failure("a snapshot restores all that the command can read")
+def test_a_snapshot_of_the_file_system_repeats_no_invite_index(tmp_path, monkeypatch):
+    monkeypatch.setattr("roundledger.owner.signing._identify_file", lambda path: "unchanged")
+    owner = create_small_run(tmp_path, replica_count=1)
+    snapshot = {path: path.read_bytes() for path in tmp_path.rglob("*.bin")}
+    first = list_new_indexes(owner, 1)
+    for path, data in snapshot.items():
+        path.write_bytes(data)
+    assert list_new_indexes(owner, 1) != first
 
 
 def test_a_ledger_with_later_indexes_shows_a_restore(tmp_path):

@@ -42,6 +42,8 @@ class _Ancestor:
 
     @asynccontextmanager
     async def open_session(self) -> AsyncIterator[Session]:
+        if not self.urls:
+            raise ConfigurationError("no URL of that run is known (--parent-url, --ancestor-url)")
         async with connect_run(
             self.urls,
             self.manifest.owner_key,

@@ -270,10 +270,6 @@ class Owner:
         return _InviteCount()
 
     def _is_invite_count_original(self) -> bool:
-        if not self.directory.invite_identity_path.exists():
-            # An upgrade is no restore. Release 0.2.0 wrote only the count, and 0.1.0 neither file.
-            is_version_1 = self.run.manifest.format_version == 1
-            return is_version_1 or self.directory.invite_count_path.exists()
         with suppress(RoundledgerError, OSError):
             identity = read_record_file(self.directory.invite_identity_path, "identity", str)
             return identity == _identify_file(self.directory.invite_count_path)
