@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from roundledger.cli.orders import query_cluster
 from roundledger.client.session import Session
+from roundledger.network.tls import ServerTrust
 from roundledger.owner import handover
 from roundledger.owner.creation import create_run
 from roundledger.owner.inheritance import InheritedParticipant, write_inherited_invites
@@ -429,3 +430,14 @@ def test_a_shared_footer_before_a_neighbour_refuses_no_successor(old, new, tmp_p
     run_json("hand-over", old, new)
     with start_cluster(new):
         assert_refused_before_the_end(new, tmp_path / "third", "no final round")
+
+
+def test_continuation_refuses_the_certificates_that_its_parent_revoked(
+    old, new, tmp_path, monkeypatch
+):
+    options = *fetch_parent(old, tmp_path / "checkpoint"), "--parent-directory", old
+    Owner(old).directory.revoke_certificates(revoked := {("replica-0", bytes(20))})
+    create_trust = Mock(wraps=ServerTrust)
+    monkeypatch.setattr("roundledger.client.connection.ServerTrust", create_trust)
+    run_json("init", new, *options)
+    assert [call.args[2:] for call in create_trust.call_args_list] == [(revoked,)]

@@ -7,7 +7,7 @@ from random import Random
 from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.network.http_transport import HttpTransport
-from roundledger.network.tls import ServerTrust, select_valid_urls
+from roundledger.network.tls import CertificateId, ServerTrust, select_valid_urls
 from roundledger.protocol.api.common import Empty
 from roundledger.protocol.api.reads import GET_RUN
 from roundledger.protocol.digests import Digest
@@ -47,6 +47,7 @@ async def connect_run(
     *,
     run_id: Digest | None = None,
     system_roots: bool = False,
+    revoked: frozenset[CertificateId] = frozenset(),
     retry_timeout_ms: int | None = DEFAULT_RETRY_TIMEOUT_MS,
     on_retry: Callable[[Exception], None] | None = None,
 ) -> AsyncIterator[Connection]:
@@ -61,7 +62,7 @@ async def connect_run(
     if not urls:
         raise ConfigurationError("replica_urls is empty")
     given_urls = {f"url-{index}": url for index, url in enumerate(urls)}
-    trust = ServerTrust(owner_key, system_roots)
+    trust = ServerTrust(owner_key, system_roots, revoked)
     async with HttpTransport(given_urls, trust, run_id=run_id) as transport:
         session = Session(transport, list(given_urls), Random(), retry_timeout_ms=retry_timeout_ms)
 

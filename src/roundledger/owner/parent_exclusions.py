@@ -9,6 +9,7 @@ from pathlib import Path
 from roundledger.client.connection import DEFAULT_RETRY_TIMEOUT_MS, connect_run
 from roundledger.client.reader import Reader
 from roundledger.client.session import Session
+from roundledger.network.tls import CertificateId
 from roundledger.owner.directory import RunDirectory
 from roundledger.owner.excluded_data import (
     ExcludedData,
@@ -39,6 +40,7 @@ class _Ancestor:
     urls: Sequence[str]
     shards_path: Path | None = None
     timeout_ms: int = ANCESTOR_RETRY_TIMEOUT_MS
+    revoked: frozenset[CertificateId] = frozenset()
 
     @asynccontextmanager
     async def open_session(self) -> AsyncIterator[Session]:
@@ -49,6 +51,7 @@ class _Ancestor:
             self.manifest.owner_key,
             run_id=self.run_id,
             system_roots=True,
+            revoked=self.revoked,
             retry_timeout_ms=self.timeout_ms,
         ) as connection:
             connection.session.retry_timeout_ms = DEFAULT_RETRY_TIMEOUT_MS
@@ -79,7 +82,8 @@ class ParentExclusions:
             self.saved.update(read_fingerprints(directory.owner_path))
         timeout_ms = DEFAULT_RETRY_TIMEOUT_MS if parent.urls else ANCESTOR_RETRY_TIMEOUT_MS
         shards_path = directory.shards_path if directory else None
-        self._parent = _Ancestor(parent.manifest, run_id, urls, shards_path, timeout_ms)
+        revoked = directory.read_revocations() if directory else frozenset()
+        self._parent = _Ancestor(parent.manifest, run_id, urls, shards_path, timeout_ms, revoked)
         own = await self._ask_run(self._parent, is_required=bool(parent.urls))
         if len(own.exclusions if own else ()) < source.exclusion_count:
             if not self.skips_failures:
