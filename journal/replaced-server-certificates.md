@@ -12,6 +12,10 @@ authorities and not serial numbers, because the owner may no longer have the nod
 
 **Cost.** One more file in the run directory. Until the new keys are deployed, the owner's commands skip that node.
 
+**The owner's other runs.** An independent test of the tools, by a model that had not written the code, replaced a node's keys in both runs of a hand-over.
+The successor's commands still accepted the predecessor's stolen certificate: one owner key certifies both, and each directory lists only its own
+revocations. Commands now refuse any certificate that another run's authority issued. A directory without the list cannot know it, so the page on `submit` names the file.
+
 **What stays open.** A volunteer or a reader has only the owner's key. If the thief intercepts its traffic, it receives
 exactly the bytes that it would have received before the rotation, when it had to accept them. So no message can tell it,
 and only an expiry date could. That needs correct clocks, and an owner who signs again for as long as the run lasts.

@@ -5,6 +5,7 @@ from contextlib import suppress
 
 import pytest
 
+from roundledger.network.certificates import RunAuthority
 from roundledger.network.tls import create_server_context
 from roundledger.owner.credentials import reissue_server_identity, rotate_node_keys
 from roundledger.owner.directory import RunDirectory
@@ -38,6 +39,15 @@ def test_owner_refuses_every_earlier_certificate_of_that_node_and_no_other(tmp_p
         check_refusal(context, directory)
     for node_name in ("referee-0", "aggregator-0", "replica-0"):
         call_server(load_context(directory, node_name), directory.read_trust())
+
+
+def test_owner_refuses_the_certificates_of_its_other_runs(tmp_path):
+    owner = create_small_run(tmp_path / "run", replica_count=1)
+    directory, seed = owner.directory, owner.seed
+    path = tmp_path / "server.pem"
+    path.write_bytes(RunAuthority(bytes(32), seed).issue_server_identity("replica-0", "127.0.0.1"))
+    with pytest.raises(UnavailableError, match="belongs to another run"):
+        call_server(create_server_context(path, path), directory.read_trust())
 
 
 def test_rotation_revokes_without_the_file_of_roots(tmp_path):

@@ -161,7 +161,10 @@ def submit_order_file(
     ] = False,
     as_json: JsonOption = False,
 ) -> None:
-    """Submit signed orders. DIRECTORY needs only manifest.bin and urls.toml."""
+    """Submit signed orders. DIRECTORY needs only manifest.bin and urls.toml.
+
+    After `amend keys`, also copy revoked-certificates.bin, or replaced certificates are accepted.
+    """
     from roundledger.owner.directory import RunDirectory
     from roundledger.owner.orders import submit_signed_orders
     from roundledger.owner.renumbering import sign_orders_again

@@ -38,7 +38,7 @@ class RunAuthority:
     """Issues server certificates. Its key is never stored: the owner can certify a new one."""
 
     def __init__(self, run_id: Digest, owner_seed: KeySeed) -> None:
-        self._name = f"roundledger run {run_id.hex()[:16]}"
+        self._name = _format_authority_name(run_id)
         self._key = ec.generate_private_key(ec.SECP256R1())
         owner_key = ed25519.Ed25519PrivateKey.from_private_bytes(owner_seed)
         builder = _start_certificate(self._name, self._key.public_key(), is_authority=True)
@@ -80,6 +80,16 @@ def identify_server_certificate(der: bytes) -> tuple[str, bytes | None]:
         if isinstance(extension.value, x509.AuthorityKeyIdentifier):
             authority_id = extension.value.key_identifier
     return certificate.subject.rfc4514_string().removeprefix("CN="), authority_id
+
+
+def is_of_other_run(der: bytes, run_id: Digest) -> bool:
+    """Return False for an owner's own certificate, which no run has issued."""
+    name = x509.load_der_x509_certificate(der).issuer.rfc4514_string().removeprefix("CN=")
+    return name.startswith(_format_authority_name(b"")) and name != _format_authority_name(run_id)
+
+
+def _format_authority_name(run_id: bytes) -> str:
+    return f"roundledger run {run_id.hex()[:16]}"
 
 
 def build_peer_certificate(node_name: str, seed: KeySeed) -> bytes:

@@ -36,6 +36,8 @@ class ServerTrust:
     system_roots: bool = False
     # Those that `amend keys` has replaced. Only the run directory lists them.
     revoked_certificates: frozenset[CertificateId] = frozenset()
+    # If set, the owner's other runs are refused, whose revocations that list lacks.
+    run_id: bytes | None = None
 
 
 @dataclass(frozen=True)
@@ -120,24 +122,28 @@ def get_client_context(trust: ServerTrust) -> ssl.SSLContext:
     context.load_verify_locations(cadata=build_trust_anchor(trust.owner_key).decode())
     if trust.system_roots:
         context.load_default_certs()
-    if trust.revoked_certificates:
-        context.sslobject_class = _create_checking_class(trust.revoked_certificates)
+    if trust.revoked_certificates or trust.run_id:
+        context.sslobject_class = _create_checking_class(trust)
     return context
 
 
-def _create_checking_class(revoked_certificates: frozenset[CertificateId]) -> type[ssl.SSLObject]:
+def _create_checking_class(trust: ServerTrust) -> type[ssl.SSLObject]:
     """OpenSSL's revocation lists need the key of the authority, which is never stored."""
-    from roundledger.network.certificates import identify_server_certificate
+    from roundledger.network.certificates import identify_server_certificate, is_of_other_run
 
     class CheckingObject(ssl.SSLObject):
         def do_handshake(self) -> None:
             super().do_handshake()
-            certificate_id = identify_server_certificate(self.getpeercert(binary_form=True) or b"")
-            if certificate_id in revoked_certificates:
+            der = self.getpeercert(binary_form=True) or b""
+            if (certificate_id := identify_server_certificate(der)) in trust.revoked_certificates:
                 message = f"`amend keys` has replaced this certificate of {certificate_id[0]}"
-                error = ssl.SSLCertVerificationError(ssl.SSL_ERROR_SSL, message)
-                error.verify_message = message
-                raise error
+            elif trust.run_id and is_of_other_run(der, trust.run_id):
+                message = f"this certificate of {certificate_id[0]} belongs to another run"
+            else:
+                return
+            error = ssl.SSLCertVerificationError(ssl.SSL_ERROR_SSL, message)
+            error.verify_message = message
+            raise error
 
     return CheckingObject
 

@@ -95,8 +95,8 @@ class RunDirectory:
                 self.ephemeral_urls_path.unlink(missing_ok=True)
 
     def read_trust(self) -> ServerTrust:
-        owner_key = self.read_run().manifest.owner_key
-        return ServerTrust(owner_key, self.read_urls().own_certificates, self.read_revocations())
+        run, system_roots = self.read_run(), self.read_urls().own_certificates
+        return ServerTrust(run.manifest.owner_key, system_roots, self.read_revocations(), run.run_id)
 
     def read_revocations(self) -> frozenset[CertificateId]:
         if not self.revocations_path.exists():
