@@ -16,11 +16,11 @@ Refusing all of them was simpler, but the pardoned key would sign the same bytes
 **The same mistake elsewhere.** The leader forgot a convicted key's reported headers only at a rollback, an opening or an order. If that order was the
 pardon, it then accepted them. It now reconsiders at every verdict and equivocation.
 
-**What remains.** A fake that is still in flight at the pardon counts as new work, and convicts. That takes a conviction and a pardon within one open round.
-Its bytes are those of a fake that is signed afterwards, [which must convict](offences-after-pardons.md), so no rule on today's headers helps. Delaying the
-pardon until that round is sealed would stop a run whose round waits for this very key. A signature that names the pardon would help, but 0.2.0's auditors
-could not decode it, in any run with a pardon. That was not built. The owner avoids it by pardoning in a later round, or repeats the pardon.
+**A fake in flight.** An upload, relay or report that was delayed across a conviction and a pardon in one open round also convicted again. This was first left
+open, because a header has no signing time. But these messages have one: each carries the log index that its sender had reached, and the header is not
+public, so only its own key could send it with a later one. For a round that the pardon covers, aggregators and the leader now ignore a message from before the
+pardon. A running host gets `unavailable` and repeats its upload.
 
 **Cost.** One re-execution per such header, before that key can fill the slot.
 
-**Tests.** `tests/audits/test_replayed_headers.py`.
+**Tests.** `tests/audits/test_replayed_headers.py`, and `test_upload_from_before_a_pardon_neither_fills_nor_blocks_its_slot`.

@@ -40,4 +40,4 @@ decode proofs about its later rounds. Each header and pass there is 32 bytes lon
   opened by the revision, any two different headers therefore conflict, as they did in 0.2.0. No restore changes an opened round's exclusions.
 
 **Tests.** `test_header_of_a_lost_history_is_neither_a_fake_nor_an_equivocation` in `tests/client/test_restores.py`,
-`tests/replica/test_signed_exclusions.py`, and the last test of `tests/aggregator/test_evidence.py`.
+`tests/replica/test_signed_exclusions.py`, and the tests about exclusions and the revision in `tests/aggregator/test_evidence.py`.

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.entries import Accept, ActivateRevision
 from roundledger.protocol.orders import ExcludeData, Pardon
-from roundledger.protocol.replies import RequestError
+from roundledger.protocol.replies import RequestError, UnavailableError
 from roundledger.protocol.takedowns import ChunkRange
 from tests.aggregator.cluster import Cluster, run_simulated
 from tests.aggregator.test_selective_rollback import SELECTIVE
@@ -106,5 +106,35 @@ def test_headers_of_a_round_from_before_the_revision_conflict_whatever_they_name
             await cluster.send_upload(0, replace(upload, header=header))
         await asyncio.sleep(5)
         assert CHEATER in cluster.state.convictions
+
+    run_simulated(run_scenario)()
+
+
+@pytest.mark.parametrize("is_stored", [False, True])
+def test_upload_from_before_a_pardon_neither_fills_nor_blocks_its_slot(is_stored):
+    """The members apply the conviction and the pardon together."""
+
+    async def run_scenario():
+        cluster = await Cluster(policy=SELECTIVE).start()
+        cluster.replica.open_round()
+        await asyncio.sleep(1)
+        fakes, log_index = cluster.build_uploads(CHEATER, "fake"), cluster.state.log_index
+        cluster.replica.is_accepting = False
+        if is_stored:
+            await cluster.send_upload(0, fakes[0])
+        cluster.replica.convict_participant(CHEATER)
+        cluster.replica.apply_order(Pardon((CHEATER,)))
+        await asyncio.sleep(1)
+        if not is_stored:
+            with pytest.raises(UnavailableError, match="pardon"):
+                await cluster.send_upload(0, replace(fakes[0], min_log_index=log_index))
+        cluster.replica.durable_stripes.clear()  # As the leader does at a conviction.
+        cluster.replica.is_accepting = True
+        uploads = cluster.build_uploads(CHEATER)
+        await cluster.submit_uploads(
+            [replace(item, min_log_index=cluster.state.log_index) for item in uploads]
+        )
+        await asyncio.sleep(1)
+        assert cluster.state.find_contribution(uploads[0].header.body)
 
     run_simulated(run_scenario)()

@@ -31,10 +31,9 @@ class LeaderScript(AuditScript):
             self.leader.observe_entry(outcome)
         return outcome
 
-    def report_header(self, header):
-        self.leader.add_report(
-            AggregatorReport(0, (StripeReport(0, (header,), (), ()),), True, 1), 0
-        )
+    def report_header(self, header, log_index=None):
+        stripes = (StripeReport(0, (header,), (), ()),)
+        self.leader.add_report(AggregatorReport(0, stripes, True, 1, log_index=log_index), 0)
 
     def accept_reported_headers(self):
         self.apply(entries.Accept(self.leader._headers.take_admissible()))
@@ -106,17 +105,19 @@ def test_leader_does_not_accept_a_fake_that_was_pending_at_its_executors_convict
     assert not script.state.open_round.contributions
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a header has no signing time")
-def test_fake_that_was_in_flight_from_before_a_pardon_does_not_convict_again():
+@pytest.mark.parametrize("is_pardon_first", [False, True])
+def test_leader_ignores_a_report_from_before_a_conviction(is_pardon_first):
     script = LeaderScript(3, 1)
     script.apply(REVISION)
     script.start_leader()
     script.open_round()
-    fake = script.build_header(PARDONED, "fake")
+    fake, log_index = script.build_header(PARDONED, "fake"), script.state.log_index
     script.convict_participant(PARDONED)
+    if not is_pardon_first:
+        script.report_header(fake, log_index)
     script.apply_order(Pardon((PARDONED,)))
-    script.report_header(fake)
+    if is_pardon_first:
+        script.report_header(fake, log_index)
+    script.report_header(correct := script.build_header(PARDONED), script.state.log_index)
     script.accept_reported_headers()
-    if script.state.find_contribution(fake.body):
-        script.reexecute_header(fake)
-    assert PARDONED not in script.state.convictions
+    assert script.get_header(1, PARDONED) == correct

@@ -43,7 +43,7 @@ def test_owner_refuses_every_earlier_certificate_of_that_node_and_no_other(tmp_p
 
 def test_owner_refuses_the_certificates_of_its_other_runs(tmp_path):
     owner = create_small_run(tmp_path / "run", replica_count=1)
-    directory, seed = owner.directory, owner.seed
+    directory, seed = owner.directory, owner._seed
     path = tmp_path / "server.pem"
     path.write_bytes(RunAuthority(bytes(32), seed).issue_server_identity("replica-0", "127.0.0.1"))
     with pytest.raises(UnavailableError, match="belongs to another run"):

@@ -96,7 +96,9 @@ class RunDirectory:
 
     def read_trust(self) -> ServerTrust:
         run, system_roots = self.read_run(), self.read_urls().own_certificates
-        return ServerTrust(run.manifest.owner_key, system_roots, self.read_revocations(), run.run_id)
+        return ServerTrust(
+            run.manifest.owner_key, system_roots, self.read_revocations(), run.run_id
+        )
 
     def read_revocations(self) -> frozenset[CertificateId]:
         if not self.revocations_path.exists():

@@ -133,6 +133,16 @@ def is_round_pardoned(
     return pardons is not None and round_number <= pardons[-1].last_round
 
 
+def precedes_pardon(state: LedgerState, header: Header, log_index: int) -> bool:
+    """Return whether a message about `header`, sent at `log_index`, is from before its pardon.
+
+    It may carry a fake that the pardon covers. A running executor sends its update again.
+    """
+    index = header.executor_index
+    is_covered = is_round_pardoned(state, index, header.slot.round_number)
+    return is_covered and log_index < state.audits.pardons[index][-1].log_index
+
+
 def is_pardoned(state: LedgerState, index: ParticipantIndex, header: Header) -> bool:
     """Return whether evidence about `header` is old, and must not convict `index` again."""
     if index != header.executor_index:

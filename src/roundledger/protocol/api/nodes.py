@@ -51,6 +51,8 @@ class AggregatorReport(CheckedMessage, frozen=True):
     reservation: DiskReservation = DiskReservation()
     # Whether an upload that this aggregator received has long waited for its group's disks.
     has_slow_writes: bool = False
+    # Of the state in which its durable headers were admissible.
+    log_index: Unsigned | None = None
 
 
 class ReportReply(CheckedReply, frozen=True):

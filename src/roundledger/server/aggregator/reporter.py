@@ -7,6 +7,7 @@ from typing import NoReturn
 from msgspec.structs import replace
 
 from roundledger.concurrency import get_monotonic_ms
+from roundledger.ledger.audits.pardons import precedes_pardon
 from roundledger.planning.intervals import (
     compute_batching_ms,
     compute_remaining_ms,
@@ -77,7 +78,9 @@ class Reporter:
             entries = [
                 entry
                 for entry in member.pending.updates.values()
-                if entry.stage is Stage.DURABLE and entry.report_key != report_key
+                if entry.stage is Stage.DURABLE
+                and entry.report_key != report_key
+                and not precedes_pardon(self._ledger.state, entry.header.body, entry.log_index)
             ]
             unreported += entries
             stripes.append(member.build_report(tuple(entry.header for entry in entries)))
@@ -100,6 +103,7 @@ class Reporter:
             self._context.file_system_id,
             self._space.compute_reservation(),
             has_slow_writes,
+            self._ledger.state.log_index,
         )
         self._reported_status = None  # A call that fails may still have reached the leader.
         reply = await self._ledger.call_replica(REPORT_STRIPES, report)

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from enum import Enum, auto
 
 from roundledger.ledger.admission import Admission, judge_upload
+from roundledger.ledger.audits.pardons import precedes_pardon
 from roundledger.ledger.transition import Outcome
 from roundledger.protocol import entries as commands
 from roundledger.protocol.contributions import SignedHeader, Slot
@@ -114,7 +115,8 @@ class PendingUpdates:
             if pending.log_index <= state.log_index or key[0].round_number <= state.final_round:
                 admission = judge_upload(state, pending.header)
                 del self._unjudged[key]
-                if admission is not Admission.ADMISSIBLE:
+                is_outdated = precedes_pardon(state, pending.header.body, pending.log_index)
+                if is_outdated or admission is not Admission.ADMISSIBLE:
                     self._resolve_update(key)
                     if admission is not Admission.ACCEPTED:
                         unaccepted.append(pending.header)

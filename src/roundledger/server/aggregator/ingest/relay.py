@@ -7,6 +7,7 @@ from functools import partial
 from itertools import chain, repeat
 from typing import NamedTuple, NoReturn
 
+from roundledger.ledger.audits.pardons import precedes_pardon
 from roundledger.ledger.state import LedgerState
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.encoding import MEBIBYTE
@@ -41,6 +42,8 @@ class RelayedUpdate(NamedTuple):
     header: SignedHeader
     # None asks only whether a member has stored the update already.
     stored: StoredObject | None = None
+    # That of its `PendingUpdate`.
+    log_index: int = 0
 
 
 # Returns for each update whether it is durable on one member's disk.
@@ -137,12 +140,19 @@ class Relay:
         self, stripe: Stripe, ledger: LedgerView, peers: PeerGroup, store_locally: StoreBatch
     ) -> None:
         async def send_batch(name: str, updates: Sequence[RelayedUpdate]) -> Sequence[bool]:
+            state, objects = ledger.state, [item.stored for item in updates]
+            # An update that a pardon has overtaken in the queue must not look new to the member.
+            outdated = (
+                item.log_index
+                for item in updates
+                if state.audits.pardons and precedes_pardon(state, item.header.body, item.log_index)
+            )
             request = RelayRequest(
                 stripe.index,
-                ledger.state.log_index,
-                tuple(header for header, _ in updates),
-                tuple(stored.label.siblings if stored else None for _, stored in updates),
-                tuple(memoryview(stored.data) if stored else None for _, stored in updates),
+                min(outdated, default=state.log_index),
+                tuple(item.header for item in updates),
+                tuple(stored.label.siblings if stored else None for stored in objects),
+                tuple(memoryview(stored.data) if stored else None for stored in objects),
             )
             return (await peers.call(name, RELAY_UPDATES, request)).is_stored
 

@@ -102,7 +102,7 @@ class Replicator:
 
     async def _store_own_updates(self, updates: Sequence[RelayedUpdate]) -> Sequence[bool]:
         await self._store.store_updates(
-            [stored for header, stored in updates if stored and self._needs_write(header.body)]
+            [stored for header, stored, _ in updates if stored and self._needs_write(header.body)]
         )
         return [self._is_stored(update.header.body) for update in updates]
 
@@ -148,7 +148,7 @@ class Replicator:
             if is_durable:
                 self._confirm_update(pending)
 
-        self.relay.replicate(RelayedUpdate(pending.header), finish_query)
+        self.relay.replicate(RelayedUpdate(pending.header, None, pending.log_index), finish_query)
         return is_answered
 
     def _start_write(self, pending: PendingUpdate, stored: StoredObject) -> None:
@@ -156,7 +156,9 @@ class Replicator:
             pending.enter_stage(Stage.REPLICATING)
             self._backlog.add_bytes(len(stored.data))
             on_outcome = partial(self._finish_write, pending, len(stored.data))
-            self.relay.replicate(RelayedUpdate(pending.header, stored), on_outcome)
+            self.relay.replicate(
+                RelayedUpdate(pending.header, stored, pending.log_index), on_outcome
+            )
 
     def _finish_write(self, pending: PendingUpdate, byte_count: int, is_durable: bool) -> None:
         self._backlog.remove_bytes(byte_count)

@@ -6,6 +6,7 @@ from typing import NoReturn
 
 from roundledger.concurrency import compute_by_size
 from roundledger.ledger.admission import Admission, judge_upload
+from roundledger.ledger.audits.pardons import precedes_pardon
 from roundledger.ledger.takedowns import has_current_exclusions
 from roundledger.protocol.api.common import MAX_WAIT_MS
 from roundledger.protocol.api.stripes import ContributionStatus, StripeUpload, UploadReply
@@ -131,6 +132,10 @@ class UploadHandler:
             update = await compute_by_size(payload_bytes, partial(self._verify_payload, upload))
         admission = await self._judge_header(upload.header)
         if admission is Admission.ADMISSIBLE:
+            if precedes_pardon(ledger.state, header, upload.min_log_index):
+                raise UnavailableError(
+                    "min_log_index precedes the executor's pardon", position=ledger.state.position
+                )
             tracked.has_effect = not self._replicator.has_payload(header)
             if tracked.has_effect and not update:
                 self._request_payload(header)

@@ -8,7 +8,12 @@ from roundledger.ledger.state import LedgerState
 from roundledger.protocol.contributions import SignedHeader, Slot
 from roundledger.protocol.evidence import EquivocationProof
 
-_IGNORED_ADMISSIONS = (Admission.ACCEPTED, Admission.DISPROVED, Admission.OTHER_EXCLUSIONS)
+_IGNORED_ADMISSIONS = (
+    Admission.ACCEPTED,
+    Admission.CONVICTED,
+    Admission.DISPROVED,
+    Admission.OTHER_EXCLUSIONS,
+)
 
 
 class _PendingHeader(Struct, gc=False):
@@ -69,7 +74,7 @@ class PendingHeaders:
 
     def reconsider_headers(self) -> None:
         """Forget the settled headers, and judge the others again at the next `take_admissible`."""
-        settled = (*_IGNORED_ADMISSIONS, Admission.ROUND_FINAL, Admission.CONVICTED)
+        settled = (*_IGNORED_ADMISSIONS, Admission.ROUND_FINAL)
         for key, pending in list(self._headers.items()):
             if self._judge_header(pending.signed_header) in settled:
                 del self._headers[key]

@@ -10,6 +10,7 @@ from itertools import chain, takewhile
 import msgspec
 
 from roundledger.ledger import conditions
+from roundledger.ledger.audits.pardons import precedes_pardon
 from roundledger.ledger.state import Contribution, LedgerState, Round
 from roundledger.ledger.suspicions import build_equivocation_command
 from roundledger.ledger.transition import Outcome
@@ -89,9 +90,11 @@ class Planner:
         self._next_accept_ms = self._next_audit_plan_ms = 0
 
     def add_report(self, report: AggregatorReport, now_ms: int) -> None:
+        log_index = self._state.log_index if report.log_index is None else report.log_index
         for stripe in report.stripes:
             for signed_header in stripe.durable_headers:
-                self._headers.add_durable_stripe(signed_header, stripe.stripe_index)
+                if not precedes_pardon(self._state, signed_header.body, log_index):
+                    self._headers.add_durable_stripe(signed_header, stripe.stripe_index)
         self._slow_storage.add_report(report, self.clock.time_ms)
         # Until then, the aggregator may hold durable headers that only an earlier leader saw.
         if report.leadership_id == self.leadership_id:
