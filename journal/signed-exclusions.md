@@ -36,8 +36,11 @@ decode proofs about its later rounds. Each header and pass there is 32 bytes lon
 - An independent test of the core found that a restore of the replicas alone convicted hosts, because aggregators keep the lost uploads. The signed digest
   ended that. But only uploads were checked: an aggregator that started after the round had opened reported the lost headers from its disk, and the leader
   accepted them. The check is now part of the admission that both apply.
-- An independent test of the rules found that a second header escaped conviction if 0.2.0 had accepted the first without a digest. In a round that had
-  opened by the revision, any two different headers therefore conflict, as they did in 0.2.0. No restore changes an opened round's exclusions.
+
+**What remains.** An independent test of the rules found that a second header convicts nobody if 0.2.0 accepted the first, without a digest, in a round with
+exclusions. That header has no effect. The attempt was to let any two different headers conflict in a round that had opened by the revision. The next
+independent test then convicted an honest host: upgrade, exclude, return to the backup of 0.2.0, upgrade again, and upload a public header of the lost history.
+The attempt is undone. A header without a digest says nothing about its data, so a cheater's pair has the same bytes as such an honest one.
 
 **Tests.** `test_header_of_a_lost_history_is_neither_a_fake_nor_an_equivocation` in `tests/client/test_restores.py`,
 `tests/replica/test_signed_exclusions.py`, and the tests about exclusions and the revision in `tests/aggregator/test_evidence.py`.

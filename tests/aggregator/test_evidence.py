@@ -91,23 +91,31 @@ async def test_a_header_under_other_exclusions_is_no_equivocation_and_hides_none
     assert CHEATER in cluster.state.convictions
 
 
-@pytest.mark.parametrize("exclusions_digest", [None, bytes(32)])
-def test_headers_of_a_round_from_before_the_revision_conflict_whatever_they_name(exclusions_digest):
-    async def run_scenario():
-        cluster = await Cluster(policy=SELECTIVE).start()
-        cluster.replica.apply_order(ExcludeData((ChunkRange(0, 1),), 2))
-        cluster.replica.open_round()
-        cluster.replica.apply(Accept((cluster.build_uploads(CHEATER)[0].header,)))
-        cluster.replica.apply(ActivateRevision(1))
-        upload = cluster.build_uploads(CHEATER, "b")[0]
-        key = cluster.keyed_run.get_participant_key(CHEATER)
-        header = key.sign(cluster.state.run_id, upload.header.body, exclusions_digest)
-        with suppress(RequestError):
-            await cluster.send_upload(0, replace(upload, header=header))
-        await asyncio.sleep(5)
-        assert CHEATER in cluster.state.convictions
+async def upload_second_header_after_an_upgrade(exclusions_digest):
+    """Return the convictions. Release 0.2.0 accepted the first header despite exclusions."""
+    cluster = await Cluster(policy=SELECTIVE).start()
+    cluster.replica.apply_order(ExcludeData((ChunkRange(0, 1),), 2))
+    cluster.replica.open_round()
+    cluster.replica.apply(Accept((cluster.build_uploads(CHEATER)[0].header,)))
+    cluster.replica.apply(ActivateRevision(1))
+    upload = cluster.build_uploads(CHEATER, "b")[0]
+    key = cluster.keyed_run.get_participant_key(CHEATER)
+    header = key.sign(cluster.state.run_id, upload.header.body, exclusions_digest)
+    with suppress(RequestError):
+        await cluster.send_upload(0, replace(upload, header=header))
+    await asyncio.sleep(5)
+    return cluster.state.convictions
 
-    run_simulated(run_scenario)()
+
+@run_simulated
+async def test_header_of_a_lost_history_convicts_nobody_in_a_round_from_before_the_upgrade():
+    assert not await upload_second_header_after_an_upgrade(bytes(32))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be from a lost history")
+@run_simulated
+async def test_second_header_for_a_round_from_before_the_upgrade_convicts():
+    assert await upload_second_header_after_an_upgrade(None)
 
 
 @pytest.mark.parametrize("is_stored", [False, True])

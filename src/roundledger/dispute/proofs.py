@@ -74,6 +74,5 @@ def verify_equivocation_proof(
     """Raise unless `public_key` signed two different headers for one slot."""
     verify_signature(run_id, proof.first, public_key)
     verify_signature(run_id, proof.second, public_key)
-    # Whether their exclusions must be equal depends on the ledger, which the notice speaks for.
-    if not proof.has_different_results:
+    if not proof.is_conflicting:
         raise VerificationError("the headers are not two results for one slot and executor")

@@ -304,8 +304,7 @@ def record_verdict(state: LedgerState, command: RecordVerdict) -> None:
 
 def check_equivocation(state: LedgerState, proof: EquivocationProof) -> None:
     executor_index = proof.first.body.executor_index
-    is_unrevised = proof.first.body.slot.round_number <= state.last_unrevised_round
-    if not (proof.has_different_results if is_unrevised else proof.is_conflicting):
+    if not proof.is_conflicting:
         raise RejectedCommandError("the headers are not two results for one slot and executor")
     if executor_index not in state.participants or executor_index in state.convictions:
         raise RejectedCommandError(f"participant {executor_index} is convicted or not enrolled")

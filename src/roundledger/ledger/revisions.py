@@ -18,4 +18,3 @@ def activate_revision(state: LedgerState, command: ActivateRevision) -> None:
         raise RejectedCommandError(f"revision {command.revision} does not apply to this ledger")
     # The revised rules count the passes of earlier rounds differently.
     state.revision, state.certificate_link = command.revision, state.link
-    state.last_unrevised_round = state.last_opened_round

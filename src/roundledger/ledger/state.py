@@ -230,8 +230,6 @@ class LedgerState(Struct):
     epoch: int = 0
     # See `revisions`.
     revision: int = 0
-    # The last round that had opened by then. Its signatures need not name their exclusions.
-    last_unrevised_round: int = 0
     is_paused: bool = False
     is_ending: bool = False
     amended_policy: PolicyV2 | None = None

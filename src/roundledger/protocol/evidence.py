@@ -26,21 +26,17 @@ OperationCounts = Annotated[tuple[Unsigned, ...], msgspec.Meta(max_length=MAX_CL
 
 
 class EquivocationProof(Record, frozen=True):
-    """Two different headers that one executor signed for one slot."""
+    """Two different headers that one executor signed for one slot, under the same exclusions."""
 
     first: SignedHeader
     second: SignedHeader
 
     @property
-    def has_different_results(self) -> bool:
+    def is_conflicting(self) -> bool:
         first, second = self.first.body, self.second.body
         is_same_claim = (first.slot, first.executor_index) == (second.slot, second.executor_index)
-        return is_same_claim and first != second
-
-    @property
-    def is_conflicting(self) -> bool:
         has_same_data = self.first.exclusions_digest == self.second.exclusions_digest
-        return self.has_different_results and has_same_data
+        return is_same_claim and has_same_data and first != second
 
 
 class TraceClaim(Statement, frozen=True):

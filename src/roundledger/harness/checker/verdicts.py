@@ -10,7 +10,7 @@ from roundledger.harness.checker.violations import Check, ViolationLog
 from roundledger.protocol import entries
 from roundledger.protocol.audits import Challenge, get_claimed_result
 from roundledger.protocol.contributions import Header
-from roundledger.protocol.evidence import EquivocationProof, Verdict
+from roundledger.protocol.evidence import Verdict
 from roundledger.protocol.history import Advisory
 
 
@@ -41,7 +41,7 @@ class VerdictRules:
                     self._open_dispute(challenge.body)
                 elif not decision.is_rejected:
                     self._confirm_challenge(challenge.body, log_index)
-            case entries.RecordEquivocation(proof) if self._is_equivocation(proof):
+            case entries.RecordEquivocation(proof) if proof.is_conflicting:
                 header = proof.first.body
                 required.add(header.executor_index)
             case entries.RecordVerdict(verdict) if not decision.is_rejected:
@@ -65,13 +65,6 @@ class VerdictRules:
         )
         timeline.convicted_slots.update((index, header.slot) for index in offenders)
         return offenders
-
-    def _is_equivocation(self, proof: EquivocationProof) -> bool:
-        """The signatures of a round that had opened by the revision need not name exclusions."""
-        timeline, number = self._timeline, proof.first.body.slot.round_number
-        index = timeline.revision_index
-        is_unrevised = index != NEVER and timeline.find_attempt(number, index) is not None
-        return proof.has_different_results if is_unrevised else proof.is_conflicting
 
     def _is_pardoned(self, index: int, header: Header, is_verdict: bool, log_index: int) -> bool:
         """Return whether the key's latest pardon may cover its statement about `header`."""

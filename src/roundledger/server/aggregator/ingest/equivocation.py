@@ -163,8 +163,7 @@ class EquivocationDetector:
         kept = self._headers.get(header.executor_index)
         if not kept or (other := kept.get(header.slot)) is None:
             return False
-        is_revised = header.slot.round_number > self._ledger.state.last_unrevised_round
-        if is_revised and other.exclusions_digest != signed.exclusions_digest:
+        if other.exclusions_digest != signed.exclusions_digest:
             # An exclusion was logged after one of them arrived. That one must hide no later pair.
             if has_current_exclusions(self._ledger.state, other):
                 return True

@@ -103,9 +103,7 @@ class UploadHandler:
         """A header from before a restore would be a fake if its slot has other exclusions now."""
         if not has_current_exclusions(self._ledger.state, signed_header):
             await self._ledger.synchronize()
-            if not has_current_exclusions(state := self._ledger.state, signed_header):
-                if signed_header.body.slot.round_number <= state.last_unrevised_round:
-                    await self._detector.keep_header(signed_header)
+            if not has_current_exclusions(self._ledger.state, signed_header):
                 raise UnavailableError(
                     f"round {signed_header.body.slot.round_number} has other exclusions than "
                     "the header's signature names",
