@@ -35,6 +35,7 @@ A second independent test found more faults:
 |---|---|---|
 | An excluded chunk held only a licence that other documents share, so no clean dataset was accepted | A match is accepted if the excluding run has the same bytes outside its exclusions. That costs a pass over its dataset, only after a match. An override would also have let true copies through | `test_text_that_other_documents_share_refuses_no_successor` |
 | That still refused the tester's corpus: the last chunk, a footer and the next document's start, recurred after the previous footer | `data exclude` marks a document's first and last chunk, which then do not count. A stranger cannot know them, and gets an override | `test_a_shared_footer_before_a_neighbour_refuses_no_successor` |
+| The rule for shared text also excused a `--bytes` range with a second copy, and had no override once the parent had stopped | A fingerprint says whether the owner named it. Those always refuse, and `--skip-exclusions` covers the others | `test_a_named_range_is_refused_although_the_parent_has_another_copy`, `test_shared_text_can_be_accepted_without_the_parents_servers` |
 | `hand-over` ignored what an ancestor had excluded after its own hand-over | It asks them as `init --from` does, and a successor records a document that it does not have | `test_hand_over_asks_the_ancestors_for_exclusions` |
 | With `--parent-directory`, a server with a replaced certificate could list the exclusions, which nobody signs | That query refuses the directory's revoked certificates | `test_continuation_refuses_the_certificates_that_its_parent_revoked` |
 | `init --from` did not name an ancestor of which it had no certificate | It does | `test_continuation_names_an_ancestor_without_a_certificate` |

@@ -441,3 +441,24 @@ def test_continuation_refuses_the_certificates_that_its_parent_revoked(
     monkeypatch.setattr("roundledger.client.connection.ServerTrust", create_trust)
     run_json("init", new, *options)
     assert [call.args[2:] for call in create_trust.call_args_list] == [(revoked,)]
+
+
+@pytest.mark.parametrize("old", [TEXT + DOCUMENT], indirect=True, ids=["two-copies"])
+def test_a_named_range_is_refused_although_the_parent_has_another_copy(old, new, tmp_path):
+    options = *fetch_parent(old, tmp_path / "checkpoint"), "--parent-directory", old
+    run_json("data", "exclude", old, "--bytes", "9000-9099")
+    (tmp_path / "text").write_text(TEXT[20_000:] + DOCUMENT)
+    assert_refused_before_the_end(old, new, "excluded data")
+    assert "excluded data" in run_failing("init", tmp_path / "next", *options, "--skip-exclusions")
+
+
+@pytest.mark.parametrize("old", [SHARED_TEXT], indirect=True, ids=["shared"])
+def test_shared_text_can_be_accepted_without_the_parents_servers(old, new, tmp_path, monkeypatch):
+    options = *fetch_parent(old, tmp_path / "checkpoint"), "--parent-directory", old
+    (tmp_path / "document").write_text(document := TEXT[20_000:30_000] + LICENSE)
+    run_json("data", "exclude", old, "--document", tmp_path / "document")
+    run_json("data", "remove", old)
+    monkeypatch.setattr(Session, "select_replica", Mock(side_effect=UnavailableError("stopped")))
+    assert "excluded data" in run_failing("init", new, *options, "--skip-exclusions")
+    (tmp_path / "text").write_text(SHARED_TEXT.replace(document, ""))
+    run_json("init", new, *options, "--skip-exclusions")

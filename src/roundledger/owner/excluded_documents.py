@@ -55,4 +55,4 @@ def iterate_document_fingerprints(
             # A longer range holds a whole chunk, which has its own fingerprint.
             is_needed = MIN_CHUNK_BYTES <= len(item) < 2 * chunks.spec.chunk_bytes
             if is_needed and not chunks.list_missing_chunks([item]):
-                yield build_fingerprint(chunks.read_range(item))
+                yield build_fingerprint(chunks.read_range(item), is_named=True)

@@ -32,9 +32,11 @@ class Fingerprint(Record, frozen=True):
     block_hashes: tuple[int, ...]
     # It is of the text that tokens spell, and not of the dataset's bytes.
     is_decoded: bool = False
+    # The owner named exactly these bytes, so no copy is innocent, unlike that of a chunk.
+    is_named: bool = False
 
 
-def build_fingerprint(data: bytes, is_decoded: bool = False) -> Fingerprint:
+def build_fingerprint(data: bytes, is_decoded: bool = False, is_named: bool = False) -> Fingerprint:
     # A power of two, so that few sizes must be searched for.
     block_bytes = min(BLOCK_BYTES, 1 << (((len(data) + 1) // 2).bit_length() - 1))
     span = 2 * block_bytes - 1
@@ -43,7 +45,7 @@ def build_fingerprint(data: bytes, is_decoded: bool = False) -> Fingerprint:
     offset = max(offsets, key=lambda start: len(set(data[start : start + span])))
     starts = range(offset, offset + block_bytes)
     hashes = tuple(xxh3_64_intdigest(data[start : start + block_bytes]) for start in starts)
-    return Fingerprint(len(data), hash_chunk(data), offset, hashes, is_decoded)
+    return Fingerprint(len(data), hash_chunk(data), offset, hashes, is_decoded, is_named)
 
 
 def build_edge_fingerprint(chunk: bytes) -> Fingerprint:

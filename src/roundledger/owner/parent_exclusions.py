@@ -128,8 +128,9 @@ class ParentExclusions:
             try:
                 await check_unless_shared(check, *source, self.saved)
             except ExcludedDataError as error:
-                # Without the parent's `owner/`, a shared footer looks like its document.
-                if not (self.skips_failures and self._parent and not self.saved):
+                # Without the parent's `owner/` or servers, shared text looks like its document.
+                is_named = any(item and item.is_named for item in error.offsets)
+                if is_named or not (self.skips_failures and self._parent):
                     raise
                 self.notes.append(f"Ignored because of {self.skip_option}: {error}.")
         return self.saved.union(

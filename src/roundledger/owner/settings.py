@@ -306,7 +306,7 @@ class ParentSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # That run's directory, if it is yours. Its owner/ recognizes the documents that it excluded.
     directory: str | None = None
     # Go on although that run has excluded data which its servers no longer list or serve, or,
-    # without `directory`, although the dataset has an excluded chunk.
+    # unless a document matches, although the dataset has an excluded chunk.
     skip_exclusions: bool = False
 
 

@@ -25,12 +25,12 @@ async def check_unless_shared(
     shards_path: Path | None,
     saved: Iterable[Fingerprint],
 ) -> None:
-    """Accept the copies that `manifest`'s run has outside its exclusions, or `saved` as edges."""
+    """Accept the chunks that `manifest`'s run has outside its exclusions, or `saved` as edges."""
     try:
         await asyncio.to_thread(check_dataset)
     except ExcludedDataError as error:
         edge_digests = select_edge_digests(saved)
-        stored = [item for item in error.offsets if item and not item.is_decoded]
+        stored = [item for item in error.offsets if item and not item.is_named]
         found = [item for item in stored if item.digest not in edge_digests]
         shared = set(stored).difference(found)
         if found and len(stored) == len(error.offsets):

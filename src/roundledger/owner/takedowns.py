@@ -142,7 +142,9 @@ class TakedownPlanner:
             )
         for index in absent:
             self.report_note(f"Not found: {names[index]} is erased already, or does not match.")
-        self.fingerprints += (build_fingerprint(item, bool(decode_chunk)) for item in patterns)
+        self.fingerprints += (
+            build_fingerprint(item, bool(decode_chunk), is_named=True) for item in patterns
+        )
         size = self._spec.chunk_bytes
         # A range of shards is of whole chunks, although the document need not be.
         edge_indexes = {
