@@ -34,6 +34,9 @@ always ended, but took 45 to 96 s, for two reasons.
 | Each inspection of an unreadable object took five attempts and 2.3 s of backoff, one object after another, and again at every poll. A round of 3,000 blocks would take two hours | For 20 s after one object has failed all five while the probe worked, a failed read goes to the probe at once |
 | A member that had declared an object lost never looked at it again. After a peer had replaced it, the others replaced it too, 15 and 30 s later, and each write restarted every member's wait for durability | A damaged object is downloaded once per version, and counts again if it matches its digest |
 
+A later failure, with every round unarchived, came from the test's machine. SeaweedFS names its sockets in `/tmp` by port, so servers in separate network
+namespaces take each other's. Without any node, that made a store answer every read and write with `InternalError`. With a private `/tmp`, the script passed 24 of 24 runs.
+
 Dropping the retries altogether was rejected: at 10% random errors, no pass over a large round would end without a false loss.
 
 **Tests.** `tests/aggregator/test_archive_losses.py`, and `test_retention_counts_no_lost_object`.

@@ -21,6 +21,8 @@ files have no proofs. Only `export`, which has all stripes, finds wrong copies t
 narrowed the promise. It now answers `unavailable`, with the `seal_index` to use, until the round is final. A client of an earlier release
 retries, and gets the final bytes. The project's own clients name the commit or read only final rounds.
 
+Two other scripts read a non-final round's updates on the way, and now need `seal_index` for that read.
+
 | Alternative | Why not |
 |---|---|
 | Serve the final bytes from the start, as the script of the find expects | They do not exist yet: the hosts compute them after the conviction |

@@ -6,12 +6,18 @@ from contextlib import suppress
 import pytest
 from msgspec.structs import replace
 
+from roundledger.protocol.api.nodes import REEXECUTE_STRIPE, ReexecuteRequest
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
 from roundledger.protocol.api.stripes import GET_SUM, ObjectRead
 from roundledger.protocol.contributions import Slot
 from roundledger.protocol.manifest import PolicyV2
 from roundledger.protocol.orders import ExcludeData, Order, RemoveData
-from roundledger.protocol.replies import RequestError, UnavailableError
+from roundledger.protocol.replies import (
+    InvalidRequestError,
+    NotFoundError,
+    RequestError,
+    UnavailableError,
+)
 from roundledger.protocol.takedowns import ChunkRange, RemovedChunks, RoundReaders
 from roundledger.server.aggregator.ingest.equivocation import MAX_HEADERS_PER_EXECUTOR
 from roundledger.server.aggregator.repair import compaction
@@ -29,6 +35,15 @@ from tests.client.scenarios import (
 )
 
 
+async def check_replay_inputs(cluster):
+    """Require round 1's sum, or else its updates."""
+    with suppress(RequestError):
+        digest = cluster.replica.round_replies[1][0].commit.results[0].aggregate
+        await cluster.call(0, GET_SUM, ObjectRead(0, 1, digest))
+        return
+    await cluster.check_updates(0, 1)
+
+
 @pytest.mark.xfail(strict=True, raises=UnavailableError, reason="a parity restores one update")
 @pytest.mark.parametrize(("fake_indexes", "has_parity"), [({0, 1}, True), ({0}, False)])
 @run_simulated
@@ -44,14 +59,10 @@ async def test_a_round_stays_replayable_after_the_archive_loses_its_missed_fakes
     for index in () if has_parity else cluster.indexes:
         cluster.disks[index].delete_file(*cluster.list_files(index, ".parity"))
     await asyncio.sleep(60)
-    with suppress(RequestError):
-        digest = cluster.state.final_commit.results[0].aggregate
-        await cluster.call(0, GET_SUM, ObjectRead(0, 1, digest))
-        return
-    await cluster.check_updates(0, 1)
+    await check_replay_inputs(cluster)
 
 
-@pytest.mark.xfail(strict=True, raises=RequestError, reason="release 0.2.0 kept no sum")
+@pytest.mark.xfail(strict=True, raises=InvalidRequestError, reason="release 0.2.0 kept no sum")
 @run_simulated
 async def test_a_fake_that_an_earlier_release_pruned_stays_replayable():
     cluster = await Cluster(retention_rounds=1).start()
@@ -64,10 +75,17 @@ async def test_a_fake_that_an_earlier_release_pruned_stays_replayable():
         await history.write_result(index, await history.read_result(1))
         await history.delete_other_copies(index)
     await asyncio.sleep(60)
-    await cluster.call(0, GET_SUM, ObjectRead(0, 1, index.commit.result.aggregate))
+    with suppress(NotFoundError):
+        await check_replay_inputs(cluster)
+        return
+    # Replay re-executes a round of which nothing is left.
+    transport = cluster.network.create_transport("aggregator-0")
+    for header in cluster.replica.round_replies[1][1]:
+        request = ReexecuteRequest(header, (bytes(32),), 0)
+        await transport.call("referee-0", REEXECUTE_STRIPE, request, timeout_ms=1_000)
 
 
-@pytest.mark.xfail(strict=True, raises=RequestError, reason="a parity restores one update")
+@pytest.mark.xfail(strict=True, raises=NotFoundError, reason="a parity restores one update")
 @run_simulated
 async def test_a_pruned_round_that_read_removed_data_outlives_the_loss_of_its_archived_sum():
     cluster = await Cluster(8, archive=create_archive(), retention_rounds=1).start()
@@ -83,7 +101,7 @@ async def test_a_pruned_round_that_read_removed_data_outlives_the_loss_of_its_ar
     [key] = [key for key in cluster.archive.objects if key.endswith("/sum-000000")]
     del cluster.archive.objects[key]
     await asyncio.sleep(90)
-    await cluster.call(0, GET_SUM, ObjectRead(0, 1, summary.commit.results[0].aggregate))
+    await check_replay_inputs(cluster)
 
 
 async def lose_isolated_member(cluster, upload):

@@ -1,6 +1,7 @@
 """The archive loses a fake that the audits missed, after every member has deleted its copy."""
 
 import asyncio
+from random import Random
 
 import pytest
 from msgspec.structs import replace
@@ -118,3 +119,100 @@ async def test_lost_updates_that_read_removed_data_are_restored(host_indexes, de
         cluster.replica.open_round()
         await asyncio.sleep(delay_seconds)
     await check_recovery(cluster)
+
+
+def replace_member(cluster, index):
+    cluster.crash_node(index)
+    cluster.disks[index].wipe()
+    cluster.start_node(index)
+
+
+async def remove_data(cluster, host_indexes):
+    for state in cluster.state, *(node.state for node in cluster.nodes.values()):
+        state.removal = RemoveData(RemovedChunks(), (RoundReaders(1, host_indexes),))
+    cluster.replica.open_round()
+    await asyncio.sleep(5)
+
+
+async def archive_sum():
+    cluster = await Cluster(8, archive=create_archive(), retention_rounds=1).start()
+    await cluster.run_rounds(1)
+    summary, *rest = cluster.replica.round_replies[1]
+    cluster.replica.round_replies[1] = replace(summary, reexecuted_count=8), *rest
+    await cluster.run_rounds(1, is_finalized=True)
+    await asyncio.sleep(20)
+    return cluster
+
+
+def delete_objects(cluster, *prefixes):
+    for key in list(cluster.archive.objects):
+        if key.partition("/0000000001/")[2].startswith(prefixes):
+            del cluster.archive.objects[key]
+
+
+@run_simulated
+async def test_a_replacement_is_incomplete_while_the_members_with_a_parity_are_silent():
+    cluster = await archive_fake(scrub_interval_ms=10**6)
+    cluster.network.partition(["aggregator-0"], ["aggregator-1", "aggregator-2"])
+    replace_member(cluster, 0)
+    await asyncio.sleep(30)
+    assert cluster.get_metric(0, "incomplete_final_rounds")
+    cluster.network.heal()
+    await wait_until(lambda: not cluster.get_metric(0, "incomplete_final_rounds"))
+    assert cluster.list_files(0, ".parity")
+
+
+@run_simulated
+async def test_a_replacement_copies_the_readers_of_removed_data_without_the_archive():
+    cluster = await archive_fake()
+    await remove_data(cluster, (0, 2))
+    with cluster.archive.fail_requests(Random(1)):
+        replace_member(cluster, 0)
+        await cluster.wait_until_ready()
+        await wait_until(lambda: not cluster.get_metric(0, "incomplete_final_rounds"))
+        assert len(cluster.list_files(0, ".update")) == 2
+
+
+@run_simulated
+async def test_a_member_is_incomplete_until_it_has_the_readers_of_removed_data():
+    cluster = await archive_fake()
+    with cluster.archive.fail_requests(Random(1)):
+        await remove_data(cluster, (0, 2))
+        assert cluster.get_metric(0, "incomplete_final_rounds")
+
+
+@run_simulated
+async def test_a_held_round_whose_sum_was_lost_is_archived_again():
+    cluster = await archive_sum()
+    await remove_data(cluster, (0,))
+    delete_objects(cluster, "sum-")
+    await asyncio.sleep(120)
+    cluster.block_referee()
+    cluster.restart_nodes(wiped_indexes=cluster.indexes)
+    await cluster.wait_until_ready()
+    await cluster.check_updates(0, 1)
+
+
+@pytest.mark.parametrize("lost_names", [("index",), ("index", "delta-")])
+@run_simulated
+async def test_a_lost_group_reads_an_archived_sum_without_its_index(lost_names):
+    cluster = await archive_sum()
+    cluster.block_referee()
+    cluster.restart_nodes(wiped_indexes=cluster.indexes)
+    delete_objects(cluster, *lost_names)
+    await cluster.wait_until_ready()
+
+
+@run_simulated
+async def test_a_start_notices_missing_updates_that_the_archive_does_not_have_yet():
+    cluster = await Cluster(archive=create_archive(), scrub_interval_ms=10**6).start()
+    with cluster.archive.fail_requests(Random(1)):
+        await cluster.run_rounds(3, is_finalized=True)
+        await cluster.wait_for_history()
+        await asyncio.sleep(1)
+        cluster.crash_node(0)
+        cluster.disks[0].delete_file(*cluster.list_files(0, "0000000001.uploads"))
+        cluster.start_node(0)
+        await cluster.wait_until_ready()
+        await wait_until(lambda: not cluster.get_metric(0, "incomplete_final_rounds"))
+        assert cluster.count_local_rounds(0) == 3

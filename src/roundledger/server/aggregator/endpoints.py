@@ -46,6 +46,13 @@ class IndexRequest(Message, frozen=True):
     round_number: PositiveRoundField
 
 
+class ParityRequest(Message, frozen=True):
+    stripe_index: Unsigned
+    round_number: PositiveRoundField
+    # Asks instead for the kept copy of this update, which read removed data.
+    update_index: Unsigned | None = None
+
+
 class ParityReply(Message, frozen=True):
     parity: memoryview
 
@@ -90,7 +97,7 @@ FETCH_INDEX = Endpoint(
     "fetch_index", IndexRequest, FinalIndex, "Where a member keeps the updates of a final round."
 )
 FETCH_PARITY = Endpoint(
-    "fetch_parity", IndexRequest, ParityReply, "The XOR of the updates of an archived round."
+    "fetch_parity", ParityRequest, ParityReply, "The XOR of the updates of an archived round."
 )
 PIN_FINAL_STATE = Endpoint(
     "pin_final_state",

@@ -103,6 +103,7 @@ class GroupMember:
 
         self.guard = guard = LedgerGuard(store, context.problems)
         self._keeper = HistoryKeeper(store, peers, pacer, guard, deriver.get_derived_round)
+        self._removed_data = RemovedDataKeeper(store, peers)
         self._restorer = UpdateRestorer(context, store, peers)
         self._repairer = OpenRoundRepairer(store, peers, pacer, deriver, self._restorer)
         self._final_state = FinalStateRepairer(store, states, deriver, transfer, pacer)
@@ -145,7 +146,7 @@ class GroupMember:
             AbandonedUploadCollector(store, self.pending).reconcile,
         ]
         if store.archive:
-            reconcilers.append(RemovedDataKeeper(store).reconcile)
+            reconcilers.append(self._removed_data.reconcile)
         if retention_rounds := self.stripe.settings.retention_rounds:
             reconcilers.append(Pruner(store, self.peers, retention_rounds).reconcile)
         async with asyncio.TaskGroup() as tasks:
@@ -187,6 +188,7 @@ class GroupMember:
         unlisted_count = max(0, state.final_round - self._keeper.listed_round)
         numbers = store.incomplete_rounds | store.rounds_with_lost_parts
         numbers.update(
+            (item.round_number for item in self._removed_data.list_unkept_readers()),
             (
                 number
                 for number in store.rounds.list_rounds()

@@ -49,7 +49,8 @@ class ArchiveScrubber:
         if index.location in LOCAL_LOCATIONS:
             return
         async with store.history.lock_round(number):
-            await restore_parity(store, self._peers, number)
+            with suppress(UnavailableError):
+                await restore_parity(store, self._peers, number)
         total_bytes = index.count_content_bytes(store.stripe.payload_bytes)
         for block_index, digest in enumerate(index.block_digests):
             byte_count = min(ARCHIVE_BLOCK_BYTES, total_bytes - block_index * ARCHIVE_BLOCK_BYTES)

@@ -284,7 +284,7 @@ class Archiver:
     async def _may_upload(self, copy: _RoundCopy, name: str, replaced: ObjectInfo | None) -> bool:
         store, index, earlier = self._store, copy.index, copy.earlier_index
         is_check_due = name == INDEX_OBJECT_NAME or not copy.has_uploaded
-        if is_check_due and await self._archive.find_pruned_index(index):
+        if is_check_due and await self._is_pruned_elsewhere(index):
             return False
         if replaced is None or index.location not in LOCAL_LOCATIONS:
             return True
@@ -305,6 +305,13 @@ class Archiver:
                 return False
             copy.earlier_index = None
         return True
+
+    async def _is_pruned_elsewhere(self, index: FinalIndex) -> bool:
+        """A sum that the archive has lost replaces nothing, and no pruner may write it again."""
+        pruned = await self._archive.find_pruned_index(index)
+        if pruned and pruned.location is Location.ARCHIVED_SUM:
+            return pruned == await self._archive.infer_sum_index(index.commit)
+        return pruned is not None
 
     async def _upload_object(self, key: str, data: bytes, summary: ObjectSummary) -> ObjectInfo:
         client = self._archive.client

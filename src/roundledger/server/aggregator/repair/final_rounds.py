@@ -32,7 +32,11 @@ from roundledger.server.aggregator.store.final_index import (
     FinalIndex,
     Location,
 )
-from roundledger.server.aggregator.store.history_store import RESULT_SUFFIX, ROUNDS_PER_DIRECTORY
+from roundledger.server.aggregator.store.history_store import (
+    PARITY_SUFFIX,
+    RESULT_SUFFIX,
+    ROUNDS_PER_DIRECTORY,
+)
 from roundledger.server.aggregator.store.records import Extent
 from roundledger.server.aggregator.store.space import SpaceUse
 from roundledger.server.aggregator.store.stripe_store import StripeStore
@@ -84,16 +88,24 @@ class HistoryKeeper:
                 names = await history.list_names(number)
             is_local = any(history.format_name(number, kind) in names for kind in LOCAL_LOCATIONS)
             has_result = history.format_name(number, RESULT_SUFFIX) in names
-            if not (has_result and (is_local or store.archive or await self._is_pruned(number))):
+            if not (has_result and (is_local or await self._needs_no_file(number, names))):
                 store.incomplete_rounds.add(number)
             elif is_local and store.archive:
                 store.unarchived_rounds.add(number)
         self.listed_round = final_round
 
-    async def _is_pruned(self, round_number: int) -> bool:
-        index = await self._store.history.find_index(round_number)
-        has_retention = self._store.stripe.settings.retention_rounds is not None
-        return has_retention and index is not None and index.location is Location.PRUNED
+    async def _needs_no_file(self, round_number: int, names: set[str]) -> bool:
+        """Return whether the round's content is archived or pruned, rather than missing."""
+        store, history = self._store, self._store.history
+        has_retention = store.stripe.settings.retention_rounds is not None
+        # Without retention, a parity proves that the archive had the round, which saves a read.
+        has_parity = history.format_name(round_number, PARITY_SUFFIX) in names
+        if store.archive and has_parity and not has_retention:
+            return True
+        index = await history.find_index(round_number)
+        if index is None or index.location in LOCAL_LOCATIONS:
+            return False
+        return bool(store.archive) or (has_retention and index.location is Location.PRUNED)
 
     async def reconcile(self) -> None:
         while batch := self._select_batch():

@@ -1,6 +1,8 @@
 """Keeps the updates that read removed data on the disk, because nothing can execute them again."""
 
 from roundledger.protocol.takedowns import RoundReaders
+from roundledger.server.aggregator.peers import PeerGroup
+from roundledger.server.aggregator.repair.parities import fetch_copy
 from roundledger.server.aggregator.store.final_index import PRUNED_LOCATIONS
 from roundledger.server.aggregator.store.space import SpaceUse
 from roundledger.server.aggregator.store.stripe_store import StripeStore
@@ -10,19 +12,25 @@ from roundledger.server.aggregator.tasks import RetrySchedule
 class RemovedDataKeeper:
     """Only a member with an archive needs it. Each process checks each copy once."""
 
-    def __init__(self, store: StripeStore) -> None:
+    def __init__(self, store: StripeStore, peers: PeerGroup) -> None:
         self._store = store
+        self._peers = peers
         self._kept: set[RoundReaders] = set()
         self._retries: RetrySchedule[RoundReaders] = RetrySchedule(store.stripe.settings)
         self._completed_removal: object = None
+
+    def list_unkept_readers(self) -> list[RoundReaders]:
+        removal = self._store.ledger.state.removal
+        if not (self._store.archive and removal) or removal is self._completed_removal:
+            return []
+        return [item for item in removal.readers if item not in self._kept]
 
     async def reconcile(self) -> None:
         store, removal = self._store, self._store.ledger.state.removal
         if removal is None or removal is self._completed_removal:
             return
         if store.space.has_room(store.stripe.payload_bytes, SpaceUse.OPTIONAL):
-            readers = [item for item in removal.readers if item not in self._kept]
-            await self._retries.attempt_all(readers, self._keep_updates)
+            await self._retries.attempt_all(self.list_unkept_readers(), self._keep_updates)
             self._completed_removal = removal
 
     async def _keep_updates(self, readers: RoundReaders) -> None:
@@ -37,6 +45,7 @@ class RemovedDataKeeper:
                 break
             store.space.allocate_bytes(size, SpaceUse.OPTIONAL)
             start = update_index * size
-            payload = await store.read_updates(commit, start, start + size)
+            copied = await fetch_copy(store, self._peers, number, update_index)
+            payload = copied or await store.read_updates(commit, start, start + size)
             await history.write_kept_update(number, update_index, payload)
         self._kept.add(readers)

@@ -8,6 +8,7 @@ from roundledger.server.aggregator.derive.deriver import Deriver
 from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.repair.compaction import LostUpdatesError, collect_sum
 from roundledger.server.aggregator.repair.final_rounds import HistoryKeeper
+from roundledger.server.aggregator.repair.pruned_sums import find_sum
 from roundledger.server.aggregator.repair.updates import UpdateRestorer
 from roundledger.server.aggregator.store.final_index import ARCHIVED_LOCATIONS, Location
 from roundledger.server.aggregator.store.stripe_store import StripeStore
@@ -139,9 +140,10 @@ class LostRoundRepairer:
         if store.rounds.holds(number, digest) or await archive.find_delta(number, digest):
             return () if index else headers
         try:
-            if index and index.location is Location.ARCHIVED_SUM:
-                stripe_sum = await archive.compute_sum(index)
-            else:
+            stripe_sum = None
+            if not index or index.location is Location.ARCHIVED_SUM:
+                stripe_sum = await find_sum(store, self._peers, commit)
+            if stripe_sum is None:
                 stripe_sum = await collect_sum(store, self._peers, commit)
         except LostUpdatesError as error:
             return tuple(headers[update_index] for update_index in error.update_indexes)

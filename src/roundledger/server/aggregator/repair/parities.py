@@ -12,8 +12,8 @@ import numpy as np
 
 from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.identifiers import RoundNumber
-from roundledger.protocol.replies import RequestError
-from roundledger.server.aggregator.endpoints import FETCH_PARITY, IndexRequest
+from roundledger.protocol.replies import NotFoundError, RequestError, UnavailableError
+from roundledger.server.aggregator.endpoints import FETCH_PARITY, ParityRequest
 from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.store.final_index import UPDATE_LOCATIONS, FinalIndex
 from roundledger.server.aggregator.store.space import SpaceUse
@@ -40,13 +40,26 @@ async def store_parity(store: StripeStore, index: FinalIndex) -> None:
 
 async def restore_parity(store: StripeStore, peers: PeerGroup, round_number: int) -> None:
     """Copy a missing or damaged parity from a peer. Rounds of earlier releases have none."""
-    if _has_room(store) and not await store.history.find_parity(round_number):
-        for name in peers.peer_names:
-            if not peers.is_suspected(name) and (
-                parity := await _fetch_parity(store, peers, name, round_number)
-            ):
-                await store.history.write_parity(round_number, parity)
-                return
+    is_missing = _has_room(store) and not await store.history.find_parity(round_number)
+    if is_missing and (parity := await fetch_copy(store, peers, round_number)):
+        await store.history.write_parity(round_number, parity)
+
+
+async def fetch_copy(
+    store: StripeStore, peers: PeerGroup, round_number: int, update_index: int | None = None
+) -> memoryview | None:
+    """Return a peer's parity or kept update, or None if a majority lacks it."""
+    answer_count = 1
+    for name in peers.sort_by_health(peers.peer_names):
+        if answer_count >= peers.majority and peers.is_suspected(name):
+            break
+        with suppress(RequestError):
+            if data := await _fetch_file(store, peers, name, round_number, update_index):
+                return data
+            answer_count += 1
+    if answer_count < peers.majority:
+        raise UnavailableError(f"only {answer_count} members of the group answered")
+    return None
 
 
 async def iterate_parities(
@@ -56,7 +69,10 @@ async def iterate_parities(
     if own_parity := await store.history.find_parity(round_number):
         yield own_parity
     for name in peers.sort_by_health(peers.peer_names):
-        if parity := await _fetch_parity(store, peers, name, round_number):
+        parity = None
+        with suppress(RequestError):
+            parity = await _fetch_file(store, peers, name, round_number, None)
+        if parity:
             yield parity
 
 
@@ -65,12 +81,12 @@ def _has_room(store: StripeStore) -> bool:
     return store.space.has_room(store.stripe.payload_bytes, SpaceUse.OPTIONAL)
 
 
-async def _fetch_parity(
-    store: StripeStore, peers: PeerGroup, name: str, round_number: int
+async def _fetch_file(
+    store: StripeStore, peers: PeerGroup, name: str, round_number: int, update_index: int | None
 ) -> memoryview | None:
-    request = IndexRequest(store.stripe.index, RoundNumber(round_number))
-    with suppress(RequestError):
-        parity = (await peers.call(name, FETCH_PARITY, request)).parity
-        if len(parity) == store.stripe.payload_bytes:
-            return parity
+    request = ParityRequest(store.stripe.index, RoundNumber(round_number), update_index)
+    with suppress(NotFoundError):
+        data = (await peers.call(name, FETCH_PARITY, request)).parity
+        if len(data) == store.stripe.payload_bytes:
+            return data
     return None

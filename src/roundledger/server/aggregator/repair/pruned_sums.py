@@ -44,6 +44,9 @@ async def find_sum(store: StripeStore, peers: PeerGroup, commit: StripeCommit) -
     if outage:
         raise outage
     archived = await store.find_archived_index(commit, Location.ARCHIVED_SUM)
+    if store.archive and not (archived or index):
+        with suppress(UnavailableError):
+            archived = await store.archive.infer_sum_index(commit)
     if archived and archived != index:
         with suppress(DamagedRecordError, UnavailableError):
             return await store.read_sum(archived)

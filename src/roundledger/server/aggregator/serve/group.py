@@ -14,6 +14,7 @@ from roundledger.server.aggregator.endpoints import (
     FinalStateRequest,
     IndexRequest,
     ParityReply,
+    ParityRequest,
 )
 from roundledger.server.aggregator.serve.downloads import select_range
 from roundledger.server.aggregator.serve.weights import WeightsBuilder
@@ -73,10 +74,16 @@ class GroupHandler:
             return index
         raise NotFoundError(f"round {request.round_number} has no result file")
 
-    async def get_parity(self, request: IndexRequest) -> ParityReply:
-        if parity := await self._store.history.find_parity(request.round_number):
-            return ParityReply(memoryview(parity))
-        raise NotFoundError(f"round {request.round_number} has no parity file")
+    async def get_parity(self, request: ParityRequest) -> ParityReply:
+        history, number, index = self._store.history, request.round_number, request.update_index
+        read = (
+            history.find_parity(number)
+            if index is None
+            else history.find_kept_update(number, index)
+        )
+        if data := await read:
+            return ParityReply(memoryview(data))
+        raise NotFoundError(f"round {number} has no such file")
 
     async def pin_final_state(self, request: FinalStateRequest) -> FinalStateReply:
         states, final_round = self._states, self._store.ledger.state.final_round

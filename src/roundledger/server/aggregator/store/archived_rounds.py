@@ -17,7 +17,7 @@ from roundledger.server.aggregator.store.final_index import (
     Location,
     RoundResult,
 )
-from roundledger.server.aggregator.store.records import StoredObject
+from roundledger.server.aggregator.store.records import Extent, StoredObject
 from roundledger.server.aggregator.store.verified import matches_digest, verify_record, verify_sum
 from roundledger.server.aggregator.stripe import Stripe, StripeCommit
 from roundledger.server.caching import LruCache, SingleFlight
@@ -99,6 +99,22 @@ class ArchivedRounds:
         if not any(digests):
             return None
         return FinalIndex(commit, Location.ARCHIVED, block_digests=tuple(digests))
+
+    async def infer_sum_index(self, commit: StripeCommit) -> FinalIndex | None:
+        """Like `infer_index`, for the blocks of a sum up to the first missing one."""
+        digests: list[Digest] = []
+        total_bytes = 0
+        while total_bytes == len(digests) * ARCHIVE_BLOCK_BYTES:
+            name = format_block_name(Location.ARCHIVED_SUM, len(digests))
+            info = await self.client.inspect_object(self.format_key(commit.round_number, name))
+            if info is None:
+                break
+            digests.append(info.summary.digest)
+            total_bytes += info.summary.byte_count
+        extents = (Extent(0, total_bytes),)
+        return (
+            FinalIndex(commit, Location.ARCHIVED_SUM, extents, tuple(digests)) if digests else None
+        )
 
     async def find_pruned_index(self, index: FinalIndex) -> FinalIndex | None:
         """Return the archive's index if another member has pruned the updates of `index`."""
