@@ -30,7 +30,8 @@ That test also broke the first rules for other slots. One that the ledger did no
 prove an excused pair again before its round has opened. And any participant's slot was tried, so one key held finality with pairs on which the plug-in raises.
 
 **What remains.** In a plug-in's run, an equivocation on a slot that the ledger never gave to the key convicts nobody. Clones sign the same bytes in a
-history that a restore discards, and its weights are gone. Clones whose machines differ but are each deterministic sign the same bytes as a cheater.
+history that a restore discards, and its weights are gone. The same holds for a slot that a rollback abandoned, once its round is final: an independent
+test found that case. A key's proof beyond 64 open ones is dropped too, which matters only if all of those vary. Clones whose machines differ but are each deterministic sign the same bytes as a cheater.
 
 **Cost.** With a plug-in, an equivocation needs a working referee, and delays finality by one confirmed re-execution. Built-in programs are not affected.
 Earlier releases cannot replay a version 1 run past that command. It has no pardons, so a wrong conviction there would be worse.

@@ -86,3 +86,16 @@ def test_volunteer_refuses_a_replaced_certificate(tmp_path):
     with suppress(UnavailableError):
         reply = call_server(stolen_context, invitation.trust)
     assert reply is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no other file names a revocation")
+def test_directory_with_only_the_manifest_and_urls_refuses_a_replaced_certificate(tmp_path):
+    owner = create_small_run(tmp_path / "run", replica_count=1)
+    stolen_context, reply = load_context(owner.directory, "referee-0"), None
+    rotate_node_keys(owner, "referee-0")
+    (tmp_path / "public").mkdir()
+    for name in ("manifest.bin", "urls.toml"):
+        shutil.copy(tmp_path / "run" / name, tmp_path / "public")
+    with suppress(UnavailableError):
+        reply = call_server(stolen_context, RunDirectory(tmp_path / "public").read_trust())
+    assert reply is None

@@ -169,3 +169,27 @@ def test_only_a_slot_of_the_key_is_tried_and_no_slot_of_a_lost_history_convicts(
 def test_equivocation_on_a_base_that_the_round_never_had_is_logged():
     script, _ = start_script()
     assert build_equivocation_command(script.state, build_proof(1))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its weights are gone, so no trial")
+def test_equivocation_on_an_abandoned_slot_of_a_final_round_is_logged():
+    script = AuditScript(2, 1)
+    script.apply(REVISION)
+    script.run_rounds(2, fakes=[1])
+    base_digest = script.get_header(2, 0).body.slot.base_digest
+    for header in [script.get_header(number, 1) for number in (1, 2)]:
+        script.reexecute_header(header)
+    script.close_round()
+    script.run_rounds()
+    script.settle_rounds()
+    if script.state.final_round != 2:
+        pytest.fail("round 2 is not final")
+    assert build_equivocation_command(script.state, build_proof(2, base_digest))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the state is bounded")
+def test_equivocation_beyond_the_bound_is_logged():
+    script, _ = start_script()
+    for number in range(1, 1 + MAX_SUSPICIONS_PER_EXECUTOR):
+        script.apply(entries.SuspectEquivocation(build_proof(number)))
+    assert build_equivocation_command(script.state, build_proof(99), is_final=True)
