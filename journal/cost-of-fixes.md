@@ -10,4 +10,13 @@ warm-up, on an otherwise idle virtual machine with 32 cores (AMD EPYC).
 
 The median is 6% higher, which is inside the range of the released code, though three of the four pairs were slower.
 Likely causes are the state check before each reveal and each host's read of the exclusions; neither was timed alone.
+
+The same comparison followed the later fixes, on another such machine:
+
+| Commit | Median round of each run, s | Median | CPU time of the replicas per round, s |
+|---|---|---|---|
+| df44774 | 0.399, 0.379, 0.388, 0.368 | 0.383 | 0.65 to 0.66 |
+| 6144b15 | 0.439, 0.390, 0.415, 0.460 | 0.427 | 0.75 to 0.82 |
+
+The median is now 11% higher, and all four pairs were slower. No fix was timed alone.
 Goodput, rollbacks and 6,000 hosts were not measured again.
