@@ -1,10 +1,19 @@
 """Re-executions for aggregators that have lost an update."""
 
-from msgspec.structs import replace
+import asyncio
+import dataclasses
+import itertools
+
+import pytest
+from msgspec.structs import force_setattr, replace
 
 from roundledger.protocol.api.nodes import REEXECUTE_STRIPE, ReexecuteRequest
 from roundledger.protocol.digests import hash_object
+from roundledger.protocol.errors import ConfigurationError, CorruptMemoryError
 from roundledger.protocol.merkle import compute_merkle_root
+from roundledger.protocol.replies import UnavailableError
+from roundledger.server.referee.evaluator import Evaluator
+from roundledger.training.execution import CorruptInputError
 from tests.referee.scenarios import fetch_task
 from tests.referee.test_referee import Scenario
 
@@ -18,3 +27,86 @@ def test_a_correct_update_under_a_false_trace_commitment_is_returned():
         return compute_merkle_root([hash_object(reply.payload)]) == header.update_digest
 
     assert Scenario(faulty_step=2).run(play_scenario)
+
+
+async def build_request(cluster, host_index=1):
+    task = await fetch_task(cluster, 1, host_index)
+    return ReexecuteRequest(task.header, task.stripe_weights, 0)
+
+
+async def dispatch_request(cluster, request):
+    return await cluster.nodes["referee-0"].service.dispatch(REEXECUTE_STRIPE, request)
+
+
+def edit_executions(monkeypatch, edit_execution, edited_count):
+    execute_slot, indexes = Evaluator.execute_slot, itertools.count()
+
+    async def execute_and_edit(*arguments):
+        execution = await execute_slot(*arguments)
+        return edit_execution(execution) if next(indexes) < edited_count else execution
+
+    monkeypatch.setattr(Evaluator, "execute_slot", execute_and_edit)
+
+
+def corrupt_update(execution):
+    return dataclasses.replace(execution, stripe_payloads=(b"wrong",), update_digest=bytes(32))
+
+
+def test_request_that_changed_in_memory_counts_as_lost():
+    async def play_scenario(cluster, _):
+        request = await build_request(cluster)
+        force_setattr(request.header.body.slot, "round_number", 9)
+        with pytest.raises(UnavailableError, match="fails its checksum"):
+            await dispatch_request(cluster, request)
+
+    Scenario().run(play_scenario)
+
+
+def test_one_wrong_execution_does_not_refuse_a_correct_header(monkeypatch):
+    async def play_scenario(cluster, _):
+        request = await build_request(cluster)
+        edit_executions(monkeypatch, corrupt_update, edited_count=1)
+        payload = (await dispatch_request(cluster, request)).payload
+        assert compute_merkle_root([hash_object(payload)]) == request.header.body.update_digest
+
+    Scenario().run(play_scenario)
+
+
+def test_damaged_input_does_not_refuse_a_correct_header(monkeypatch):
+    def raise_error(_):
+        raise CorruptInputError("stripe 0 has changed", 0)
+
+    async def play_scenario(cluster, _):
+        request = await build_request(cluster)
+        edit_executions(monkeypatch, raise_error, edited_count=1)
+        with pytest.raises(UnavailableError, match="stripe 0 has changed"):
+            await dispatch_request(cluster, request)
+
+    Scenario().run(play_scenario)
+
+
+def test_referee_that_fails_its_self_test_does_not_refuse_a_correct_header(monkeypatch):
+    async def fail_self_test(_):
+        raise ConfigurationError("another release is installed")
+
+    async def play_scenario(cluster, _):
+        request = await build_request(cluster)
+        edit_executions(monkeypatch, corrupt_update, edited_count=100)
+        with pytest.raises(UnavailableError, match="self-test"):
+            await dispatch_request(cluster, request)
+
+    monkeypatch.setattr(Evaluator, "run_self_test", fail_self_test)
+    Scenario().run(play_scenario)
+
+
+def test_referee_restarts_instead_of_proposing_a_damaged_verdict_without_end():
+    async def play_scenario(cluster, _):
+        request = await build_request(cluster)
+        header = replace(request.header.body, trace_commitment=bytes(32))
+        damaged = replace(request.header, body=header)
+        await dispatch_request(cluster, ReexecuteRequest(damaged, request.stripe_weights, 0))
+        await asyncio.sleep(5)
+
+    with pytest.raises(ExceptionGroup) as caught:
+        Scenario().run(play_scenario)
+    assert caught.group_contains(CorruptMemoryError, match="RecordVerdict")

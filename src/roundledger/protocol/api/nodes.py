@@ -121,7 +121,7 @@ class SketchSeedReply(CheckedReply, frozen=True):
     seed: Digest
 
 
-class ReexecuteRequest(Message, frozen=True):
+class ReexecuteRequest(CheckedMessage, frozen=True):
     header: SignedHeader
     stripe_weights: tuple[Digest, ...]
     stripe_index: Unsigned

@@ -11,16 +11,17 @@ from roundledger.client.reference import Reference, fetch_base_weights
 from roundledger.concurrency import get_monotonic_ms, wait_for_event
 from roundledger.dispute.credentials import GameCredentials
 from roundledger.dispute.game import Game
-from roundledger.ledger.authentication import get_public_key
+from roundledger.ledger.authentication import get_public_key, iterate_signed_statements
 from roundledger.ledger.disputes import list_convictions, needs_reexecution
 from roundledger.ledger.takedowns import has_removed_data
 from roundledger.protocol.audits import Challenge, SlotResult, get_claimed_result
 from roundledger.protocol.contributions import Header, Slot, hash_header
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.entries import RecordEquivocation, RecordVariation, RecordVerdict
-from roundledger.protocol.errors import RoundledgerError, VerificationError
+from roundledger.protocol.entries import Command, RecordEquivocation, RecordVariation, RecordVerdict
+from roundledger.protocol.errors import CorruptMemoryError, RoundledgerError, VerificationError
 from roundledger.protocol.evidence import EquivocationProof, FraudProof, Verdict
 from roundledger.protocol.replies import UnavailableError
+from roundledger.protocol.signatures import verify_signature
 from roundledger.server.follower import LedgerFollower
 from roundledger.server.node import NodeContext
 from roundledger.server.referee.cases import Case
@@ -238,8 +239,18 @@ class Judge:
                 reply = await self._follower.propose(command)
                 break
             except UnavailableError:
+                self._verify_signatures(command)
                 await asyncio.sleep(PROPOSAL_RETRY_MS / 1000)
         if reply.rejection is None:
             self.counts["verdicts"] += 1
         else:
             logger.info("the ledger rejected a verdict: %s", reply.rejection)
+
+    def _verify_signatures(self, command: Command) -> None:
+        """The leader answers `unavailable` to a damaged `command` at every retry."""
+        try:
+            for signed, signer_index in iterate_signed_statements(command):
+                if signer := self._follower.state.participants.get(signer_index):
+                    verify_signature(self._run.run_id, signed, signer.public_key)
+        except VerificationError as error:
+            raise CorruptMemoryError(f"a {type(command).__name__} is damaged: {error}") from error

@@ -14,9 +14,9 @@ from roundledger.protocol.api.nodes import REEXECUTE_STRIPE, ReexecuteReply, Ree
 from roundledger.protocol.audits import get_claimed_result
 from roundledger.protocol.contributions import Header, Slot
 from roundledger.protocol.digests import hash_object
-from roundledger.protocol.errors import CorruptMemoryError, RoundledgerError
+from roundledger.protocol.errors import CorruptMemoryError, RoundledgerError, VerificationError
 from roundledger.protocol.merkle import MerkleTree
-from roundledger.protocol.replies import InvalidRequestError
+from roundledger.protocol.replies import InvalidRequestError, UnavailableError
 from roundledger.protocol.rpc import NodeRole, Service
 from roundledger.server.caching import LruCache, SingleFlight
 from roundledger.server.follower import LedgerFollower
@@ -33,6 +33,8 @@ from roundledger.training.execution import Execution, ExecutionFailedError
 MIN_SCHEDULING_INTERVAL_MS = 20
 # Aggregators that lost an update ask for it once per stripe and copy.
 MAX_CACHED_EXECUTIONS = 8
+# One wrong value can spoil one execution of a correct header.
+MAX_REPAIR_EXECUTIONS = 2
 
 Job = Callable[[], Awaitable[None]]
 
@@ -59,7 +61,7 @@ class Referee:
         self._repair_evaluator = Evaluator(
             context, settings, engine, confirmer, lambda: follower.state, retry_timeout_ms=0
         )
-        self._repairs: SingleFlight[Slot, Execution] = SingleFlight()
+        self._repairs: SingleFlight[Header, Execution] = SingleFlight()
         self._repaired_executions: LruCache[Header, Execution] = LruCache(MAX_CACHED_EXECUTIONS)
         # The headers that a repair did not reproduce.
         self._suspect_cases: dict[Case, None] = {}
@@ -67,6 +69,7 @@ class Referee:
         self._losses = LossRecorder(
             context, follower, self._evaluator, self._compute_standby_delay_ms
         )
+        self._has_passed_self_test = False
         self._job_event = asyncio.Event()
         follower.entry_listeners.append(lambda _: self._job_event.set())
         follower.reset_listeners.append(self._job_event.set)
@@ -112,6 +115,7 @@ class Referee:
             try:
                 await self._evaluator.run_self_test()
                 self._problems.clear_problem("program_mismatch")
+                self._has_passed_self_test = True
                 return
             except RoundledgerError as error:
                 self._problems.report_problem("program_mismatch", str(error))
@@ -200,13 +204,13 @@ class Referee:
             self._problems.clear_problem("execution_failed", subject=subject)
 
     async def _reexecute_stripe(self, request: ReexecuteRequest) -> ReexecuteReply:
+        """An aggregator takes `invalid` for a fake, and never asks for a final one again."""
         header, stripe_index = request.header.body, request.stripe_index
         if stripe_index >= self._run.manifest.recipe.stripe_count:
             raise InvalidRequestError(f"the run has no stripe_index={stripe_index}")
-        execute = partial(self._repair_evaluator.execute_slot, header.slot, request.stripe_weights)
         execution = self._repaired_executions.get(header)
         if execution is None or _build_update_tree(execution).root != header.update_digest:
-            execution = await self._repairs.compute(header.slot, execute)
+            execution = await self._repairs.compute(header, partial(self._execute_repair, request))
             if execution.compute_result(self._run.run_id, header.slot) != get_claimed_result(
                 header
             ):
@@ -219,6 +223,20 @@ class Referee:
         siblings = _build_update_tree(execution).build_proof(stripe_index).siblings
         payload = execution.stripe_payloads[stripe_index]
         return ReexecuteReply(self._follower.state.position, payload, siblings)
+
+    async def _execute_repair(self, request: ReexecuteRequest) -> Execution:
+        """Return an execution that reproduces the update, or the last of several that do not."""
+        header, evaluator = request.header.body, self._repair_evaluator
+        for _ in range(MAX_REPAIR_EXECUTIONS):
+            try:
+                execution = await evaluator.execute_slot(header.slot, request.stripe_weights)
+            except VerificationError as error:
+                raise UnavailableError(f"an input of the re-execution is wrong: {error}") from error
+            if _build_update_tree(execution).root == header.update_digest:
+                return execution
+        if not self._has_passed_self_test:
+            raise UnavailableError("this referee has not passed its self-test")
+        return execution
 
 
 def _build_update_tree(execution: Execution) -> MerkleTree:
