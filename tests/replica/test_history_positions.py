@@ -11,6 +11,7 @@ from roundledger.server.replica import peer_api
 from roundledger.server.replica.log import endpoints
 from roundledger.server.replica.settings import ReplicaSettings
 from roundledger.server.replica.state.history_records import DETAILS_DIRECTORY, TOTALS_DIRECTORY
+from roundledger.storage.disk import StorageError
 from roundledger.storage.record_log import RecordLog
 from tests.replica.cluster import ReplicaCluster, simulate
 from tests.replica.test_lost_data import read_records
@@ -120,5 +121,39 @@ def test_item_that_no_peer_has_blocks_no_other_copy(monkeypatch):
         await wait_until(lambda: not node.log.uncopied_entry_count)
         await wait_until(lambda: not node._history.uncopied_round_count)
         require_equal_records(cluster, name, peer_name, 5)
+
+    cluster.run_scenario(run_scenario)
+
+
+@pytest.mark.parametrize("method_name", ["get_size", "list_files", "open_file", "begin_write"])
+def test_replica_starts_and_serves_while_its_history_directory_fails(monkeypatch, method_name):
+    cluster = ReplicaCluster()
+    cluster.replica_settings = ReplicaSettings(snapshot_interval_entries=1)
+
+    def inject_errors(disk):
+        method = getattr(disk, method_name)
+
+        def fail_in_history(*arguments, **options):
+            if any(item.startswith("history") for item in arguments):
+                raise StorageError("Input/output error")
+            return method(*arguments, **options)
+
+        monkeypatch.setattr(disk, method_name, fail_in_history)
+
+    async def run_scenario():
+        await finalize_and_confirm(cluster, 3)
+        name, peer_name = cluster.list_follower_names()
+        await cluster.restart_replica(name, inject_errors)
+        await finalize_and_confirm(cluster, 1)
+        for round_number in 1, 4:
+            actual, expected = [
+                await cluster.call_node(item, reads.GET_ROUND, reads.RoundRead(round_number))
+                for item in (name, peer_name)
+            ]
+            assert replace(actual, position=expected.position) == expected
+        monkeypatch.undo()
+        await asyncio.sleep(5)
+        require_equal_records(cluster, name, peer_name, 4)
+        assert cluster.nodes[name].collect_metrics()["roundledger_replica_uncopied_rounds"] == 0
 
     cluster.run_scenario(run_scenario)

@@ -31,20 +31,19 @@ from roundledger.server.replica.state.history_records import (
     DETAILS_DIRECTORY,
     INCOMPLETE_MARKER,
     TOTALS_DIRECTORY,
+    HistoryDirectory,
     Records,
     RoundDetails,
     decode_summary,
     derive_records,
     encode_records,
-    read_record,
-    write_records,
+    is_history_complete,
 )
 from roundledger.server.replica.state.record_positions import find_link, unpack_record
 from roundledger.server.replica.state.snapshots import Snapshot, create_snapshot
 from roundledger.server.replica.state.state_checks import StateChecker
 from roundledger.server.waiting import ChangeNotifier
-from roundledger.storage.disk import MissingFileError, StorageError
-from roundledger.storage.record_log import RecordLog
+from roundledger.storage.disk import StorageError
 
 RETRY_DELAY_MS = 200
 MAX_WRITE_BATCH_ROUNDS = 256
@@ -61,15 +60,14 @@ class HistoryStore:
         self._run = context.run
         self._cluster = cluster
         self._checker = checker
-        with suppress(MissingFileError):
-            context.disk.get_size(INCOMPLETE_MARKER)
+        if not is_history_complete(context.disk):
             self.uncopied_round_count = checker.confirmed_final_round
         # The background copy has yet to reach the rounds up to this one.
         self._last_skipped_round = self.uncopied_round_count
         # Counted apart from the state, so that no wrong round number replaces a stored record.
         self._last_added_round: int = checker.confirmed_final_round
-        self._details = RecordLog(context.disk, DETAILS_DIRECTORY)
-        self._totals = RecordLog(context.disk, TOTALS_DIRECTORY)
+        self._details = HistoryDirectory(context.disk, DETAILS_DIRECTORY)
+        self._totals = HistoryDirectory(context.disk, TOTALS_DIRECTORY)
         # By round number: served from memory until they are durable.
         self._unsaved: dict[int, Records] = {}
         # The latest round that no replica could supply, or 0.
@@ -107,7 +105,7 @@ class HistoryStore:
         if saved_numbers := [number for number in round_numbers if number not in records]:
             async with self._read_lock:
                 records |= await asyncio.to_thread(
-                    lambda: {number: read_record(self._totals, number) for number in saved_numbers}
+                    lambda: {number: self._totals.read_record(number) for number in saved_numbers}
                 )
         return [
             decode_summary(
@@ -131,7 +129,7 @@ class HistoryStore:
         if records := self._unsaved.get(round_number):
             return unpack_record(records.details, round_number)
         async with self._read_lock:
-            record = await asyncio.to_thread(read_record, self._details, round_number)
+            record = await asyncio.to_thread(self._details.read_record, round_number)
         return unpack_record(record, round_number)
 
     def _derive_round(self, round_number: int, final_round: FinalRound, snapshot: Snapshot) -> None:
@@ -225,11 +223,11 @@ class HistoryStore:
                     await self._repair_round(number)
 
     def _list_damaged_rounds(self, round_numbers: list[int]) -> list[int]:
-        logs = self._details, self._totals
+        directories = self._details, self._totals
         return [
             number
             for number in round_numbers
-            if not all(unpack_record(read_record(log, number), number) for log in logs)
+            if not all(unpack_record(item.read_record(number), number) for item in directories)
         ]
 
     async def _save_rounds(self) -> None:
@@ -249,8 +247,8 @@ class HistoryStore:
             self._changes.notify()
 
     def _write_batch(self, first_round: int, batch: Sequence[Records]) -> None:
-        write_records(self._details, first_round, [records.details for records in batch])
-        write_records(self._totals, first_round, [records.totals for records in batch])
+        self._details.write_records(first_round, [records.details for records in batch])
+        self._totals.write_records(first_round, [records.totals for records in batch])
 
     async def _rebuild_lost_rounds(self) -> None:
         while True:

@@ -1,7 +1,9 @@
 """The stored records of final rounds. zlib's checksum covers each from its derivation on."""
 
+import threading
 import zlib
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import NamedTuple
 
 import msgspec
@@ -16,7 +18,7 @@ from roundledger.protocol.identifiers import (
 )
 from roundledger.server.replica.state.snapshots import Snapshot
 from roundledger.server.replica.state.summaries import build_summary
-from roundledger.storage.disk import Disk, StorageError
+from roundledger.storage.disk import Disk, MissingFileError, StorageError
 from roundledger.storage.record_log import RecordLog
 from roundledger.storage.snapshot import write_snapshot
 
@@ -108,6 +110,41 @@ def write_records(log: RecordLog, first_round: int, records: Sequence[bytes]) ->
     ):
         log.repair(first_round, records)
     log.append([*[b""] * (first_round - 1 - log.last_index), *records[stored_count:]])
+
+
+class HistoryDirectory:
+    """Until it opens, each use tries again. Peers and the log can supply every record meanwhile."""
+
+    def __init__(self, disk: Disk, directory: str) -> None:
+        self._disk = disk
+        self._directory = directory
+        self._lock = threading.Lock()
+        self._log: RecordLog | None = None
+        with suppress(StorageError):
+            self._open_log()
+
+    def read_record(self, round_number: int) -> bytes:
+        try:
+            return read_record(self._open_log(), round_number)
+        except StorageError:
+            return b""
+
+    def write_records(self, first_round: int, records: Sequence[bytes]) -> None:
+        write_records(self._open_log(), first_round, records)
+
+    def _open_log(self) -> RecordLog:
+        with self._lock:
+            self._log = self._log or RecordLog(self._disk, self._directory)
+            return self._log
+
+
+def is_history_complete(disk: Disk) -> bool:
+    """An I/O error counts as `INCOMPLETE_MARKER`, which costs only a copy from the peers."""
+    try:
+        disk.get_size(INCOMPLETE_MARKER)
+    except StorageError as error:
+        return isinstance(error, MissingFileError)
+    return False
 
 
 def delete_history(disk: Disk) -> None:
