@@ -36,6 +36,20 @@ def stop_process(event, items):
 sys.addaudithook(stop_process)
 main()
 """
+STOP_DURING_SELF_TEST = """
+import os, signal, threading
+from unittest.mock import AsyncMock, Mock
+from roundledger.cli.main import main
+from roundledger.client import volunteer
+def run_endless_self_test(*_):
+    os.kill(os.getpid(), signal.SIGINT)
+    threading.Event().wait()
+volunteer._locate_run = AsyncMock()
+for name in "is_built_in", "load_program", "RunResources", "WeightsCache":
+    setattr(volunteer, name, Mock())
+volunteer.verify_installed_program = run_endless_self_test
+main()
+"""
 
 
 @pytest.fixture(scope="module")
@@ -176,3 +190,11 @@ def test_stop_during_the_imports_is_no_error(invitation, tmp_path, signal_number
         else:
             assert json.loads(process.stdout.readlines()[-1])["outcome"] == "stopped"
     assert process.returncode == 0
+
+
+@pytest.mark.parametrize("options", [["join"], ["audit", "--round", "2", "--host", "5"]])
+def test_stop_does_not_wait_for_the_self_test(invitation, tmp_path, options):
+    arguments = [*options, format_invitation(invitation), "--state-directory", tmp_path, "--json"]
+    command = [sys.executable, "-c", STOP_DURING_SELF_TEST, *arguments]
+    output = subprocess.run(command, stdout=subprocess.PIPE, check=True, timeout=60).stdout
+    assert json.loads(output.splitlines()[-1])["outcome"] == "stopped"

@@ -4,8 +4,9 @@ import asyncio
 import os
 import signal
 import sys
-from collections.abc import Awaitable, Callable
-from contextlib import suppress
+import threading
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import TypeVar, cast
@@ -39,6 +40,7 @@ from roundledger.protocol.identifiers import (
 
 _BYTES_PER_MEGABIT = 125_000
 _AUDIT_CAPACITY_PER_THREAD = 8
+_EXIT_TIMEOUT_SECONDS = 2
 RUN_PREFIX_CHARACTERS = 16
 _AUDIT_RESULTS = {
     True: "is correct",
@@ -96,11 +98,13 @@ class ParticipantRunner:
             max_audits_per_round=max_audits_per_round,
         )
         view = ParticipantView(self._invitation.invite.body.participant_index)
-        with view:
-            departure = _run_until_stopped(partial(self._run_participant, settings, view))
-        _print_summary(view.build_report(departure), view.format_summary(departure), as_json)
-        if departure is Departure.CONVICTED:
-            raise typer.Exit(1)
+        with _open_runner() as runner:
+            with view:
+                work = partial(self._run_participant, settings, view)
+                departure = _run_until_stopped(runner, work)
+            _print_summary(view.build_report(departure), view.format_summary(departure), as_json)
+            if departure is Departure.CONVICTED:
+                raise typer.Exit(1)
 
     def audit_contribution(
         self,
@@ -137,25 +141,9 @@ class ParticipantRunner:
                     return ChallengeOutcome(is_correct=True, is_challenger_convicted=False)
                 return await participant.fetch_challenge_outcome(challenged_headers[-1])
 
-        outcome = _run_until_stopped(run_audit)
-        is_convicted = bool(outcome and outcome.is_challenger_convicted)
-        report = {
-            "run_id": run_id,
-            "round_number": round_number,
-            "host_index": host_index,
-            "is_correct": outcome and outcome.is_correct,
-            "outcome": "convicted" if is_convicted else "complete" if outcome else "stopped",
-        }
-        result = _AUDIT_RESULTS[outcome.is_correct] if outcome else "has no result yet: stopped"
-        line = (
-            f"In run {run_id.hex()[:RUN_PREFIX_CHARACTERS]}, the contribution of host "
-            f"{host_index} to round {round_number} {result}."
-        )
-        if is_convicted:
-            line += " This key is convicted of signing a false result; check your hardware."
-        _print_summary(report, line, as_json)
-        if is_convicted:
-            raise typer.Exit(1)
+        with _open_runner() as runner:
+            outcome = _run_until_stopped(runner, run_audit)
+            _report_audit(outcome, run_id, round_number, host_index, as_json)
 
     def _select_run(self, run_prefix: str | None) -> Digest:
         """Every run has its own round numbers, so a wrong guess could call a fake correct."""
@@ -207,12 +195,27 @@ class ParticipantRunner:
                 return departure
 
 
-def _run_until_stopped(work: Callable[[], Awaitable[T]]) -> T | None:
+@contextmanager
+def _open_runner() -> Iterator[asyncio.Runner]:
+    """Unless the block raises, exit with 0 instead of waiting long for the runner's threads.
+
+    A self-test or a step cannot be interrupted, and can take minutes. No file needs a clean exit.
+    """
+    timer = threading.Timer(_EXIT_TIMEOUT_SECONDS, os._exit, [0])
+    try:
+        with asyncio.Runner() as runner:
+            yield runner
+            timer.start()
+    finally:
+        timer.cancel()
+
+
+def _run_until_stopped(runner: asyncio.Runner, work: Callable[[], Awaitable[T]]) -> T | None:
     """Return None if SIGINT or SIGTERM arrives first."""
 
     async def run_work() -> T:
         task = cast(asyncio.Task[T], asyncio.current_task())
-        # Windows has no such handlers, and `asyncio.run` cancels the task at Ctrl-C.
+        # Windows has no such handlers, and `runner` cancels the task at Ctrl-C.
         if os.name == "posix":
             for signal_number in STOP_SIGNALS:
                 asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
@@ -220,8 +223,35 @@ def _run_until_stopped(work: Callable[[], Awaitable[T]]) -> T | None:
         return await work()
 
     with suppress(asyncio.CancelledError, KeyboardInterrupt):
-        return asyncio.run(run_work())
+        return runner.run(run_work())
     return None
+
+
+def _report_audit(
+    outcome: ChallengeOutcome | None,
+    run_id: Digest,
+    round_number: int,
+    host_index: ParticipantIndex,
+    as_json: bool,
+) -> None:
+    is_convicted = bool(outcome and outcome.is_challenger_convicted)
+    report = {
+        "run_id": run_id,
+        "round_number": round_number,
+        "host_index": host_index,
+        "is_correct": outcome and outcome.is_correct,
+        "outcome": "convicted" if is_convicted else "complete" if outcome else "stopped",
+    }
+    result = _AUDIT_RESULTS[outcome.is_correct] if outcome else "has no result yet: stopped"
+    line = (
+        f"In run {run_id.hex()[:RUN_PREFIX_CHARACTERS]}, the contribution of host "
+        f"{host_index} to round {round_number} {result}."
+    )
+    if is_convicted:
+        line += " This key is convicted of signing a false result; check your hardware."
+    _print_summary(report, line, as_json)
+    if is_convicted:
+        raise typer.Exit(1)
 
 
 def _print_summary(report: object, line: str, as_json: bool) -> None:
