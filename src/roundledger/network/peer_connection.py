@@ -232,7 +232,7 @@ class PeerConnection(asyncio.BufferedProtocol, ABC):
             self.handshake_finished.set()
 
     def _write_frame(self, call_id: int, kind: FrameKind, *parts: Buffer) -> None:
-        if not self._transport.is_closing():
+        if self.close_reason is None and not self._transport.is_closing():
             header = FRAME_HEADER.pack(sum(map(len, parts)), call_id, kind)
             self._transport.writelines((header, *filter(None, parts)))
 

@@ -220,12 +220,18 @@ class PeerTransport:
             return BulkConnection(address, handshake, self._settings, self._tls_context)
 
         bulk_pool = BulkPool(create_bulk_connection)
-        _, connection = await asyncio.get_running_loop().create_connection(
-            lambda: _CallerConnection(node_name, self._identity, self._settings, bulk_pool),
-            sock=connected_socket,
-            ssl=self._tls_context,
-            server_hostname=peer.host if self._tls_context else None,
-        )
+        connection = _CallerConnection(node_name, self._identity, self._settings, bulk_pool)
+        try:
+            await asyncio.get_running_loop().create_connection(
+                lambda: connection,
+                sock=connected_socket,
+                ssl=self._tls_context,
+                server_hostname=peer.host if self._tls_context else None,
+            )
+        except asyncio.CancelledError:
+            # uvloop has closed the transport, without `connection_lost` or `is_closing`.
+            connection.close_reason = "the connection attempt was cancelled"
+            raise
         try:
             await connection.handshake_finished.wait()
         except asyncio.CancelledError:
