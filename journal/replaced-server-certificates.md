@@ -6,9 +6,9 @@ thief could confirm without logging it.
 
 **Cause.** Every client accepted whatever the owner's key had ever certified.
 
-**Fix.** `amend keys` records the node's name with each earlier authority in `revoked-certificates.bin`. Every command that
-takes the run directory refuses those certificates in the handshake, and a successor inherits the list. The list names
-authorities and not serial numbers, because the owner may no longer have the node's earlier certificates.
+**Fix.** `amend keys` records the node's name with the new [key generation](key-generations.md) in `revoked-certificates.bin`. Every command that
+takes the run directory refuses that node's earlier certificates in the handshake, and a successor inherits the list. The first version
+listed authorities instead, which missed those that a restored directory had never seen.
 
 **Cost.** One more file in the run directory. Until the new keys are deployed, the owner's commands skip that node.
 
@@ -16,14 +16,18 @@ authorities and not serial numbers, because the owner may no longer have the nod
 The successor's commands still accepted the predecessor's stolen certificate: one owner key certifies both, and each directory lists only its own
 revocations. Commands now refuse any certificate that another run's authority issued. A directory without the list cannot know it, so the page on `submit` names the file.
 
-**What stays open.** A volunteer or a reader has only the owner's key. If the thief intercepts its traffic, it receives
+**Volunteers and readers.** A rotation now replaces every node's certificate, and a client refuses a generation below the highest that it has seen
+of that run, also on a pooled connection. One genuine node therefore ends the thief's access, and a volunteer stores the number. I had rejected this,
+because volunteers then refuse all nodes after a restore from before the rotation. But those nodes hold leaked keys, and the manual already
+demands a new rotation. On real processes, three volunteers waited after such a restore, and went on by themselves after that rotation.
+It costs one parsed certificate per handshake, and every cache must be reloaded at a rotation.
+
+**What stays open.** A new volunteer or a reader has only the owner's key. If the thief intercepts its traffic before it reaches a genuine node, it receives
 exactly the bytes that it would have received before the rotation, when it had to accept them. So no message can tell it,
 and only an expiry date could. That needs correct clocks, and an owner who signs again for as long as the run lasts.
 
 | Partial remedy | Why it was not built |
 |---|---|
-| Replicas publish the list, and volunteers store it | A new signed statement and client state. It protects only those who reach a genuine replica before the thief |
-| Clients refuse certificates older than the newest that they saw | Volunteers would refuse all nodes after a restore from an earlier backup |
 | Put the list in new invites | Released volunteers could not read them, and existing invites stay as they are |
 
-**Tests.** `tests/owner/test_certificate_revocation.py`. The one for volunteers is expected to fail.
+**Tests.** `tests/owner/test_certificate_revocation.py`. Those for clients that have reached no genuine node are expected to fail.

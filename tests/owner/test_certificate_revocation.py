@@ -1,16 +1,22 @@
 """Who refuses a server certificate that `amend keys` has replaced."""
 
+import asyncio
 import shutil
 from contextlib import suppress
 
 import pytest
+from msgspec.structs import replace
 
-from roundledger.network.certificates import RunAuthority
-from roundledger.network.tls import create_server_context
+from roundledger.client.events import RequestFailed
+from roundledger.client.volunteer import join_run
+from roundledger.network.certificates import RunAuthority, decode_server_host
+from roundledger.network.tls import create_server_context, get_seen_generations
 from roundledger.owner.credentials import reissue_server_identity, rotate_node_keys
 from roundledger.owner.directory import RunDirectory
+from roundledger.owner.signing import Owner
 from roundledger.protocol.replies import UnavailableError
 from roundledger.server.config import SERVER_IDENTITY_FILE
+from tests.network.support import ECHO, Echo, start_http, wait_until
 from tests.network.test_tls import call_server
 from tests.support.commands import create_small_run, run_command, run_json, start_cluster
 
@@ -73,6 +79,69 @@ def test_rotated_run_continues_and_its_successor_keeps_the_revocation(tmp_path):
         run_file_path.write_text(run_file_path.read_text().replace("[training]", text_line))
         run_json("hand-over", path, tmp_path / "next")
     check_refusal(stolen_context, RunDirectory(tmp_path / "next"))
+
+
+def test_rotation_from_a_backup_revokes_the_certificates_that_were_issued_since(tmp_path):
+    owner = create_small_run(tmp_path / "run", replica_count=1)
+    restored = Owner(shutil.copytree(tmp_path / "run", tmp_path / "backup"))
+    rotate_node_keys(owner, "referee-0")
+    rotate_node_keys(restored, "referee-0")
+    check_refusal(load_context(owner.directory, "referee-0"), restored.directory)
+
+
+def test_rotation_keeps_the_certified_hosts_of_the_other_nodes(tmp_path):
+    owner = create_small_run(tmp_path, replica_count=1)
+    cluster = owner.directory.read_urls()
+    cluster.urls["aggregator-0"] = "https://cache.example.org"
+    cluster.write(owner.directory.urls_path)
+    path = tmp_path / "nodes/aggregator-0" / SERVER_IDENTITY_FILE
+    old_identity = path.read_bytes()
+    rotate_node_keys(owner, "referee-0")
+    assert path.read_bytes() != old_identity
+    assert decode_server_host(path.read_bytes()) == "127.0.0.1"
+
+
+def test_client_refuses_a_replaced_certificate_once_it_has_reached_any_node(tmp_path):
+    owner = create_small_run(tmp_path, replica_count=1)
+    trust = owner.create_invitations(1)[0].trust
+    stolen_context = load_context(owner.directory, "referee-0")
+    rotate_node_keys(owner, "referee-0")
+
+    async def call_servers():
+        async with (
+            start_http(stolen_context, trust) as stolen,
+            start_http(load_context(owner.directory, "replica-0"), trust) as genuine,
+        ):
+            await stolen.call(ECHO, Echo())
+            await genuine.call(ECHO, Echo())
+            for _ in ("pooled connection", "new connection"):
+                with pytest.raises(UnavailableError):
+                    await stolen.call(ECHO, Echo())
+
+    asyncio.run(call_servers())
+
+
+def test_restarted_volunteer_refuses_a_replaced_certificate(tmp_path):
+    owner = create_small_run(tmp_path, replica_count=1, tls_on_loopback=True)
+    stolen_context = load_context(owner.directory, "replica-0")
+    rotate_node_keys(owner, "replica-0")
+
+    def raise_failure(event):
+        if isinstance(event, RequestFailed):
+            raise RuntimeError(event)
+
+    async def join_twice(invitation):
+        async with join_run(invitation, tmp_path / "host"):
+            await wait_until(lambda: list(tmp_path.glob("host/*.urls")))
+        get_seen_generations(invitation.owner_key).clear()
+        async with start_http(stolen_context) as stolen:
+            next(tmp_path.glob("host/*.urls")).unlink()
+            intercepted = replace(invitation, replica_urls=(f"https://127.0.0.1:{stolen.port}",))
+            async with join_run(intercepted, tmp_path / "host", on_event=raise_failure):
+                pass
+
+    with start_cluster(tmp_path), pytest.raises(RuntimeError, match="`amend keys` has replaced"):
+        asyncio.run(join_twice(*owner.create_invitations(1)))
 
 
 @pytest.mark.xfail(

@@ -436,7 +436,7 @@ def test_continuation_refuses_the_certificates_that_its_parent_revoked(
     old, new, tmp_path, monkeypatch
 ):
     options = *fetch_parent(old, tmp_path / "checkpoint"), "--parent-directory", old
-    Owner(old).directory.revoke_certificates(revoked := {("replica-0", bytes(20))})
+    Owner(old).directory.revoke_certificates(revoked := {("replica-0", 1)})
     create_trust = Mock(wraps=ServerTrust)
     monkeypatch.setattr("roundledger.client.connection.ServerTrust", create_trust)
     run_json("init", new, *options)

@@ -19,7 +19,7 @@ from tests.simulation.loop import wait_until
 def create_membership():
     peer_keys = {"replica-0": b"a", "referee-0": b"b", "referee-1": b"c"}
     caller_keys, node_urls = omit_referees(peer_keys), dict.fromkeys(peer_keys, "url")
-    identity = SimpleNamespace(peer_keys=peer_keys)
+    identity = SimpleNamespace(peer_keys=peer_keys, key_generation=0)
     return Membership(node_urls, identity, caller_keys, Mock(), Mock(), ()), caller_keys, node_urls
 
 

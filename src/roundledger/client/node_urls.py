@@ -9,6 +9,7 @@ from typing import NoReturn
 
 from roundledger.client.context import RunResources
 from roundledger.client.invitation import Invitation
+from roundledger.client.key_generations import synchronize_generations
 from roundledger.client.reader import Reader
 from roundledger.client.session import Session
 from roundledger.concurrency import wait_for_event
@@ -76,6 +77,7 @@ class UrlFollower:
         self._published_urls = node_urls
 
     def _save_urls(self) -> None:
+        synchronize_generations(self._path.parent, self._resources.run.manifest.owner_key)
         if read_node_urls(self._path) != self._published_urls:
             with suppress(RoundledgerError, OSError):
                 write_record_file(self._path, _FILE_KIND, self._published_urls)

@@ -15,6 +15,7 @@ from roundledger.client.context import ParticipantSettings, RunResources
 from roundledger.client.events import DisputeJoined, ParticipantEvent, RequestFailed
 from roundledger.client.hash_seeds import has_pinned_hash_seed, restart_with_hash_seed
 from roundledger.client.invitation import Invitation, parse_invitation
+from roundledger.client.key_generations import synchronize_generations
 from roundledger.client.node_urls import UrlFollower, list_replica_urls, read_node_urls
 from roundledger.client.participant import Participant
 from roundledger.client.runner import ProgramRunner
@@ -109,6 +110,7 @@ async def join_run(
     limit_loaded_thread_pools()  # `ComputeEngine` counts each computation as one thread.
     with ExitStack() as lock:
         lock.enter_context(lock_state_directory(state_directory))
+        await asyncio.to_thread(synchronize_generations, state_directory, invitation.owner_key)
         while True:
             location = await _locate_run(invitation, state_directory, run_id, on_event)
             run, node_urls, saved_key = location.run, location.node_urls, location.saved_key

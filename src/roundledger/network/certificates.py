@@ -4,11 +4,14 @@ Clients verify the chain owner key -> run authority -> server. The authority and
 P-256, which browsers accept; the owner's key is Ed25519. Nodes authenticate each other with
 self-signed certificates from an allowlist, so that one can be withdrawn without the others.
 
+`amend keys` replaces all of both kinds, and the new ones name a higher key generation.
+
 The owner's key cannot be made to confuse a certificate with a statement: the signed bytes of a
 certificate start with 0x30, and those of a statement with `roundledger/`.
 """
 
 import ipaddress
+import re
 from datetime import UTC, datetime
 from typing import NamedTuple
 
@@ -24,6 +27,8 @@ from roundledger.protocol.signatures import KeySeed, PublicKey
 _NOT_BEFORE = datetime(1970, 1, 1, tzinfo=UTC)
 _NOT_AFTER = datetime(9999, 12, 31, 23, 59, 59, tzinfo=UTC)
 _OWNER_NAME = "roundledger owner"
+# An alternative name, which every other verifier ignores. Generation 0 has none.
+_GENERATION_URI = "urn:roundledger:key-generation:"
 
 _PrivateKey = ec.EllipticCurvePrivateKey | ed25519.Ed25519PrivateKey
 _PublicKey = ec.EllipticCurvePublicKey | ed25519.Ed25519PublicKey
@@ -32,13 +37,22 @@ _PublicKey = ec.EllipticCurvePublicKey | ed25519.Ed25519PublicKey
 class PeerCertificate(NamedTuple):
     public_key: PublicKey
     pem: bytes
+    generation: int
+
+
+class ServerName(NamedTuple):
+    node_name: str
+    # None for an owner's own certificate, which no run has issued.
+    authority_name: str | None
+    generation: int
 
 
 class RunAuthority:
     """Issues server certificates. Its key is never stored: the owner can certify a new one."""
 
-    def __init__(self, run_id: Digest, owner_seed: KeySeed) -> None:
-        self._name = _format_authority_name(run_id)
+    def __init__(self, run_id: Digest, owner_seed: KeySeed, generation: int = 0) -> None:
+        self._name = format_authority_name(run_id)
+        self._generation = generation
         self._key = ec.generate_private_key(ec.SECP256R1())
         owner_key = ed25519.Ed25519PrivateKey.from_private_bytes(owner_seed)
         builder = _start_certificate(self._name, self._key.public_key(), is_authority=True)
@@ -49,9 +63,10 @@ class RunAuthority:
     def issue_server_identity(self, node_name: str, host: str) -> bytes:
         """Return a new private key followed by its certificate chain."""
         key = ec.generate_private_key(ec.SECP256R1())
+        names = [_build_host_name(host), *_build_generation_names(self._generation)]
         builder = (
             _start_certificate(node_name, key.public_key(), is_authority=False)
-            .add_extension(x509.SubjectAlternativeName([_build_host_name(host)]), critical=False)
+            .add_extension(x509.SubjectAlternativeName(names), critical=False)
             .add_extension(x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH]), critical=False)
         )
         certificate = _sign_certificate(builder, self._name, self._key)
@@ -65,37 +80,33 @@ def build_trust_anchor(owner_key: PublicKey) -> bytes:
     return _sign_certificate(builder, "roundledger client", ed25519.Ed25519PrivateKey.generate())
 
 
-def list_key_ids(pem: bytes) -> list[bytes]:
-    """Return the key identifier of each certificate. Raise `ValueError` if `pem` is damaged."""
-    return [
-        x509.SubjectKeyIdentifier.from_public_key(certificate.public_key()).digest
-        for certificate in x509.load_pem_x509_certificates(pem)
-    ]
+def identify_server_certificate(der: bytes) -> ServerName:
+    certificate = x509.load_der_x509_certificate(der)
+    node_name, issuer_name = (
+        name.rfc4514_string().removeprefix("CN=")
+        for name in (certificate.subject, certificate.issuer)
+    )
+    if not issuer_name.startswith(format_authority_name(b"")):
+        return ServerName(node_name, None, 0)
+    return ServerName(node_name, issuer_name, _read_generation(certificate))
 
 
-def identify_server_certificate(der: bytes) -> tuple[str, bytes | None]:
-    """Return the node name and the authority's key identifier."""
-    certificate, authority_id = x509.load_der_x509_certificate(der), None
-    for extension in certificate.extensions:
-        if isinstance(extension.value, x509.AuthorityKeyIdentifier):
-            authority_id = extension.value.key_identifier
-    return certificate.subject.rfc4514_string().removeprefix("CN="), authority_id
+def decode_server_host(identity: bytes) -> str:
+    """Return the host that `identity` is certified for. Raise `ValueError` if it is damaged."""
+    host, *_ = _list_alternative_names(x509.load_pem_x509_certificates(identity)[0])
+    return host
 
 
-def is_of_other_run(der: bytes, run_id: Digest) -> bool:
-    """Return False for an owner's own certificate, which no run has issued."""
-    name = x509.load_der_x509_certificate(der).issuer.rfc4514_string().removeprefix("CN=")
-    return name.startswith(_format_authority_name(b"")) and name != _format_authority_name(run_id)
-
-
-def _format_authority_name(run_id: bytes) -> str:
+def format_authority_name(run_id: bytes) -> str:
     return f"roundledger run {run_id.hex()[:16]}"
 
 
-def build_peer_certificate(node_name: str, seed: KeySeed) -> bytes:
+def build_peer_certificate(node_name: str, seed: KeySeed, generation: int = 0) -> bytes:
     """Return the node's self-signed certificate."""
     key = ed25519.Ed25519PrivateKey.from_private_bytes(seed)
     builder = _start_certificate(node_name, key.public_key(), is_authority=False)
+    if names := _build_generation_names(generation):
+        builder = builder.add_extension(x509.SubjectAlternativeName(names), critical=False)
     return _sign_certificate(builder, node_name, key)
 
 
@@ -119,6 +130,7 @@ def decode_peer_certificates(allowlist: bytes) -> dict[str, PeerCertificate]:
                 serialization.Encoding.Raw, serialization.PublicFormat.Raw
             ),
             certificate.public_bytes(serialization.Encoding.PEM),
+            _read_generation(certificate),
         )
         for certificate in x509.load_pem_x509_certificates(allowlist)
     }
@@ -133,6 +145,26 @@ def _build_host_name(host: str) -> x509.GeneralName:
         return x509.IPAddress(ipaddress.ip_address(host))
     except ValueError:
         return x509.DNSName(host)
+
+
+def _build_generation_names(generation: int) -> list[x509.GeneralName]:
+    return [x509.UniformResourceIdentifier(f"{_GENERATION_URI}{generation}")] if generation else []
+
+
+def _list_alternative_names(certificate: x509.Certificate) -> list[str]:
+    return [
+        str(name.value)
+        for extension in certificate.extensions
+        if isinstance(extension.value, x509.SubjectAlternativeName)
+        for name in extension.value
+    ]
+
+
+def _read_generation(certificate: x509.Certificate) -> int:
+    for name in _list_alternative_names(certificate):
+        if match := re.fullmatch(f"{_GENERATION_URI}([0-9]+)", name):
+            return int(match[1])
+    return 0
 
 
 def _start_certificate(

@@ -29,6 +29,7 @@ class PeerIdentity:
     key: SigningKey
     # The key of every node of the cluster, by node name.
     peer_keys: dict[str, PublicKey]
+    key_generation: int = 0
 
 
 class Hello(Record, frozen=True):

@@ -9,6 +9,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from functools import cache
 from pathlib import Path
+from typing import Any, NoReturn
 from urllib.parse import urlsplit
 
 from roundledger.protocol.errors import ConfigurationError
@@ -22,8 +23,8 @@ LIMITS_KEY_EXCHANGE = ssl.OPENSSL_VERSION_INFO < (3, 5)
 # A host name or an address, and a port. The HTTP client raises `ValueError` for some others.
 _AUTHORITY = re.compile(r"(?:[\w.-]+|\[[\w.:%]+\])(?::[0-9]*)?", re.ASCII)
 
-# A node name and the key identifier of an authority that certified that node.
-CertificateId = tuple[str, bytes]
+# A node name, and the key generation that replaced all earlier certificates of that node.
+CertificateId = tuple[str, int]
 
 
 @dataclass(frozen=True)
@@ -122,30 +123,59 @@ def get_client_context(trust: ServerTrust) -> ssl.SSLContext:
     context.load_verify_locations(cadata=build_trust_anchor(trust.owner_key).decode())
     if trust.system_roots:
         context.load_default_certs()
-    if trust.revoked_certificates or trust.run_id:
-        context.sslobject_class = _create_checking_class(trust)
+    context.sslobject_class = _create_checking_class(trust)
     return context
+
+
+@cache
+def get_seen_generations(owner_key: PublicKey) -> dict[str, int]:
+    """Return this process's table of the highest key generation, by the name of each authority."""
+    return {}
 
 
 def _create_checking_class(trust: ServerTrust) -> type[ssl.SSLObject]:
     """OpenSSL's revocation lists need the key of the authority, which is never stored."""
-    from roundledger.network.certificates import identify_server_certificate, is_of_other_run
+    from roundledger.network import certificates
+
+    seen_generations = get_seen_generations(trust.owner_key)
 
     class CheckingObject(ssl.SSLObject):
+        _server = certificates.ServerName("", None, 0)
+
         def do_handshake(self) -> None:
             super().do_handshake()
             der = self.getpeercert(binary_form=True) or b""
-            if (certificate_id := identify_server_certificate(der)) in trust.revoked_certificates:
-                message = f"`amend keys` has replaced this certificate of {certificate_id[0]}"
-            elif trust.run_id and is_of_other_run(der, trust.run_id):
-                message = f"this certificate of {certificate_id[0]} belongs to another run"
-            else:
+            self._server = certificates.identify_server_certificate(der)
+            node_name, authority_name, generation = self._server
+            if authority_name is None:
                 return
-            error = ssl.SSLCertVerificationError(ssl.SSL_ERROR_SSL, message)
-            error.verify_message = message
-            raise error
+            for name, min_generation in trust.revoked_certificates:
+                if name == node_name:
+                    self._check_generation(min_generation)
+            if trust.run_id and authority_name != certificates.format_authority_name(trust.run_id):
+                _refuse_certificate(f"this certificate of {node_name} belongs to another run")
+            self._check_generation(seen_generations.get(authority_name, 0))
+            if generation:
+                seen_generations[authority_name] = generation
+
+        def write(self, data: Any) -> int:
+            # Another node can show a later generation while this connection is in a pool.
+            self._check_generation(seen_generations.get(self._server.authority_name or "", 0))
+            return super().write(data)
+
+        def _check_generation(self, min_generation: int) -> None:
+            if self._server.generation < min_generation:
+                _refuse_certificate(
+                    f"`amend keys` has replaced this certificate of {self._server.node_name}"
+                )
 
     return CheckingObject
+
+
+def _refuse_certificate(message: str) -> NoReturn:
+    error = ssl.SSLCertVerificationError(ssl.SSL_ERROR_SSL, message)
+    error.verify_message = message
+    raise error
 
 
 def create_server_context(chain_path: Path, key_path: Path) -> ssl.SSLContext:

@@ -197,10 +197,12 @@ def create_run(
             shards_path.rename(staged.shards_path)
         _write_nodes(staged, run, settings, placement, text, replica_seeds, beacon)
         hosts = {node.name: node.host for node in placement.nodes}
-        issue_peer_identities(staged, hosts, {})
-        issue_server_identities(staged, RunAuthority(run.run_id, owner_seed), hosts)
-        if predecessor:  # The same owner key certifies both runs.
-            staged.revoke_certificates(predecessor.owner.directory.read_revocations())
+        # The same owner key certifies both runs of a hand-over.
+        revoked = predecessor.owner.directory.read_revocations() if predecessor else frozenset()
+        staged.revoke_certificates(revoked)
+        generation = max((item for _, item in revoked), default=0)
+        issue_peer_identities(staged, hosts, {}, generation)
+        issue_server_identities(staged, RunAuthority(run.run_id, owner_seed, generation), hosts)
         if manifest.has_stored_weights:
             _write_initial_weights(staged, manifest, get_stripe)
         if participants:

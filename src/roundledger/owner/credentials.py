@@ -4,17 +4,19 @@ Every function writes into `nodes/NAME/` of the run directory, whether or not th
 node's directory is still there. The owner copies the result over the deployed directories.
 """
 
+import time
 from collections.abc import Collection, Mapping
 from contextlib import suppress
 from pathlib import Path
 from urllib.parse import urlsplit
 
 from roundledger.network.certificates import (
+    PeerCertificate,
     RunAuthority,
     build_peer_certificate,
     decode_peer_certificates,
+    decode_server_host,
     encode_peer_key,
-    list_key_ids,
 )
 from roundledger.owner.directory import RunDirectory
 from roundledger.owner.placement import normalize_host
@@ -32,6 +34,7 @@ def issue_peer_identities(
     directory: RunDirectory,
     node_names: Collection[str],
     kept_certificates: Mapping[str, bytes],
+    generation: int,
     *,
     updates_all_nodes: bool = True,
 ) -> None:
@@ -39,7 +42,7 @@ def issue_peer_identities(
     certificates = dict(kept_certificates)
     for name in node_names:
         seed = generate_seed()
-        certificates[name] = build_peer_certificate(name, seed)
+        certificates[name] = build_peer_certificate(name, seed, generation)
         path = directory.get_node_directory(name).peer_identity_path
         write_file(path, encode_peer_key(seed) + certificates[name], is_secret=True)
     allowlist = b"".join(certificates.values())
@@ -59,13 +62,18 @@ def issue_server_identities(
     write_file(directory.authority_path, roots + authority.root_certificate)
 
 
-def reissue_server_identity(owner: Owner, node_name: str) -> None:
-    """Certify `node_name` for the host that urls.toml names now."""
-    urls = owner.directory.read_urls().urls
+def _read_host(directory: RunDirectory, node_name: str) -> str:
+    urls = directory.read_urls().urls
     if node_name not in urls:
         raise ConfigurationError(f"the run has no node {node_name!r}; it has {', '.join(urls)}")
-    host = normalize_host(urlsplit(urls[node_name]).hostname or "")
-    issue_server_identities(owner.directory, owner.create_authority(), {node_name: host})
+    return normalize_host(urlsplit(urls[node_name]).hostname or "")
+
+
+def reissue_server_identity(owner: Owner, node_name: str) -> None:
+    """Certify `node_name` for the host that urls.toml names now."""
+    directory = owner.directory
+    authority = owner.create_authority(read_key_generation(directory))
+    issue_server_identities(directory, authority, {node_name: _read_host(directory, node_name)})
 
 
 def rotate_beacon(owner: Owner) -> ReplaceBeacon:
@@ -80,11 +88,13 @@ def rotate_node_keys(owner: Owner, node_name: str) -> list[Action]:
     """Replace the secrets that the run issued to a node. Return the actions that activate them."""
     directory = owner.directory
     certificates = read_peer_certificates(directory)
-    authority_ids = _read_authority_ids(directory, node_name)
-    reissue_server_identity(owner, node_name)
-    directory.revoke_certificates((node_name, item) for item in authority_ids)
-    # A restored directory can hold other nodes' keys that have leaked and been replaced since.
-    issue_peer_identities(directory, {*certificates, node_name}, certificates)
+    hosts = _read_certified_hosts(directory) | {node_name: _read_host(directory, node_name)}
+    # A restored directory lacks the latest generation, so only the clock can exceed that.
+    generation = max(read_key_generation(directory) + 1, time.time_ns() // 1_000_000)
+    # It can also hold other nodes' keys that have leaked and been replaced since.
+    issue_server_identities(directory, owner.create_authority(generation), hosts)
+    issue_peer_identities(directory, {*certificates, node_name}, certificates, generation)
+    directory.revoke_certificates([(node_name, generation)])
     replica_names = owner.run.manifest.list_replica_names()
     if node_name not in replica_names:
         return []
@@ -97,9 +107,9 @@ def rotate_node_keys(owner: Owner, node_name: str) -> list[Action]:
 def list_kept_secrets(node_name: str) -> list[str]:
     """Describe what `rotate_node_keys` cannot replace. Only the server's node.toml is current."""
     secrets = [
-        "The old keys/server.pem cannot be revoked for volunteers and readers: whoever intercepts "
-        "their traffic to its host name can still pose as a node. To end that, move the machine to "
-        "another name.",
+        "A volunteer or reader accepts the old keys/server.pem until it has reached a node with a "
+        "new one. Until then, whoever intercepts its traffic to that host name can pose as a node. "
+        "To end that, move the machine to another name.",
         "If node.toml has a [tls] key_file, get a new certificate and revoke the old one.",
     ]
     if NodeRole.AGGREGATOR.select_names([node_name]):
@@ -111,21 +121,28 @@ def list_kept_secrets(node_name: str) -> list[str]:
 
 
 def read_peer_certificates(directory: RunDirectory) -> dict[str, bytes]:
+    return {name: peer.pem for name, peer in _read_peers(directory).items()}
+
+
+def read_key_generation(directory: RunDirectory) -> int:
+    return max(peer.generation for peer in _read_peers(directory).values())
+
+
+def _read_peers(directory: RunDirectory) -> dict[str, PeerCertificate]:
     try:
-        peers = decode_peer_certificates(_read_pem(directory.peers_path))
+        return decode_peer_certificates(_read_pem(directory.peers_path))
     except ValueError as error:
         raise ConfigurationError(f"{directory.peers_path} is damaged: {error}") from error
-    return {name: peer.pem for name, peer in peers.items()}
 
 
-def _read_authority_ids(directory: RunDirectory, node_name: str) -> set[bytes]:
-    """Return those that may have certified the node. A lost file must not prevent a rotation."""
-    authority_ids: set[bytes] = set()
-    identity_path = directory.get_node_directory(node_name).path / SERVER_IDENTITY_FILE
-    for path in (directory.authority_path, identity_path):
+def _read_certified_hosts(directory: RunDirectory) -> dict[str, str]:
+    """urls.toml can name a cache or lack a referee, so it only replaces a lost certificate."""
+    hosts = {name: _read_host(directory, name) for name in directory.read_urls().urls}
+    for name in read_peer_certificates(directory):
+        path = directory.get_node_directory(name).path / SERVER_IDENTITY_FILE
         with suppress(RoundledgerError, ValueError):
-            authority_ids.update(list_key_ids(_read_pem(path)))
-    return authority_ids
+            hosts[name] = decode_server_host(_read_pem(path))
+    return hosts
 
 
 def _read_pem(path: Path) -> bytes:

@@ -12,6 +12,7 @@ from roundledger.network.tls import is_loopback, parse_address
 from roundledger.owner.credentials import (
     issue_peer_identities,
     issue_server_identities,
+    read_key_generation,
     read_peer_certificates,
 )
 from roundledger.owner.directory import ClusterUrls, RunDirectory
@@ -23,7 +24,7 @@ from roundledger.protocol.orders import Action, AddReferee, Order, RemoveReferee
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import Signed
 from roundledger.server.config import NodeConfig, TlsSettings, write_manifest
-from roundledger.server.referee_orders import verify_referee_order
+from roundledger.server.referee_orders import verify_key_generation, verify_referee_order
 from roundledger.storage.settings_files import read_settings
 
 # A node also takes the next port.
@@ -70,18 +71,22 @@ def create_referee(
     directory, host = owner.directory, normalize_host(machine)
     configs, certificates = _read_node_configs(directory), read_peer_certificates(directory)
     peers = {name: address for item in configs for name, address in item.addresses.peers.items()}
+    generation, used_names = read_key_generation(directory), set(certificates)
+    addresses = list(map(parse_address, peers.values()))
     for action in (order.body.action for order in applied):
         if isinstance(action, AddReferee):
-            with suppress(ConfigurationError):  # Nodes ignore a malformed order too.
+            with suppress(ConfigurationError):  # Nodes ignore such an order too.
                 verify_referee_order(action)
-                name = NodeRole.REFEREE.format_name(action.referee_index)
+                used_names.add(name := NodeRole.REFEREE.format_name(action.referee_index))
+                if name not in peers:
+                    addresses.append(parse_address(action.peer_address))
+                verify_key_generation(action, generation)
                 certificates.setdefault(name, action.certificate_pem.encode())
                 peers.setdefault(name, action.peer_address)
-    addresses = list(map(parse_address, peers.values()))
     if is_loopback(host) != is_loopback(addresses[0][0]):
         raise ConfigurationError(f"{machine=} mixes loopback with other addresses")
     port = _select_port(addresses, host, port)
-    index = next(item for item in count() if NodeRole.REFEREE.format_name(item) not in certificates)
+    index = next(item for item in count() if NodeRole.REFEREE.format_name(item) not in used_names)
     node, template = NodeLocation(NodeRole.REFEREE, index, host, port), configs[0]
     own = Placement((node,), (), template.tls.enabled).build_addresses(node)
     config = NodeConfig(
@@ -95,9 +100,9 @@ def create_referee(
     node_directory = directory.get_node_directory(node.name)
     node_directory.write_config(config)
     write_manifest(node_directory.path, owner.run)
-    issue_server_identities(directory, owner.create_authority(), {node.name: host})
+    issue_server_identities(directory, owner.create_authority(generation), {node.name: host})
     # The other nodes accept it only through the order.
-    issue_peer_identities(directory, [node.name], certificates, updates_all_nodes=False)
+    issue_peer_identities(directory, [node.name], certificates, generation, updates_all_nodes=False)
     certificate = read_peer_certificates(directory)[node.name].decode()
     return AddReferee(index, own.urls[node.name], own.peers[node.name], certificate)
 

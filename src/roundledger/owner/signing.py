@@ -222,8 +222,8 @@ class Owner:
     def count_invites(self) -> int:
         return self._read_counters().invite_count
 
-    def create_authority(self) -> RunAuthority:
-        return RunAuthority(self.run.run_id, self._seed)
+    def create_authority(self, generation: int) -> RunAuthority:
+        return RunAuthority(self.run.run_id, self._seed, generation)
 
     def _write_original_numbers(self, numbers: dict[Action, int]) -> None:
         path = self.directory.owner_path / _ORIGINAL_NUMBERS_FILE

@@ -147,7 +147,7 @@ class NodeDirectory:
             raise ConfigurationError(
                 f"{self.peers_path} does not list {self.peer_identity_path} for {node_name}"
             )
-        return PeerIdentity(run.run_id, node_name, key, peer_keys)
+        return PeerIdentity(run.run_id, node_name, key, peer_keys, peers[node_name].generation)
 
     # A rotation adds files and replaces none, because the ledger decides when a key takes effect.
 

@@ -14,7 +14,7 @@ from roundledger.protocol.orders import AddReferee, Order, RemoveReferee
 from roundledger.protocol.rpc import NodeRole
 from roundledger.protocol.signatures import PublicKey, Signed
 from roundledger.server.constants import Constants
-from roundledger.server.referee_orders import verify_referee_order
+from roundledger.server.referee_orders import verify_key_generation, verify_referee_order
 
 logger = logging.getLogger(__name__)
 
@@ -42,6 +42,7 @@ class Membership:
         self._transport = transport
         self._server = server
         self._tls_contexts = tls_contexts
+        self._key_generation = identity.key_generation
         # For the tables that only this object changes.
         self.constants = Constants()
         self._applied_count = 0
@@ -77,6 +78,8 @@ class Membership:
             raise ConfigurationError(f"{name} is removed for good")
         verify_referee_order(action)
         if name not in self._peer_keys:
+            # Files from a restored run directory lack the key that has replaced the order's.
+            verify_key_generation(action, self._key_generation)
             for context in filter(None, self._tls_contexts):
                 context.load_verify_locations(cadata=action.certificate_pem)
             certificate = decode_peer_certificates(action.certificate_pem.encode())[name]

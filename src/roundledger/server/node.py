@@ -32,6 +32,8 @@ class NodeContext:
     core_count: int = 4
     # The node directory, which outlives a failed mount of `disk`.
     node_disk: Disk | None = None
+    # Of the node's peer key. `amend keys` raises it.
+    key_generation: int = 0
     # Called whenever the node has caught up with the ledger or applied further entries since.
     ledger_listeners: list[Callable[[LedgerState], None]] = field(default_factory=list)
     # The node's process compares them with their checksums.

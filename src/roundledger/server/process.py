@@ -11,6 +11,7 @@ import socket
 import sys
 from collections.abc import Coroutine
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from random import SystemRandom
 from typing import Any, TypeVar
@@ -74,6 +75,8 @@ def run_node(
     configure_logging(config.node_name)
     with lock_directory(data_directory):
         _claim_data_directory(data_directory, run, config.node_name)
+        identity = directory.read_peer_identity(run, config.node_name)
+        _record_key_generation(data_directory, identity.key_generation)
         file_system_id = identify_file_system(data_directory)
         try:
             uvloop.run(
@@ -119,6 +122,19 @@ def _claim_data_directory(data_directory: Path, run: Run, node_name: str) -> Non
                 f"it has {path.name}, expected {marker.name}"
             )
     marker.touch()
+
+
+def _record_key_generation(data_directory: Path, generation: int) -> None:
+    """Refuse the files of a restored run directory, which admit keys that have leaked since."""
+    for path in data_directory.glob("key-generation.*"):
+        if path.suffix[1:].isdecimal() and int(path.suffix[1:]) > generation:
+            raise ConfigurationError(
+                f"`amend keys` has replaced the keys of this node directory, as {path} shows; "
+                "deploy the later ones, or repeat `roundledger amend keys` and deploy its result"
+            )
+    if generation:
+        with suppress(OSError):  # A full disk must not prevent a rotation.
+            (data_directory / f"key-generation.{generation}").touch()
 
 
 def _bind_listener(address: str) -> socket.socket:
@@ -185,6 +201,7 @@ async def _serve_node(
         file_system_id=file_system_id,
         core_count=runtime.count_usable_cores(),
         node_disk=FileDisk(directory.path),
+        key_generation=identity.key_generation,
     )
     context.constants.add_values(manifest=run, settings=config.settings, peer_key=identity.key)
     node = build_node(directory, config, context)

@@ -24,6 +24,20 @@ def verify_referee_order(action: AddReferee) -> None:
         raise ConfigurationError(f"certificate_pem is for {', '.join(names)}, not for {name}")
 
 
+def verify_key_generation(action: AddReferee, generation: int) -> None:
+    """Raise `ConfigurationError` unless the valid `action` belongs to the keys of `generation`."""
+    [(name, certificate)] = decode_peer_certificates(action.certificate_pem.encode()).items()
+    if certificate.generation < generation:
+        raise ConfigurationError(
+            f"{name} was created with keys that `amend keys` has replaced; add a new referee, "
+            "and if the run directory was restored, repeat `roundledger amend keys` first"
+        )
+    if certificate.generation > generation:
+        raise ConfigurationError(
+            f"{name} has later keys than this node; deploy what `amend keys` has written first"
+        )
+
+
 def list_referee_names(state: LedgerState, configured_names: Iterable[str]) -> list[str]:
     """Return the configured and the validly added referees that the owner has not removed."""
     names, removed_names = set(NodeRole.REFEREE.select_names(configured_names)), set()

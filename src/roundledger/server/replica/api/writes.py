@@ -23,12 +23,14 @@ from roundledger.protocol.api.nodes import ProposeReply, ProposeRequest
 from roundledger.protocol.audits import AuditPass, Challenge, compute_knowledge_digest
 from roundledger.protocol.contributions import Header, SignedHeader, compute_trace_commitment
 from roundledger.protocol.entries import Command
-from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.manifest import Run
+from roundledger.protocol.orders import AddReferee
 from roundledger.protocol.replies import InvalidRequestError, NotFoundError, UnavailableError
 from roundledger.protocol.signatures import Signed
 from roundledger.server.key_limits import KeyLimiter, TrackedRequest
 from roundledger.server.polls import Pacer
+from roundledger.server.referee_orders import verify_key_generation
 from roundledger.server.replica.api.permissions import check_proposer
 from roundledger.server.replica.cluster import Cluster
 from roundledger.server.replica.leader.entry_checks import SignatureCache
@@ -99,6 +101,11 @@ class WriteService:
             if not needs_entry(self._state, request.order):
                 return None
             check_request(self._state, command, self._cluster.context.node_urls)
+            if isinstance(action := request.order.body.action, AddReferee):
+                try:
+                    verify_key_generation(action, self._cluster.context.key_generation)
+                except ConfigurationError as error:
+                    raise RejectedCommandError(str(error)) from error
             return command
 
         async with self._limiter.track_request(None) as tracked:

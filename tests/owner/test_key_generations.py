@@ -1,0 +1,69 @@
+"""No command brings replaced keys back from a restored run directory."""
+
+import shutil
+from unittest.mock import Mock
+
+import pytest
+
+from roundledger.owner.credentials import read_peer_certificates, rotate_node_keys
+from roundledger.owner.referees import create_referee, record_membership
+from roundledger.owner.signing import Owner
+from roundledger.server.membership import Membership
+from tests.replica.test_referee_membership import build_state
+from tests.support.commands import (
+    create_small_run,
+    run_failing,
+    run_json,
+    start_cluster,
+    start_command,
+)
+
+
+@pytest.fixture
+def owners(tmp_path):
+    owner = create_small_run(tmp_path / "run", replica_count=1)
+    return owner, Owner(shutil.copytree(tmp_path / "run", tmp_path / "backup"))
+
+
+def list_accepted_names(owner, *actions):
+    node = owner.directory.get_node_directory("replica-0")
+    identity, caller_keys = node.read_peer_identity(owner.run, "replica-0"), {}
+    Membership({}, identity, caller_keys, Mock(), Mock(), ()).admit_referees(build_state(*actions))
+    return list(caller_keys)
+
+
+@pytest.mark.parametrize("is_rotated_first", [False, True])
+def test_rotation_from_a_backup_readmits_no_key_of_an_added_referee(owners, is_rotated_first):
+    owner, restored = owners
+    if is_rotated_first:
+        rotate_node_keys(owner, "aggregator-0")
+    leaked = create_referee(owner, "127.0.0.1", None, [])
+    record_membership(owner.directory, [leaked])
+    assert "referee-1" in list_accepted_names(owner, leaked)
+    rotate_node_keys(owner, "referee-1")
+    assert "referee-1" in list_accepted_names(owner, leaked)
+    rotate_node_keys(restored, "aggregator-0")
+    added = create_referee(restored, "127.0.0.1", None, [owner.sign_order(leaked)])
+    names = list_accepted_names(restored, leaked, added)
+    assert "referee-1" not in names and "referee-2" in names
+    assert "referee-1" not in read_peer_certificates(restored.directory)
+    assert added.url != leaked.url
+
+
+def test_nodes_refuse_the_referees_and_the_files_of_replaced_keys(owners, tmp_path):
+    path, backup, order_path = tmp_path / "run", tmp_path / "backup", tmp_path / "order"
+    run_json("amend", "add-referee", backup, "--output", order_path)
+    run_json("amend", "keys", path, "aggregator-0")
+    with start_cluster(path):
+        assert "`amend keys` has replaced" in run_failing("submit", path, order_path)
+        run_json("amend", "add-referee", path)
+        run_json("amend", "remove-referee", path, "referee-1")
+        run_json("amend", "keys", path, "aggregator-0")
+        assert "deploy" in run_failing("amend", "add-referee", path)
+    shutil.copytree(backup / "nodes", path / "nodes", dirs_exist_ok=True)
+    with start_command(tmp_path / "log", "up", path, "--ephemeral-ports", "--json") as child:
+        assert b"`amend keys` has replaced the keys" in child.stdout.readline()
+    run_json("amend", "keys", backup, "aggregator-0")
+    shutil.copytree(backup / "nodes", path / "nodes", dirs_exist_ok=True)
+    with start_cluster(path):
+        run_json("pause", path)
