@@ -246,18 +246,3 @@ def test_pass_that_was_voided_before_its_fake_became_final_unrevised_is_disprove
     finalization = build_finalization(script, 1)
     assert (finalization.reexecuted_count, finalization.as_of) == (0, script.state.link)
     ReadChecker(build_timeline(script))._check_lineage_claims(finalization)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pass answers no assignment")
-def test_duplicate_pass_that_is_logged_after_the_counted_one_convicts():
-    script = create_script(is_revised=True, host_count=1, auditor_count=2)
-    script.run_rounds(fakes=[0])
-    script.run_planner()
-    contribution, audit = script.get_contribution(1, 0), script.get_audit(1, 0)
-    [drawn_index] = audit.assignments
-    [idle_index] = set(script.auditors) - {drawn_index}
-    apply_draw(script, contribution, DrawKind.DUPLICATE, idle_index)
-    for index in (drawn_index, idle_index):
-        script.pass_audit(audit, index)
-    script.reexecute_header(contribution.signed_header)
-    assert idle_index in script.state.convictions

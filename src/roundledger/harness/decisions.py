@@ -44,7 +44,11 @@ class DecisionReader:
             (contribution_id, auditor_index)
             for contribution_id in {item.body.contribution_id for item in passes}
             if (item := self._contributions.get(contribution_id))
-            for auditor_index in item.audits.auditor_indexes + item.audits.uncounted_indexes
+            for auditor_index in (
+                *item.audits.auditor_indexes,
+                *item.audits.uncounted_indexes,
+                *item.audits.voided_indexes,
+            )
         )
 
     def _count_passes(self, command: entries.Command | None) -> Counter[tuple[int, int]]:

@@ -6,7 +6,7 @@ phase and is the only writer of the indexes that follow from it.
 
 from typing import NamedTuple
 
-from roundledger.ledger.audits.state import Audit, AuditPhase
+from roundledger.ledger.audits.state import Audit, AuditPhase, WithdrawnAssignments
 from roundledger.ledger.state import Contribution, LedgerState, Round
 from roundledger.protocol.audits import AuditReason
 from roundledger.protocol.draws import DrawKind
@@ -102,12 +102,21 @@ def _set_membership(
         members.pop(key, None)
 
 
-def withdraw_assignment(state: LedgerState, audit: Audit, auditor_index: ParticipantIndex) -> None:
+def remove_assignment(state: LedgerState, audit: Audit, auditor_index: ParticipantIndex) -> None:
     del audit.assignments[auditor_index]
     queue = state.audits.queues[auditor_index]
     del queue[audit.contribution_id]
     if not queue:
         del state.audits.queues[auditor_index]
+
+
+def withdraw_assignment(state: LedgerState, audit: Audit, auditor_index: ParticipantIndex) -> None:
+    """End an unanswered assignment. The pass of `auditor_index` may be in flight."""
+    remove_assignment(state, audit, auditor_index)
+    withdrawn = state.rounds[audit.round_number].audits.withdrawn.setdefault(
+        audit.contribution_id, WithdrawnAssignments(audit.signed_header.body.slot.host_index)
+    )
+    withdrawn.auditor_indexes[auditor_index] = None
 
 
 def discard_audit(state: LedgerState, contribution_id: ContributionId) -> None:

@@ -4,10 +4,11 @@ from collections.abc import Sequence
 
 from roundledger.ledger.audits.coverage import extend_coverage
 from roundledger.ledger.audits.eligibility import may_audit
-from roundledger.ledger.audits.lifecycle import discard_audit, refresh_audit, withdraw_assignment
+from roundledger.ledger.audits.lifecycle import discard_audit, refresh_audit, remove_assignment
+from roundledger.ledger.audits.pardons import is_round_pardoned
 from roundledger.ledger.audits.state import Audit
-from roundledger.ledger.state import LedgerState
-from roundledger.protocol.audits import AuditPass
+from roundledger.ledger.state import Contribution, LedgerState
+from roundledger.protocol.audits import AuditPass, AuditReason
 from roundledger.protocol.contributions import hash_header
 from roundledger.protocol.identifiers import (
     ParticipantIndex,
@@ -16,7 +17,33 @@ from roundledger.protocol.signatures import Signed
 
 
 def find_answered_audit(state: LedgerState, audit_pass: AuditPass) -> Audit | None:
-    """Return the pending audit that `audit_pass` would complete."""
+    """Return the pending or withdrawn audit for which the ledger would record `audit_pass`."""
+    audit = _find_pending_audit(state, audit_pass)
+    if audit is None and (contribution := _find_late_target(state, audit_pass)):
+        key, header = contribution.contribution_id, contribution.signed_header
+        return Audit(key, header, AuditReason.BEST_EFFORT)
+    return audit
+
+
+def _find_late_target(state: LedgerState, audit_pass: AuditPass) -> Contribution | None:
+    """Return the unjudged contribution whose withdrawn assignment `audit_pass` answers."""
+    key, index = audit_pass.contribution_id, audit_pass.auditor_index
+    for round_ in state.rounds.values() if state.revision else ():
+        withdrawn = round_.audits.withdrawn.get(key)
+        if withdrawn is None or index not in withdrawn.auditor_indexes:
+            continue
+        for item in round_.list_records(withdrawn.host_index):
+            if (
+                item.contribution_id == key
+                and item.finding is None
+                and audit_pass.header_digest == hash_header(state.run_id, item.header)
+                and not is_round_pardoned(state, index, round_.round_number)
+            ):
+                return item
+    return None
+
+
+def _find_pending_audit(state: LedgerState, audit_pass: AuditPass) -> Audit | None:
     audit = state.audits.pending.get(audit_pass.contribution_id)
     is_answered = (
         audit is not None
@@ -30,7 +57,7 @@ def find_answered_audit(state: LedgerState, audit_pass: AuditPass) -> Audit | No
 def _complete_assignment(state: LedgerState, audit: Audit, auditor_index: ParticipantIndex) -> bool:
     """Return whether the pass of `auditor_index` counts."""
     assignment, auditor = audit.assignments[auditor_index], state.participants[auditor_index].audits
-    withdraw_assignment(state, audit, auditor_index)
+    remove_assignment(state, audit, auditor_index)
     auditor.answer_ms, auditor.latency_ms = state.time_ms, state.time_ms - assignment.assigned_ms
     if auditor_index in state.audits.pool.lapsed:
         state.audits.pool.lapsed[auditor_index] = True
@@ -46,16 +73,28 @@ def _complete_assignment(state: LedgerState, audit: Audit, auditor_index: Partic
     return True
 
 
+def _record_assigned_pass(state: LedgerState, audit: Audit, index: ParticipantIndex) -> None:
+    contribution = state.get_audited_contribution(audit)
+    if not state.audits.draws_at_acceptance:
+        discard_audit(state, audit.contribution_id)
+    if not state.audits.draws_at_acceptance or _complete_assignment(state, audit, index):
+        contribution.audits.auditor_indexes += (index,)
+        extend_coverage(state, contribution)
+    else:
+        contribution.audits.uncounted_indexes += (index,)
+    refresh_audit(state, contribution)
+
+
 def record_passes(state: LedgerState, passes: Sequence[Signed[AuditPass]]) -> None:
-    for signed_pass in passes:
-        if (audit := find_answered_audit(state, signed_pass.body)) is None:
-            continue
-        contribution, index = state.get_audited_contribution(audit), signed_pass.body.auditor_index
-        if not state.audits.draws_at_acceptance:
-            discard_audit(state, audit.contribution_id)
-        if not state.audits.draws_at_acceptance or _complete_assignment(state, audit, index):
-            contribution.audits.auditor_indexes += (index,)
-            extend_coverage(state, contribution)
+    for audit_pass in (signed_pass.body for signed_pass in passes):
+        index = audit_pass.auditor_index
+        if audit := _find_pending_audit(state, audit_pass):
+            round_number = audit.round_number
+            _record_assigned_pass(state, audit, index)
+        elif contribution := _find_late_target(state, audit_pass):
+            round_number = contribution.header.slot.round_number
+            contribution.audits.voided_indexes += (index,)
         else:
-            contribution.audits.uncounted_indexes += (index,)
-        refresh_audit(state, contribution)
+            continue
+        if withdrawn := state.rounds[round_number].audits.withdrawn.get(audit_pass.contribution_id):
+            withdrawn.auditor_indexes.pop(index, None)  # So that a replay logs nothing.

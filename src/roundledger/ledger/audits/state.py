@@ -63,7 +63,7 @@ class ContributionAudits(Struct, array_like=True, gc=False):
     # The unconvicted auditors whose passes count, and those who passed a duplicate or a spare.
     auditor_indexes: tuple[ParticipantIndex, ...] = ()
     uncounted_indexes: tuple[ParticipantIndex, ...] = ()
-    # Those whose passes a conviction has voided.
+    # Those whose passes a conviction has voided, or whose assignments were withdrawn before them.
     voided_indexes: tuple[ParticipantIndex, ...] = ()
     is_passed_by_referee: bool = False
     has_voided_pass: bool = False
@@ -131,6 +131,13 @@ class Audit(Struct, gc=False):
         return auditor_index in self.assignments or auditor_index in self.assignees
 
 
+class WithdrawnAssignments(Struct, array_like=True, gc=False):
+    """The auditors that lost an assignment to one contribution, and have not passed it since."""
+
+    host_index: ParticipantIndex
+    auditor_indexes: dict[ParticipantIndex, None] = field(default_factory=dict)
+
+
 class Deck(Struct):
     """The cards of one round. Their order is secret."""
 
@@ -167,6 +174,7 @@ class RoundAudits(Struct):
     header_counts: dict[ParticipantIndex, int] = field(default_factory=dict)
     # The hosts whose contributions await their sample draw.
     undrawn_hosts: dict[ParticipantIndex, None] = field(default_factory=dict)
+    withdrawn: dict[ContributionId, WithdrawnAssignments] = field(default_factory=dict)
 
 
 class AuditorPool(Struct):
