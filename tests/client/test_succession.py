@@ -17,6 +17,7 @@ from roundledger.client.state_directory import (
     read_key,
 )
 from roundledger.protocol.api.ownership import CLAIM_INVITE
+from roundledger.protocol.api.reads import Blocker
 from roundledger.protocol.errors import ConfigurationError, VerificationError
 from roundledger.protocol.manifest import ParentLink, sign_manifest
 from roundledger.protocol.orders import HandOver
@@ -51,6 +52,7 @@ class Servers:
         self.sign_invite = lambda run: KEYED_RUN.owner_key.sign(run.run_id, INVITE.body)
         self.failures = []
         self.training_runs = []
+        self.paused_runs = []
 
     @asynccontextmanager
     async def connect_run(self, urls, owner_key, *, retry_timeout_ms, run_id=None, **options):
@@ -67,7 +69,11 @@ class Servers:
             return "replica-0", Mock(assignment=None, is_convicted=False, handover=handover)
 
         session = Mock(select_replica=select_replica, pause_count=0, min_hedge_ms=1)
-        fetch_status = AsyncMock(return_value=Mock(is_run_complete=run not in self.training_runs))
+        status = SimpleNamespace(
+            is_run_complete=run not in self.training_runs,
+            waiting_for=Blocker("paused", "") if run in self.paused_runs else None,
+        )
+        fetch_status = AsyncMock(return_value=status)
         yield Mock(
             run=run, session=session, published_urls={}, reached_url="", fetch_status=fetch_status
         )
@@ -206,6 +212,19 @@ def test_volunteer_returns_from_a_restored_run_once_its_successor_answers(server
     with pytest.raises(succession.OtherRunActiveError):
         servers.join_run(30, lambda: servers.runs.update({URL_B: FIRST}))
     assert servers.join_run() == FIRST.run_id
+
+
+def test_paused_successor_takes_no_volunteer_from_a_restored_run_that_trains(servers):
+    servers.follow_successor()
+    servers.training_runs, servers.paused_runs = [OLD_RUN, FIRST], [FIRST]
+    servers.runs = {URL_A: OLD_RUN}
+    assert servers.join_run(30, lambda: servers.runs.update({URL_B: FIRST})) == OLD_RUN.run_id
+    assert servers.join_run(30) == OLD_RUN.run_id
+    with pytest.raises(succession.OtherRunActiveError):
+        servers.join_run(30, servers.paused_runs.clear)
+    assert servers.join_run(30) == FIRST.run_id
+    servers.paused_runs = [OLD_RUN, FIRST]
+    assert servers.join_run(30) == FIRST.run_id
 
 
 def test_start_follows_a_new_hand_over_of_an_earlier_ancestor(servers):

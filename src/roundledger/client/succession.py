@@ -22,6 +22,7 @@ from roundledger.client.state_directory import (
 )
 from roundledger.protocol.api.ownership import CLAIM_INVITE, ClaimRequest, InviteClaim
 from roundledger.protocol.api.participation import Presence
+from roundledger.protocol.api.reads import Status
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError, VerificationError
 from roundledger.protocol.orders import HandOver
@@ -41,7 +42,7 @@ class SuccessorReplacedError(RoundledgerError):
 
 
 class OtherRunActiveError(SuccessorReplacedError):
-    """The volunteer's run is unreachable or superseded, and another of its runs trains."""
+    """The volunteer's run is unreachable, paused or superseded, and another of its runs trains."""
 
     def __init__(self, left_run_id: Digest, run_id: Digest) -> None:
         super().__init__(
@@ -154,15 +155,27 @@ class SuccessorWatcher:
             await self._switch_run(parent, own_urls, self._current)
         await self._check_other_runs()
 
+    async def check_pause(self) -> None:
+        """Raise the same if the run is paused, while a restore lets an earlier one train."""
+        status = await self._fetch_status(self._current) if self._earlier else None
+        if status and _is_paused(status):
+            for invitation in reversed(self._earlier):
+                await self._leave_for_training_run(invitation, accepts_pause=False)
+
     async def _check_other_runs(self) -> None:
         """A run that was restored from before its hand-over trains again, and names no successor.
 
         Nothing is saved, because the successor may only have an outage.
         """
-        for invitation in reversed(self._later):
-            await self._leave_for_training_run(invitation)
-        if not self._earlier:
+        if not (self._earlier or self._later):
             return
+        status = await self._fetch_status(self._current)
+        is_idle = not status or _is_paused(status) or status.is_run_complete
+        for invitation in reversed(self._later):
+            await self._leave_for_training_run(invitation, accepts_pause=is_idle)
+        if status or not self._earlier:
+            return
+        # Replicas without a quorum have no status, but show that the run still exists.
         with suppress(RoundledgerError):
             async with _connect_saved_run(self._current, self._state_directory):
                 return
@@ -172,15 +185,20 @@ class SuccessorWatcher:
             if is_unasked and (handover := await fetch_handover(parent, self._state_directory)):
                 await self._switch_run(parent, handover, child)
 
-    async def _leave_for_training_run(self, invitation: Invitation) -> bool:
-        """Raise `OtherRunActiveError` if that run is not complete. Return whether it answered."""
-        try:
+    async def _fetch_status(self, invitation: Invitation) -> Status | None:
+        with suppress(RoundledgerError):
             await _load_key(self._state_directory, invitation)
             async with _connect_saved_run(invitation, self._state_directory) as connection:
-                status = await connection.fetch_status()
-        except RoundledgerError:
+                return await connection.fetch_status()
+        return None
+
+    async def _leave_for_training_run(
+        self, invitation: Invitation, *, accepts_pause: bool = True
+    ) -> bool:
+        """Raise `OtherRunActiveError` if that run is not complete. Return whether it answered."""
+        if not (status := await self._fetch_status(invitation)):
             return False
-        if not status.is_run_complete:
+        if not status.is_run_complete and (accepts_pause or not _is_paused(status)):
             raise OtherRunActiveError(self._current.run_id, invitation.run_id)
         return True
 
@@ -200,6 +218,10 @@ class SuccessorWatcher:
             raise SuccessorReplacedError(
                 f"the owner has replaced run {child.run_id.hex()} by run {successor.run_id.hex()}"
             )
+
+
+def _is_paused(status: Status) -> bool:
+    return status.waiting_for is not None and status.waiting_for.code in ("paused", "diverged")
 
 
 async def _load_key(state_directory: Path, invitation: Invitation) -> SigningKey:

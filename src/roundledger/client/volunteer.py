@@ -210,6 +210,7 @@ async def _locate_run(
                 if not run_id:
                     await watcher.check_urls()
                 raise
+            await watcher.check_pause()
             return _Location(invitation, saved_key, watcher, *result)
         except SuccessorReplacedError as error:
             selected_id = error.run_id if isinstance(error, OtherRunActiveError) else None
