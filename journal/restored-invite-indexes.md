@@ -24,6 +24,10 @@ worse than a refused enrollment. So the jump is undone for those programs, and t
 Another test saw a jump after a plain upgrade from 0.1.0, which recorded no identity. Counting such a directory as the original made a restored
 backup of an earlier release repeat an index, as a third test showed. The jump is the smaller harm, so it stays, and the changelog names it.
 
+**A count outside the run directory.** The jump left Llama runs, plug-ins and snapshots open. `invite` now also writes its count to the user's
+state directory, by run id, and the highest count wins. That is exact, so it changes no host's data. It fails only if that directory is lost or rolled back too.
+Then nothing that the command can read depends on the lost invites, so only a jump could help, and that case stays open.
+
 **Tests.** `tests/owner/test_restore_limits.py`.
 
 **Cost.** Moving a decoder run's directory also causes a jump. A snapshot of the file system restores inodes and change times, so only the ledger

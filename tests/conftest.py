@@ -4,6 +4,7 @@ import gc
 import importlib
 import pkgutil
 import signal
+import uuid
 
 import pytest
 from hypothesis import HealthCheck, settings
@@ -37,6 +38,22 @@ def pytest_collection_finish(session):
         import_all_modules()
     # A full collection would otherwise scan every imported module, and stall a test's sockets.
     gc.freeze()
+
+
+@pytest.fixture(autouse=True, scope="session")
+def state_home(tmp_path_factory):
+    """`invite` writes there, also in fixtures of a wider scope than one test."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("XDG_STATE_HOME", str(path := tmp_path_factory.mktemp("state")))
+        yield path
+
+
+@pytest.fixture(autouse=True)
+def separate_state_home(state_home):
+    """Tests that unpack the same stored run must not share its invite count."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("XDG_STATE_HOME", str(state_home / uuid.uuid4().hex))
+        yield
 
 
 @pytest.fixture

@@ -91,6 +91,15 @@ def test_a_snapshot_of_the_file_system_repeats_no_invite_index(tmp_path, monkeyp
     assert list_new_indexes(owner, 1) != first
 
 
+def test_invite_on_the_same_computer_continues_exactly_after_a_restore(tmp_path, monkeypatch):
+    monkeypatch.setattr("roundledger.owner.signing._draw_skipped_count", lambda program: 0)
+    create_small_run(tmp_path / "run", replica_count=1)
+    backup = shutil.copytree(tmp_path / "run", tmp_path / "backup")
+    assert run_json("invite", tmp_path / "run", "--count", 2)["participant_indexes"] == [0, 1]
+    with start_cluster(backup):
+        assert run_json("invite", backup)["participant_indexes"] == [2]
+
+
 def test_a_ledger_with_later_indexes_shows_a_restore(tmp_path):
     owner = create_small_run(tmp_path, replica_count=1)
     owner.skip_used_numbers(invite_count=5, order_count=0)

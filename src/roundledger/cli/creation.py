@@ -268,6 +268,7 @@ def create_invites(
         is_auditor=role != InviteRole.HOST,
         operator=operator,
     )
+    owner.save_invite_count()
     tokens = {item.invite.body.participant_index: format_invitation(item) for item in invitations}
     indexes = (
         f"participants {min(tokens)}-{max(tokens)}" if count > 1 else f"participant {min(tokens)}"

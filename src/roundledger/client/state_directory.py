@@ -62,12 +62,17 @@ def find_state_directory(invitation: Invitation) -> Path:
     )
 
 
-def _iterate_default_roots() -> Iterator[Path]:
+def find_state_home() -> Path | None:
     if state_home := os.environ.get("XDG_STATE_HOME"):
-        yield Path(state_home) / "roundledger"
-    else:
-        with suppress(RuntimeError):  # Neither HOME nor the user database names a home.
-            yield Path.home() / ".local" / "state" / "roundledger"
+        return Path(state_home) / "roundledger"
+    with suppress(RuntimeError):  # Neither HOME nor the user database names a home.
+        return Path.home() / ".local" / "state" / "roundledger"
+    return None
+
+
+def _iterate_default_roots() -> Iterator[Path]:
+    if state_home := find_state_home():
+        yield state_home
     with suppress(OSError):
         yield Path.cwd() / FALLBACK_DIRECTORY_NAME
 

@@ -10,6 +10,7 @@ import msgspec
 from msgspec.structs import fields
 
 from roundledger.client.invitation import Invitation
+from roundledger.client.state_directory import find_state_home
 from roundledger.network.certificates import RunAuthority
 from roundledger.network.tls import normalize_url
 from roundledger.owner.directory import RunDirectory
@@ -87,6 +88,12 @@ def _identify_file(path: Path) -> str:
     return f"{status.st_ino}:{status.st_ctime_ns}"
 
 
+def _read_invite_count(path: Path) -> _InviteCount:
+    with suppress(RoundledgerError):
+        return read_record_file(path, "invite-count", _InviteCount)
+    return _InviteCount()
+
+
 def _draw_skipped_count(program: ProgramSpec) -> int:
     """A harmless copy looks like a restore, so a skip must not change the data that hosts read."""
     if program.name not in ("decoder", "synthetic"):
@@ -108,6 +115,8 @@ class Owner:
         self.key = SigningKey(self._seed)
         if self.key.public_key != self.run.manifest.owner_key:
             raise ConfigurationError(f"{key_path} is not the key that signed this run's manifest")
+        state_home, name = find_state_home(), f"{self.run.run_id.hex()[:16]}.invite-count"
+        self._external_count_path = state_home / name if state_home else None
 
     def create_invitations(
         self,
@@ -214,13 +223,23 @@ class Owner:
 
     def may_be_restored(self) -> bool:
         """Return whether the counters were copied or restored since they last met the ledger's."""
-        return self._read_invite_count().counters_identity != _identify_file(self._counters_path)
+        record = _read_invite_count(self.directory.invite_count_path)
+        return record.counters_identity != _identify_file(self._counters_path)
 
     def get_seed(self) -> KeySeed:
         return self._seed
 
     def count_invites(self) -> int:
         return self._read_counters().invite_count
+
+    def save_invite_count(self) -> None:
+        """Copy the count to the user's state directory, which a restore of the run leaves alone."""
+        if path := self._external_count_path:
+            with (
+                suppress(RoundledgerError, OSError),
+                lock_directory(self.directory.owner_path, is_blocking=True),
+            ):
+                write_record_file(path, "invite-count", _InviteCount(self.count_invites()))
 
     def create_authority(self, generation: int) -> RunAuthority:
         return RunAuthority(self.run.run_id, self._seed, generation)
@@ -261,13 +280,9 @@ class Owner:
 
     def _read_counters(self) -> _Counters:
         stored = read_record_file(self._counters_path, "counters", _Counters)
-        invite_count = max(stored.invite_count, self._read_invite_count().invite_count)
-        return _Counters(invite_count, stored.order_count)
-
-    def _read_invite_count(self) -> _InviteCount:
-        with suppress(RoundledgerError):
-            return read_record_file(self.directory.invite_count_path, "invite-count", _InviteCount)
-        return _InviteCount()
+        paths = filter(None, (self.directory.invite_count_path, self._external_count_path))
+        counts = (_read_invite_count(path).invite_count for path in paths)
+        return _Counters(max(stored.invite_count, *counts), stored.order_count)
 
     def _is_invite_count_original(self) -> bool:
         with suppress(RoundledgerError, OSError):
