@@ -391,6 +391,45 @@ def test_text_that_other_documents_share_refuses_no_successor(old, new, tmp_path
         assert_refused_before_the_end(new, tmp_path / "third", "no final round")
 
 
+@pytest.mark.parametrize("old", [SHARED_TEXT], indirect=True, ids=["shared"])
+def test_shared_text_of_an_ancestor_refuses_no_later_successor(old, new, tmp_path, monkeypatch):
+    (tmp_path / "document").write_text(TEXT[20_000:30_000] + LICENSE)
+    run_json("data", "exclude", old, "--document", tmp_path / "document")
+    (tmp_path / "text").write_text(TEXT[:10_000])
+    run_json("hand-over", old, new)
+    with start_cluster(new):
+        (tmp_path / "text").write_text(TEXT[:10_000] + LICENSE)
+        assert_refused_before_the_end(new, tmp_path / "third", "no final round")
+        monkeypatch.setattr(
+            "roundledger.verify.ancestry._fetch_parent", AsyncMock(return_value=None)
+        )
+        command = "hand-over", new, tmp_path / "third", "--skip-ancestors"
+        assert "excluded data" in run_command(*command).stderr.splitlines()[-1]
+        *notes, error = run_command(*command, "--skip-exclusions").stderr.splitlines()
+        assert "no final round" in error and "Ignored because of --skip-exclusions" in "".join(
+            notes
+        )
+        (tmp_path / "text").write_text(SHARED_TEXT)
+        assert "excluded data" in run_command(*command, "--skip-exclusions").stderr.splitlines()[-1]
+
+
+def test_a_long_named_range_is_never_ignored(old, new, tmp_path):
+    options = *fetch_parent(old, tmp_path / "checkpoint"), "--parent-directory", old
+    run_json("data", "exclude", old, "--bytes", "9000-19999")
+    run_json("data", "remove", old)
+    (tmp_path / "text").write_text(TEXT[1:])
+    assert "excluded data" in run_failing("init", tmp_path / "next", *options, "--skip-exclusions")
+    assert "excluded data" in run_failing("hand-over", old, new, "--skip-exclusions")
+
+
+def test_hand_over_names_missing_document_hashes(old, new, tmp_path):
+    run_json("data", "exclude", old, "--bytes", "9000-9099")
+    (tmp_path / "text").write_text(TEXT[20_000:])
+    assert "lacks their hashes" not in run_command("hand-over", old, new).stderr
+    next(old.glob("owner/excluded-*.bin")).unlink()
+    assert "lacks their hashes" in run_command("hand-over", old, tmp_path / "other").stderr
+
+
 def test_hand_over_asks_the_ancestors_for_exclusions(old, new, tmp_path):
     (tmp_path / "text").write_text(TEXT[20_000:])
     run_json("hand-over", old, new)

@@ -33,6 +33,12 @@ def hand_over_run(
     skip_ancestors: Annotated[
         bool, typer.Option("--skip-ancestors", help="Go on if an earlier run is silent or a fork.")
     ] = False,
+    skip_exclusions: Annotated[
+        bool,
+        typer.Option(
+            "--skip-exclusions", help="Go on if only an inherited chunk recurs, such as a licence."
+        ),
+    ] = False,
     is_confirmed: YesOption = False,
     as_json: JsonOption = False,
 ) -> None:
@@ -64,5 +70,7 @@ def hand_over_run(
     settings = read_settings(path, RunSettings)
     ancestors = parse_ancestor_sources(ancestor_urls, ancestor_keys, allows_fork=skip_ancestors)
     confirm_end(directory, is_confirmed)
-    predecessor = Predecessor(owner, print_notes, ancestors, skip_ancestors, round_number)
+    predecessor = Predecessor(
+        owner, print_notes, ancestors, skip_ancestors, round_number, skip_exclusions
+    )
     report_run(create_run(successor_directory, settings, predecessor=predecessor), as_json)

@@ -168,7 +168,9 @@ def create_run(
         fingerprints += successor.fingerprints
     elif exclusions and (exclusions.excluded or exclusions.saved):
         dataset = _open_dataset(recipe, shards_path, text)
-        fingerprints += asyncio.run(exclusions.check_dataset(dataset, recipe))
+        fingerprints += asyncio.run(
+            exclusions.check_dataset(dataset, recipe, exclusions.skips_failures)
+        )
     pretrained = model.select_weights(recipe) if model and not parent else None
     get_stripe = pretrained or _select_initial_weights(recipe, parent)
     manifest = replace(manifest, initial_checkpoint=compute_initial_checkpoint(recipe, get_stripe))

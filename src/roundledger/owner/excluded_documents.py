@@ -14,7 +14,7 @@ from roundledger.owner.fingerprints import (
 )
 from roundledger.protocol.digests import hash_values
 from roundledger.protocol.encoding import Record, Unsigned
-from roundledger.protocol.takedowns import ChunkRange, merge_ranges
+from roundledger.protocol.takedowns import ChunkRange, Exclusion, merge_exclusions, merge_ranges
 from roundledger.storage.local_files import read_record_file, write_record_file
 from roundledger.training.dataset import PartialDataset
 
@@ -43,16 +43,24 @@ def save_documents(
         write_record_file(directory / f"excluded-{name}.bin", _FILE_KIND, record)
 
 
+def _iterate_records(directory: Path) -> Iterator[_Documents]:
+    for path in sorted(directory.glob("excluded-*.bin")):
+        yield read_record_file(path, _FILE_KIND, _Documents)
+
+
+def has_document_records(directory: Path, exclusions: Sequence[Exclusion]) -> bool:
+    """An `owner/` of release 0.2.0, or from a backup, lacks some."""
+    ranges = merge_ranges(item for record in _iterate_records(directory) for item in record.ranges)
+    return merge_ranges((*ranges, *merge_exclusions(exclusions))) == ranges
+
+
 def iterate_document_fingerprints(
     directory: Path, excluded_ranges: tuple[ChunkRange, ...], chunks: PartialDataset
 ) -> Iterator[Fingerprint]:
-    for path in sorted(directory.glob("excluded-*.bin")):
-        record = read_record_file(path, _FILE_KIND, _Documents)
+    for record in _iterate_records(directory):
         if merge_ranges((*excluded_ranges, *record.ranges)) != excluded_ranges:
             continue
         yield from record.fingerprints
         for item in (range(*bounds) for bounds in record.byte_ranges):
-            # A longer range holds a whole chunk, which has its own fingerprint.
-            is_needed = MIN_CHUNK_BYTES <= len(item) < 2 * chunks.spec.chunk_bytes
-            if is_needed and not chunks.list_missing_chunks([item]):
+            if len(item) >= MIN_CHUNK_BYTES and not chunks.list_missing_chunks([item]):
                 yield build_fingerprint(chunks.read_range(item), is_named=True)

@@ -15,7 +15,7 @@ from roundledger.client.session import Session
 from roundledger.client.transfers import Downloader
 from roundledger.client.weights_cache import WeightsCache
 from roundledger.owner.excluded_data import check_fingerprints, fetch_excluded_data
-from roundledger.owner.excluded_documents import iterate_document_fingerprints
+from roundledger.owner.excluded_documents import has_document_records, iterate_document_fingerprints
 from roundledger.owner.fingerprints import Fingerprint, build_fingerprints, read_fingerprints
 from roundledger.owner.inheritance import fetch_inherited_participants
 from roundledger.owner.orders import fetch_orders, issue_actions
@@ -30,7 +30,7 @@ from roundledger.owner.parent_exclusions import ParentExclusions
 from roundledger.owner.placement import Placement
 from roundledger.owner.requests import open_session
 from roundledger.owner.settings import RunSettings
-from roundledger.owner.shared_text import check_unless_shared
+from roundledger.owner.shared_text import check_unless_shared, ignore_chunk_matches
 from roundledger.owner.signing import Owner
 from roundledger.owner.successor_draft import (
     apply_signed_terms,
@@ -120,6 +120,7 @@ class Predecessor:
     skips_ancestors: bool = False
     # A final round to continue from instead of the last one.
     round_number: int | None = None
+    skips_exclusions: bool = False
 
     def end_run(self, successor: Successor) -> ParentCheckpoint:
         """Return once its last round is final. The call can be repeated."""
@@ -135,8 +136,9 @@ class Predecessor:
         self, handover: HandOver, urls: tuple[str, ...], successor: Successor
     ) -> ParentCheckpoint:
         async with open_session(self.owner.directory) as session:
-            await self._check_terms(session, successor)
-            await self._check_rounds(session, successor)
+            ancestry = await self._fetch_ancestry()
+            await self._check_terms(session, successor, ancestry)
+            await self._check_rounds(session, successor, ancestry)
             await issue_actions(session, self.owner, [handover])
             self.report_progress("The old run is ending. Waiting until its last round is final.")
             try:
@@ -159,7 +161,9 @@ class Predecessor:
             )
         return ancestry
 
-    async def _check_terms(self, session: Session, successor: Successor) -> list[Signed[Order]]:
+    async def _check_terms(
+        self, session: Session, successor: Successor, ancestry: Ancestry | None = None
+    ) -> list[Signed[Order]]:
         """Return the ledger's orders, with which `successor` agrees."""
         run = self.owner.run
         orders = await fetch_orders(session, run)
@@ -175,6 +179,11 @@ class Predecessor:
                 saved.update(excluded.list_document_fingerprints(owner_path))
                 check = partial(excluded.check_dataset, successor.dataset)
                 await check_unless_shared(check, *source, saved)
+                if not has_document_records(owner_path, excluded.exclusions):
+                    self.report_progress(
+                        "Not checked: excluded documents outside a whole excluded chunk, because "
+                        f"{owner_path} lacks their hashes. Repeat `data exclude` for them."
+                    )
                 successor.fingerprints.update(
                     build_fingerprints(excluded.chunks, excluded.served_indexes)
                 )
@@ -185,26 +194,36 @@ class Predecessor:
                 owner_path, (), PartialDataset(run.manifest.recipe.dataset)
             )
         )
+        if ancestry:  # Only the run that excluded a chunk can show that it is shared text.
+            successor.fingerprints.update(item for item in saved if not item.block_hashes)
+            await self._check_ancestors(successor, ancestry)
         unchecked = saved - successor.fingerprints
         check = partial(check_fingerprints, successor.dataset, successor.recipe, unchecked)
-        await check_unless_shared(check, *source, saved | successor.fingerprints)
+        with ignore_chunk_matches(self.skips_exclusions, self.report_progress):
+            await check_unless_shared(check, *source, saved | successor.fingerprints)
         successor.fingerprints.update(unchecked)
         return orders
 
-    async def _check_rounds(self, session: Session, successor: Successor) -> None:
-        """Raise for all that is known to refuse the checkpoint with which the run would end."""
-        run, reader, ancestry = self.owner.run, Reader(session), await self._fetch_ancestry()
+    async def _check_ancestors(self, successor: Successor, ancestry: Ancestry) -> None:
         for item in ancestry.certificates:
             ParentRun(item.run.manifest).check_mirror(successor.recipe)
         inherited = ParentExclusions(
             self.skips_ancestors, "--skip-ancestors", saved=successor.fingerprints
         )
-        await inherited.ask_ancestors(run.manifest, ancestry, self.ancestors.urls)
+        await inherited.ask_ancestors(self.owner.run.manifest, ancestry, self.ancestors.urls)
         successor.fingerprints.update(
-            await inherited.check_dataset(successor.dataset, successor.recipe)
+            await inherited.check_dataset(
+                successor.dataset, successor.recipe, self.skips_exclusions
+            )
         )
         for note in inherited.notes:
             self.report_progress(note)
+
+    async def _check_rounds(
+        self, session: Session, successor: Successor, ancestry: Ancestry
+    ) -> None:
+        """Raise for all that is known to refuse the checkpoint with which the run would end."""
+        run, reader = self.owner.run, Reader(session)
         last_round = (await reader.fetch_takedowns()).last_opened_round
         status = await reader.fetch_status()
         if not status.final_round:

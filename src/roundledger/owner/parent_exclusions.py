@@ -13,7 +13,6 @@ from roundledger.network.tls import CertificateId
 from roundledger.owner.directory import RunDirectory
 from roundledger.owner.excluded_data import (
     ExcludedData,
-    ExcludedDataError,
     check_fingerprints,
     fetch_excluded_data,
 )
@@ -21,7 +20,7 @@ from roundledger.owner.excluded_documents import iterate_document_fingerprints
 from roundledger.owner.fingerprints import Fingerprint, build_fingerprints, read_fingerprints
 from roundledger.owner.parent import ParentCheckpoint
 from roundledger.owner.settings import ParentSettings
-from roundledger.owner.shared_text import check_unless_shared
+from roundledger.owner.shared_text import check_unless_shared, ignore_chunk_matches
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.errors import ConfigurationError, RoundledgerError
 from roundledger.protocol.manifest import Manifest
@@ -118,21 +117,17 @@ class ParentExclusions:
                 f"Not checked: the exclusions and advisories of ancestor run {link.run_id.hex()}."
             )
 
-    async def check_dataset(self, dataset: Dataset, recipe: Recipe) -> set[Fingerprint]:
+    async def check_dataset(
+        self, dataset: Dataset, recipe: Recipe, ignores_chunks: bool
+    ) -> set[Fingerprint]:
         """Return the fingerprints that the new run inherits."""
         checks = [(run, partial(item.check_dataset, dataset)) for run, item in self.excluded]
         if self._parent:
             checks.append((self._parent, partial(check_fingerprints, dataset, recipe, self.saved)))
         for run, check in checks:
             source = run.open_session(), run.manifest, run.shards_path
-            try:
+            with ignore_chunk_matches(ignores_chunks, self.notes.append):
                 await check_unless_shared(check, *source, self.saved)
-            except ExcludedDataError as error:
-                # Without the parent's `owner/` or servers, shared text looks like its document.
-                is_named = any(item and item.is_named for item in error.offsets)
-                if is_named or not (self.skips_failures and self._parent):
-                    raise
-                self.notes.append(f"Ignored because of {self.skip_option}: {error}.")
         return self.saved.union(
             *(build_fingerprints(item.chunks, item.served_indexes) for _, item in self.excluded)
         )

@@ -1,8 +1,8 @@
 """An excluded chunk can hold only text that other documents share, such as a licence."""
 
 import asyncio
-from collections.abc import Callable, Iterable
-from contextlib import AbstractAsyncContextManager, suppress
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import AbstractAsyncContextManager, contextmanager, suppress
 from pathlib import Path
 
 from roundledger.client.reader import Reader
@@ -39,6 +39,17 @@ async def check_unless_shared(
                     shared |= await _find_kept_copies(session, manifest, shards_path, found)
         if offsets := {item: start for item, start in error.offsets.items() if item not in shared}:
             raise ExcludedDataError(error.byte_count, offsets) from error
+
+
+@contextmanager
+def ignore_chunk_matches(is_enabled: bool, report_note: Callable[[str], None]) -> Iterator[None]:
+    """Without the `owner/` or the servers of its run, shared text looks like its document."""
+    try:
+        yield
+    except ExcludedDataError as error:
+        if not is_enabled or any(item and item.is_named for item in error.offsets):
+            raise
+        report_note(f"Ignored because of --skip-exclusions: {error}.")
 
 
 async def _find_kept_copies(
