@@ -35,7 +35,7 @@ It now counts as irreproducible from the start, like a proved fake.
 
 | Loss | Why no fix exists |
 |---|---|
-| Two missed fakes of one archived round, or two readers of removed data in a round whose archived sum is lost | Only at the price of the second option above |
+| Two irreproducible updates of one archived round, if no disk has had the space for its [backup](archived-round-backups.md) | Less than the smaller of the updates and their sum cannot hold arbitrary fakes |
 | A fake that release 0.2.0 pruned | Its bytes and its sum were deleted |
 | A round that read removed data, after a group without an archive has lost every disk | Its updates were only on those disks, and are a function of text that the owner had erased from every server. Any fix is a further copy elsewhere, which is what an archive is. Refusing `data remove` without an archive would block takedowns |
 

@@ -210,9 +210,10 @@ async def test_a_lost_block_is_restored_beside_a_fake(monkeypatch):
     await cluster.check_updates(1, 1)
 
 
+@pytest.mark.parametrize(("host_count", "keep_backups"), [(4, False), (8, True)])
 @run_simulated
-async def test_lost_fakes_are_reported_and_cost_no_further_executions():
-    cluster = await Cluster(archive=create_archive()).start()
+async def test_lost_fakes_are_reported_and_cost_no_further_executions(host_count, keep_backups):
+    cluster = await Cluster(host_count, archive=create_archive(), keep_backups=keep_backups).start()
     requested = refuse_reexecutions(cluster, {0, 1})
     await cluster.run_rounds(2, is_finalized=True)
     await cluster.wait_until_archived()

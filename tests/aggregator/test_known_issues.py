@@ -4,7 +4,6 @@ import asyncio
 from contextlib import suppress
 
 import pytest
-from msgspec.structs import replace
 
 from roundledger.protocol.api.nodes import REEXECUTE_STRIPE, ReexecuteRequest
 from roundledger.protocol.api.participation import SUBMIT_ORDER, OrderRequest
@@ -44,20 +43,19 @@ async def check_replay_inputs(cluster):
     await cluster.check_updates(0, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="a parity restores one update")
-@pytest.mark.parametrize(("fake_indexes", "has_parity"), [({0, 1}, True), ({0}, False)])
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="a short disk deletes backups")
 @run_simulated
-async def test_a_round_stays_replayable_after_the_archive_loses_its_missed_fakes(
-    fake_indexes, has_parity
-):
+async def test_missed_fakes_outlive_full_disks_together_with_a_loss_in_the_archive():
     cluster = await Cluster(archive=create_archive()).start()
-    refuse_reexecutions(cluster, fake_indexes)
+    refuse_reexecutions(cluster, {0, 1})
     await cluster.run_rounds(1, is_finalized=True)
     await cluster.wait_until_archived()
-    [key] = [key for key in cluster.archive.objects if key.endswith("/000000")]
-    del cluster.archive.objects[key]
-    for index in () if has_parity else cluster.indexes:
-        cluster.disks[index].delete_file(*cluster.list_files(index, ".parity"))
+    for disk in cluster.disks:
+        disk.get_free_bytes = lambda: 0
+    await asyncio.sleep(10)
+    cluster.archive.objects.clear()
+    for disk in cluster.disks:
+        del disk.get_free_bytes
     await asyncio.sleep(60)
     await check_replay_inputs(cluster)
 
@@ -83,25 +81,6 @@ async def test_a_fake_that_an_earlier_release_pruned_stays_replayable():
     for header in cluster.replica.round_replies[1][1]:
         request = ReexecuteRequest(header, (bytes(32),), 0)
         await transport.call("referee-0", REEXECUTE_STRIPE, request, timeout_ms=1_000)
-
-
-@pytest.mark.xfail(strict=True, raises=NotFoundError, reason="a parity restores one update")
-@run_simulated
-async def test_a_pruned_round_that_read_removed_data_outlives_the_loss_of_its_archived_sum():
-    cluster = await Cluster(8, archive=create_archive(), retention_rounds=1).start()
-    await cluster.run_rounds(1)
-    summary, *rest = cluster.replica.round_replies[1]
-    cluster.replica.round_replies[1] = replace(summary, reexecuted_count=8), *rest
-    await cluster.run_rounds(1, is_finalized=True)
-    await asyncio.sleep(20)
-    for node in cluster.nodes.values():
-        node.state.removal = RemoveData(RemovedChunks(), (RoundReaders(1, (0, 1)),))
-    cluster.replica.open_round()
-    await asyncio.sleep(5)
-    [key] = [key for key in cluster.archive.objects if key.endswith("/sum-000000")]
-    del cluster.archive.objects[key]
-    await asyncio.sleep(90)
-    await check_replay_inputs(cluster)
 
 
 async def lose_isolated_member(cluster, upload):

@@ -1,4 +1,4 @@
-"""The archive loses a fake that the audits missed, after every member has deleted its copy."""
+"""The archive loses a fake that the audits missed, and no member has a copy or a backup."""
 
 import asyncio
 from random import Random
@@ -18,7 +18,7 @@ from tests.simulation.loop import wait_until
 
 
 async def archive_fake(host_index=0, **settings):
-    cluster = await Cluster(archive=create_archive(), **settings).start()
+    cluster = await Cluster(archive=create_archive(), keep_backups=False, **settings).start()
     refuse_reexecutions(cluster, {host_index})
     await cluster.run_rounds(1, is_finalized=True)
     await cluster.wait_until_archived()
@@ -84,7 +84,7 @@ async def test_the_scrubber_restores_a_missing_parity():
 @run_simulated
 async def test_a_lost_sum_that_holds_a_fake_is_restored():
     archive = create_archive()
-    cluster = await Cluster(8, archive=archive, retention_rounds=1).start()
+    cluster = await Cluster(8, archive=archive, retention_rounds=1, keep_backups=False).start()
     refuse_reexecutions(cluster, {0})
     await cluster.run_rounds(1)
     summary, *rest = cluster.replica.round_replies[1]
@@ -135,7 +135,9 @@ async def remove_data(cluster, host_indexes):
 
 
 async def archive_sum():
-    cluster = await Cluster(8, archive=create_archive(), retention_rounds=1).start()
+    cluster = await Cluster(
+        8, archive=create_archive(), retention_rounds=1, keep_backups=False
+    ).start()
     await cluster.run_rounds(1)
     summary, *rest = cluster.replica.round_replies[1]
     cluster.replica.round_replies[1] = replace(summary, reexecuted_count=8), *rest

@@ -28,7 +28,8 @@ async def test_final_rounds_take_little_more_than_their_payloads(parameter_count
 @run_simulated
 async def test_each_round_is_archived_once_and_stays_readable():
     archive = create_archive()
-    cluster = await Cluster(archive=archive).start()
+    # The other members' scrubbers read the archive too.
+    cluster = await Cluster(archive=archive, scrub_interval_ms=10**6).start()
     await cluster.run_rounds(5, is_finalized=True)
     await cluster.wait_until_archived()
     cluster.crash_node(1)

@@ -153,6 +153,14 @@ def test_permanent_growth_includes_the_sums_that_retention_keeps():
     assert count_round_bytes(retention_rounds=2) - count_round_bytes() == 3 * sum_bytes
 
 
+def test_backups_grow_by_the_smaller_of_the_updates_and_their_sum():
+    settings = RunSettings(rounds=RoundSettings(round_seconds=86_400))
+    recipe = settings.training.build_recipe()
+    assert forecast_disks(settings, 1).backup_bytes_per_day == 3 * get_update_bytes(recipe, 0)
+    sum_bytes = 4 * len(recipe.get_stripe_range(0))
+    assert forecast_disks(settings, 600).backup_bytes_per_day == 3 * sum_bytes
+
+
 def test_permanent_growth_includes_the_parities_of_an_archive():
     def count_round_bytes(archive):
         nodes = NodeSettings(aggregator=AggregatorSettings(archive=archive))

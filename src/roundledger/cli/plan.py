@@ -183,6 +183,11 @@ def _describe_disks(forecast: DiskForecast) -> dict[str, str]:
         "never deleted": f"{format_bytes(forecast.permanent_bytes_per_day)} per day, on all "
         "aggregators: deltas, weights, and an archive's parities or the sums that retention keeps",
     }
+    if backup_bytes := forecast.backup_bytes_per_day:
+        rows["with an archive"] = (
+            f"{format_bytes(backup_bytes)} of backups per day, on all aggregators; "
+            "a short disk deletes the oldest"
+        )
     if retained_bytes := forecast.retained_update_bytes:
         rows["with retention"] = (
             f"each copy of the fully re-executed updates stops at {format_bytes(retained_bytes)}"

@@ -69,18 +69,18 @@ class UpdateExporter:
         self._permits = asyncio.Semaphore(MAX_PARALLEL_FILES)
 
     async def ensure_round(self, final_round: FinalRound, update_digests: Sequence[Digest]) -> None:
-        """The servers may have deleted the updates, if audits re-executed them all."""
+        """The servers may have only the sums, or nothing if audits re-executed every update."""
         pruned_path = self._directory.get_pruned_path(final_round.commit.round_number)
         try:
             await self._ensure_updates(final_round.commit, update_digests)
         except NotFoundError:
-            if not all(item.is_reexecuted for item in final_round.contributions):
-                raise
             marker = b""
             with suppress(NotFoundError):
                 for index in range(self._manifest.recipe.stripe_count):
                     await self._ensure_sum(final_round.commit, index)
                 marker = SUMS_MARKER
+            if not (marker or all(item.is_reexecuted for item in final_round.contributions)):
+                raise
             await asyncio.to_thread(write_file, pruned_path, marker)
         else:
             pruned_path.unlink(missing_ok=True)

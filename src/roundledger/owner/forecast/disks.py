@@ -24,6 +24,8 @@ class DiskForecast(Struct, frozen=True):
     permanent_bytes_per_day: int
     # One copy of the updates that `retention_rounds` keeps, or None without that setting.
     retained_update_bytes: int | None
+    # On all aggregators, if they have an archive. A short disk deletes the oldest backups.
+    backup_bytes_per_day: int
 
 
 def forecast_disks(
@@ -78,10 +80,15 @@ def forecast_disks(
         return byte_count + host_count * stripe.record_bytes
 
     permanent_bytes = sum_by_machine(count_permanent_bytes)
+    backup_bytes = sum_by_machine(
+        lambda stripe: min(stripe.weights_bytes, host_count * stripe.payload_bytes)
+    )
     round_bytes = host_count * sum(stripe.payload_bytes for stripe in stripes)
     return DiskForecast(
         count_disk_bytes(0, 0),
         count_disk_bytes(rounds.history_bound - 1, unarchived_count),
         round(permanent_bytes.total() * SECONDS_PER_DAY / rounds.round_seconds),
         aggregator.retention_rounds and aggregator.retention_rounds * round_bytes,
+        aggregator.keep_backups
+        * round(backup_bytes.total() * SECONDS_PER_DAY / rounds.round_seconds),
     )

@@ -99,6 +99,7 @@ FETCH_INDEX = Endpoint(
 FETCH_PARITY = Endpoint(
     "fetch_parity", ParityRequest, ParityReply, "The XOR of the updates of an archived round."
 )
+FETCH_BACKUP = Endpoint("fetch_backup", ObjectRead, ByteRange, "The backup of an archived round.")
 PIN_FINAL_STATE = Endpoint(
     "pin_final_state",
     FinalStateRequest,

@@ -179,6 +179,7 @@ class Aggregator:
         bind(endpoints.FETCH_OBJECT, lambda r: member(r.stripe_index).group.get_object(r))
         bind(endpoints.FETCH_INDEX, lambda r: member(r.stripe_index).group.get_index(r))
         bind(endpoints.FETCH_PARITY, lambda r: member(r.stripe_index).group.get_parity(r))
+        bind(endpoints.FETCH_BACKUP, lambda r: member(r.stripe_index).group.get_backup(r))
         bind(endpoints.PIN_FINAL_STATE, lambda r: member(r.stripe_index).group.pin_final_state(r))
         bind(endpoints.FORWARD_HEADERS, self._shared.detector.handle_forwarded)
         bind(endpoints.GET_STATISTICS, self._get_statistics)

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 from functools import partial
 from typing import TypeVar
 
@@ -91,6 +92,22 @@ class PeerGroup:
                 if not isinstance(error, NotFoundError):
                     error_type = UnavailableError
         raise error_type(f"no member of stripe {self._stripe_index} has the data: {failures}")
+
+    async def search_majority(
+        self, attempt: Callable[[str], Awaitable[ValueT | None]]
+    ) -> ValueT | None:
+        """Return the first true result of a peer, or None if a majority of the group has none."""
+        answer_count = 1
+        for name in self.sort_by_health(self.peer_names):
+            if answer_count >= self.majority and self.is_suspected(name):
+                break
+            with suppress(RequestError):
+                if value := await attempt(name):
+                    return value
+                answer_count += 1
+        if answer_count < self.majority:
+            raise UnavailableError(f"only {answer_count} members of the group answered")
+        return None
 
     async def fetch_updates(
         self, name: str, stripe: Stripe, headers: Sequence[SignedHeader]

@@ -43,6 +43,9 @@ class AggregatorSettings(Struct, frozen=True, forbid_unknown_fields=True):
     archive_durability_ms: Unsigned = 60_000
     # The rate at which archived objects are checked for loss.
     archive_scrub_requests_per_second: Positive = 4
+    # Keeps the sum of each archived round while the disk has space. Turn it off only if the archive
+    # cannot lose data. See journal/archived-round-backups.md.
+    keep_backups: bool = True
     # Fully re-executed rounds lose their updates once this many later rounds are final. That stops
     # nearly all growth of storage, but their replay then takes a re-execution, so it is off by
     # default. Set it if storage costs more than that. See journal/aggregator-retention.md.

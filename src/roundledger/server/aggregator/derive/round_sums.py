@@ -68,6 +68,8 @@ class RoundSums:
             ) and store.holds_updates(round_):
                 digests = await store.list_update_digests(commit)
                 return await self._create_running_sum(round_, stored).correct(digests)
+        if number in store.incomplete_rounds and (backup := await store.backups.find_sum(commit)):
+            return backup
         if index := await store.find_sum_index(commit):
             return await store.read_sum(index)
         return await store.compute_sum(commit)

@@ -16,6 +16,7 @@ from roundledger.concurrency import get_monotonic_ms
 from roundledger.protocol.digests import Digest
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.peers import PeerGroup
+from roundledger.server.aggregator.repair.backups import store_backup
 from roundledger.server.aggregator.repair.content_checks import (
     has_committed_sum,
     verify_local_content,
@@ -326,6 +327,8 @@ class Archiver:
         if index != copy.index or copy.archived_index is None:
             return  # Repair or the pruner has replaced the content since the comparison.
         await store_parity(self._store, index)
+        if index.location in LOCAL_LOCATIONS:
+            await store_backup(self._store, index)
         if index.location is Location.SUM:
             await self._archive.delete_updates(index.commit)
         if index != copy.archived_index:

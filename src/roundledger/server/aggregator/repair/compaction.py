@@ -167,6 +167,9 @@ class _Compaction:
                 await self._read_missing(index, indexes, payloads)
         if self._store.archive and self._store.ledger.state.removal:
             await self._read_kept_updates(indexes, payloads)
+        # Re-execution comes first, because it checks each update and convicts a fake's executor.
+        if self._commit.round_number in self._store.irreparable_rounds:
+            await self._read_backup(indexes, payloads)
         if outage and len(payloads) < len(indexes):
             if isinstance(outage, BackoffError):
                 raise outage
@@ -199,6 +202,15 @@ class _Compaction:
         for index in indexes:
             if index not in payloads and (payload := await history.find_kept_update(number, index)):
                 payloads[index] = memoryview(payload)
+
+    async def _read_backup(self, indexes: Sequence[int], payloads: dict[int, memoryview]) -> None:
+        backups, size = self._store.backups, self._store.stripe.payload_bytes
+        for index in () if backups.uses_sum(self._commit) else indexes:
+            if index not in payloads:
+                with suppress(StorageError):
+                    part = await backups.read_range(self._commit, index * size, (index + 1) * size)
+                    if len(part.data) == size:
+                        payloads[index] = part.data
 
     async def _find_unadopted_index(self) -> FinalIndex | None:
         """The archive's index may have been unreadable when this member began to re-execute."""

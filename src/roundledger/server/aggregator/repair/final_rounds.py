@@ -19,6 +19,7 @@ from roundledger.protocol.replies import RequestError, UnavailableError
 from roundledger.server.aggregator.endpoints import FETCH_INDEX, IndexRequest
 from roundledger.server.aggregator.pacing import BulkPacer
 from roundledger.server.aggregator.peers import PeerGroup
+from roundledger.server.aggregator.repair.backups import restore_backup
 from roundledger.server.aggregator.repair.compaction import LostUpdatesError, write_compacted
 from roundledger.server.aggregator.repair.ledger_guard import LedgerGuard
 from roundledger.server.aggregator.repair.parities import restore_parity
@@ -185,6 +186,8 @@ class HistoryKeeper:
             ) or await self._copy_content(commit, known, temporary_name)
             if store.archive and index.location not in UPDATE_LOCATIONS:
                 await restore_parity(store, self._peers, round_number)
+            if store.archive and index.location in ARCHIVED_LOCATIONS:
+                await restore_backup(store, self._peers, commit)
             await history.write_result(index, result)
             await store.rounds.retire(round_number)
         await history.delete_other_copies(index)
@@ -215,7 +218,10 @@ class HistoryKeeper:
         """Store the round's updates, or else the sum that has replaced them elsewhere."""
         store, peers = self._store, self._peers
         is_pruned = bool(known) and all(index.location in PRUNED_LOCATIONS for index in known)
-        if is_pruned and (stripe_sum := await find_sum(store, peers, commit)):
+        if is_pruned and (
+            stripe_sum := await store.backups.find_sum(commit)
+            or await find_sum(store, peers, commit)
+        ):
             return await write_sum(store, commit, stripe_sum)
         try:
             extents = await write_compacted(store, peers, commit, temporary_name)

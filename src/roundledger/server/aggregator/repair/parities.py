@@ -12,7 +12,7 @@ import numpy as np
 
 from roundledger.protocol.encoding import Buffer
 from roundledger.protocol.identifiers import RoundNumber
-from roundledger.protocol.replies import NotFoundError, RequestError, UnavailableError
+from roundledger.protocol.replies import NotFoundError, RequestError
 from roundledger.server.aggregator.endpoints import FETCH_PARITY, ParityRequest
 from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.store.final_index import UPDATE_LOCATIONS, FinalIndex
@@ -49,17 +49,9 @@ async def fetch_copy(
     store: StripeStore, peers: PeerGroup, round_number: int, update_index: int | None = None
 ) -> memoryview | None:
     """Return a peer's parity or kept update, or None if a majority lacks it."""
-    answer_count = 1
-    for name in peers.sort_by_health(peers.peer_names):
-        if answer_count >= peers.majority and peers.is_suspected(name):
-            break
-        with suppress(RequestError):
-            if data := await _fetch_file(store, peers, name, round_number, update_index):
-                return data
-            answer_count += 1
-    if answer_count < peers.majority:
-        raise UnavailableError(f"only {answer_count} members of the group answered")
-    return None
+    return await peers.search_majority(
+        lambda name: _fetch_file(store, peers, name, round_number, update_index)
+    )
 
 
 async def iterate_parities(

@@ -5,10 +5,12 @@ from contextlib import suppress
 
 from roundledger.protocol.api.stripes import GET_SUM
 from roundledger.protocol.errors import VerificationError
+from roundledger.protocol.identifiers import RoundNumber
 from roundledger.protocol.replies import NotFoundError, UnavailableError
+from roundledger.server.aggregator.endpoints import FETCH_INDEX, IndexRequest
 from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.repair.compaction import COMPACTED_RECORD_BYTES
-from roundledger.server.aggregator.store.final_index import FinalIndex, Location
+from roundledger.server.aggregator.store.final_index import SUM_LOCATIONS, FinalIndex, Location
 from roundledger.server.aggregator.store.history_store import build_trailer
 from roundledger.server.aggregator.store.records import Extent
 from roundledger.server.aggregator.store.space import SpaceUse
@@ -26,6 +28,10 @@ async def find_sum(store: StripeStore, peers: PeerGroup, commit: StripeCommit) -
 
     async def download_sum(name: str) -> StripeSum:
         number, digest = commit.round_number, commit.result.aggregate
+        # A peer also serves its backup. Adopting that would delete the archive's remaining updates.
+        request = IndexRequest(store.stripe.index, RoundNumber(number))
+        if (await peers.call(name, FETCH_INDEX, request)).location not in SUM_LOCATIONS:
+            raise NotFoundError(f"{name} has not pruned round {number}")
         data = await peers.download_ranges(GET_SUM, number, digest, name)
         try:
             return await asyncio.to_thread(verify_sum, store.stripe, commit, data)

@@ -67,9 +67,7 @@ class Pruner:
 
     async def _may_prune(self, commit: StripeCommit) -> bool:
         store, ledger, number = self._store, self._store.ledger, commit.round_number
-        # Replay derives an abandoned commit from single updates of the final one.
-        has_abandoned_commit = bool(ledger.list_abandoned_commits(number))
-        if has_abandoned_commit or not store.stripe.is_sum_worth_storing(commit.update_count):
+        if not store.backups.uses_sum(commit):
             return False
         # Unlike a summary, a certificate never counts a pass that a conviction has voided.
         request = CertificateRead(number, min_log_index=ledger.state.log_index)

@@ -12,7 +12,7 @@ from roundledger.server.aggregator.store.final_index import LOCAL_LOCATIONS
 from roundledger.server.aggregator.store.states import StateStore
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.store.weights_store import WeightsStore
-from roundledger.server.aggregator.stripe import StripeCommit
+from roundledger.server.aggregator.stripe import Stripe, StripeCommit
 from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS, RetrySchedule
 from roundledger.storage.disk import StorageError
 
@@ -28,6 +28,11 @@ def iterate_complete_rounds(store: StripeStore, random: Random) -> Iterator[int]
         number = (start + offset) % round_count + 1
         if number not in store.incomplete_rounds and number not in store.rounds.list_rounds():
             yield number
+
+
+async def wait_for_rate_limit(stripe: Stripe, byte_count: int) -> None:
+    rate = stripe.settings.scrub_bytes_per_second / stripe.held_stripe_count
+    await asyncio.sleep((byte_count + READ_OVERHEAD_BYTES) / rate)
 
 
 class Scrubber:
@@ -79,10 +84,6 @@ class Scrubber:
             sorted(rounds.suspect_rounds), rounds.repair_segment
         )
 
-    async def _wait_for_rate_limit(self, byte_count: int) -> None:
-        rate = self._stripe.settings.scrub_bytes_per_second / self._stripe.held_stripe_count
-        await asyncio.sleep((byte_count + READ_OVERHEAD_BYTES) / rate)
-
     async def _scrub_open_round(self, round_number: int) -> None:
         rounds = self._store.rounds
         with suppress(StorageError):
@@ -92,29 +93,29 @@ class Scrubber:
                 return
             with suppress(StorageError):
                 await rounds.read(round_number, digests)
-            await self._wait_for_rate_limit(len(digests) * self._stripe.payload_bytes)
+            await wait_for_rate_limit(self._stripe, len(digests) * self._stripe.payload_bytes)
 
     async def _scrub_snapshots(self) -> None:
         for key in self._states.list_snapshots():
             with suppress(*RECOVERABLE_ERRORS):
                 async with self._pacer.schedule_bulk_step():
                     await self._states.load_snapshot(key)
-            await self._wait_for_rate_limit(self._stripe.state_bytes)
+            await wait_for_rate_limit(self._stripe, self._stripe.state_bytes)
         for round_number in list(self._states.sums.seal_indexes):
             with suppress(*RECOVERABLE_ERRORS):
                 async with self._pacer.schedule_bulk_step():
                     await self._states.sums.load_sum(round_number, checks_digest=True)
-            await self._wait_for_rate_limit(self._stripe.weights_bytes)
+            await wait_for_rate_limit(self._stripe, self._stripe.weights_bytes)
 
     async def _scrub_final_round(self, round_number: int) -> None:
         history = self._store.history
         result = await history.read_result(round_number)
         delta_count, held_digests = len(result.deltas), {*result.deltas, *result.struck}
         del result
-        await self._wait_for_rate_limit(delta_count * self._stripe.delta_bytes)
+        await wait_for_rate_limit(self._stripe, delta_count * self._stripe.delta_bytes)
         index = await history.read_index(round_number)
         if await self._weights.load_file(index.commit) is not None:
-            await self._wait_for_rate_limit(self._stripe.weights_bytes)
+            await wait_for_rate_limit(self._stripe, self._stripe.weights_bytes)
         # The comparison with the ledger finds a count that was wrong when it was stored.
         is_plausible = self._store.has_plausible_count(index.commit)
         total_bytes = index.count_content_bytes(self._stripe.payload_bytes) if is_plausible else 0
@@ -125,7 +126,7 @@ class Scrubber:
             if index.location not in LOCAL_LOCATIONS:
                 break
             await history.read_content(index, start, start + batch_bytes)
-            await self._wait_for_rate_limit(min(batch_bytes, total_bytes - start))
+            await wait_for_rate_limit(self._stripe, min(batch_bytes, total_bytes - start))
         await self._compare_with_ledger(round_number, index.commit, held_digests)
 
     async def _compare_with_ledger(

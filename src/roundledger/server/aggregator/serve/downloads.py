@@ -8,7 +8,7 @@ from roundledger.concurrency import TaskScope
 from roundledger.protocol.api.stripes import ByteRange, ObjectRead, RangeRead, UpdatesRead
 from roundledger.protocol.checkpoints import StripeResult
 from roundledger.protocol.digests import Digest
-from roundledger.protocol.encoding import Buffer
+from roundledger.protocol.encoding import MAX_INTEGER, Buffer
 from roundledger.protocol.replies import NotFoundError, RequestError, UnavailableError
 from roundledger.server.aggregator.derive.deriver import Deriver
 from roundledger.server.aggregator.pacing import BulkPacer
@@ -18,6 +18,7 @@ from roundledger.server.aggregator.store.records import parse_record
 from roundledger.server.aggregator.store.stripe_store import StripeStore
 from roundledger.server.aggregator.stripe import StripeCommit
 from roundledger.server.caching import SingleFlight
+from roundledger.storage.disk import DamagedRecordError
 from roundledger.training.aggregation import serialize_weights
 
 
@@ -88,8 +89,16 @@ class DownloadHandler:
             raise UnavailableError(f"round {commit.round_number} is about to be pruned")
         total_bytes = commit.update_count * store.stripe.payload_bytes
         start, stop = resolve_range(request, total_bytes)
-        async with self._update_permits:
-            data = await store.read_updates(commit, start, stop)
+        try:
+            async with self._update_permits:
+                data = await store.read_updates(commit, start, stop)
+        except DamagedRecordError as error:
+            if not await self._has_only_sum(commit):
+                raise
+            raise NotFoundError(
+                f"the archive has lost updates of round {commit.round_number} that no "
+                "re-execution reproduces; their sum remains"
+            ) from error
         is_final = commit.round_number <= store.ledger.state.final_round
         return ByteRange(
             memoryview(data), total_bytes, is_final and not store.ledger.is_abandoned(commit)
@@ -99,6 +108,10 @@ class DownloadHandler:
         store, number = self._store, request.round_number
         commit = await self._resolve_commit(request, lambda result: result.aggregate)
         if (index := await store.find_sum_index(commit)) is None:
+            if await self._has_only_sum(commit):
+                start, stop = resolve_range(request, MAX_INTEGER)
+                async with self._update_permits:
+                    return await store.backups.read_range(commit, start, stop)
             if number in store.incomplete_rounds:
                 raise UnavailableError(f"round {number} awaits repair")
             raise NotFoundError(f"no sum has replaced the updates of round {number}")
@@ -120,6 +133,11 @@ class DownloadHandler:
                     _, payload = parse_record(await store.read_struck(number, digest))
                 return select_range(request, payload)
         raise NotFoundError(f"committed round {number} has no struck update {digest.hex()}")
+
+    async def _has_only_sum(self, commit: StripeCommit) -> bool:
+        store, backups = self._store, self._store.backups
+        is_irreparable = commit.round_number in store.irreparable_rounds
+        return is_irreparable and backups.uses_sum(commit) and await backups.has_backup(commit)
 
     def _is_ambiguous(self, request: UpdatesRead) -> bool:
         """Until the round is final, a rollback can commit other updates with the same sum."""

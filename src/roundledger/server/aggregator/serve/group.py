@@ -5,6 +5,7 @@ from contextlib import suppress
 
 from roundledger.protocol.api.stripes import ByteRange, ObjectRead
 from roundledger.protocol.digests import Digest
+from roundledger.protocol.encoding import MAX_INTEGER
 from roundledger.protocol.identifiers import RoundNumber
 from roundledger.protocol.replies import NotFoundError
 from roundledger.server.aggregator.endpoints import (
@@ -16,7 +17,7 @@ from roundledger.server.aggregator.endpoints import (
     ParityReply,
     ParityRequest,
 )
-from roundledger.server.aggregator.serve.downloads import select_range
+from roundledger.server.aggregator.serve.downloads import resolve_range, select_range
 from roundledger.server.aggregator.serve.weights import WeightsBuilder
 from roundledger.server.aggregator.store.final_index import FinalIndex
 from roundledger.server.aggregator.store.records import Label, parse_record
@@ -84,6 +85,14 @@ class GroupHandler:
         if data := await read:
             return ParityReply(memoryview(data))
         raise NotFoundError(f"round {number} has no such file")
+
+    async def get_backup(self, request: ObjectRead) -> ByteRange:
+        index = await self._store.history.find_index(request.round_number)
+        if index and index.commit.result.aggregate == request.digest:
+            with suppress(DamagedRecordError):
+                start, stop = resolve_range(request, MAX_INTEGER)
+                return await self._store.backups.read_range(index.commit, start, stop)
+        raise NotFoundError(f"round {request.round_number} has no intact backup")
 
     async def pin_final_state(self, request: FinalStateRequest) -> FinalStateReply:
         states, final_round = self._states, self._store.ledger.state.final_round

@@ -18,7 +18,12 @@ from roundledger.server.aggregator.store.final_index import (
     RoundResult,
 )
 from roundledger.server.aggregator.store.records import Extent, StoredObject
-from roundledger.server.aggregator.store.verified import matches_digest, verify_record, verify_sum
+from roundledger.server.aggregator.store.verified import (
+    matches_digest,
+    sum_verified_updates,
+    verify_record,
+    verify_sum,
+)
 from roundledger.server.aggregator.stripe import Stripe, StripeCommit
 from roundledger.server.caching import LruCache, SingleFlight
 from roundledger.storage.disk import DamagedRecordError
@@ -163,13 +168,7 @@ class ArchivedRounds:
                 index, 0, index.count_content_bytes(stripe.payload_bytes)
             )
             return await asyncio.to_thread(verify_sum, stripe, commit, data)
-        stripe_sum = await asyncio.to_thread(StripeSum, stripe.recipe, stripe.index)
-        for start, stop in stripe.list_batch_ranges(commit):
-            data = await self.read_content(index, start, stop)
-            await asyncio.to_thread(stripe.add_unverified_payloads, stripe_sum, data)
-        if await asyncio.to_thread(stripe_sum.compute_digest) != commit.result.aggregate:
-            raise VerificationError(f"the archived round {commit.round_number} has another sum")
-        return stripe_sum
+        return await sum_verified_updates(stripe, commit, partial(self.read_content, index))
 
     async def read_verified(
         self, index: FinalIndex, name: str, digest: Digest, max_bytes: int

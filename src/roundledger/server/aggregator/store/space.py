@@ -72,9 +72,9 @@ class DiskSpace:
             sum(stripe.count_round_bytes(host_count) for stripe in self._stripes),
         )
 
-    def count_required_bytes(self) -> int:
-        """Return the free space that a new round needs."""
-        return self._min_free_bytes + self._count_reserved_bytes(SpaceUse.OPTIONAL)
+    def count_required_bytes(self, margin_rounds: int = 0) -> int:
+        """Return the free space that a new round needs, plus the size of `margin_rounds`."""
+        return self._min_free_bytes + self._count_reserved_bytes(SpaceUse.OPTIONAL + margin_rounds)
 
     def can_open_round(self) -> bool:
         return self.free_bytes > self.count_required_bytes()
@@ -91,6 +91,6 @@ class DiskSpace:
             )
         self.free_bytes -= byte_count
 
-    def _count_reserved_bytes(self, use: SpaceUse) -> int:
+    def _count_reserved_bytes(self, round_count: int) -> int:
         reservations = self.compute_reservation(), self.neighbor_reservation
-        return sum(item.fixed_bytes + use * item.round_bytes for item in reservations)
+        return sum(item.fixed_bytes + round_count * item.round_bytes for item in reservations)

@@ -14,6 +14,7 @@ from roundledger.protocol.replies import NotFoundError, UnavailableError
 from roundledger.server.aggregator.ledger_view import LedgerView
 from roundledger.server.aggregator.store.archive import ArchiveClient
 from roundledger.server.aggregator.store.archived_rounds import ArchivedRounds
+from roundledger.server.aggregator.store.backups import BackupStore
 from roundledger.server.aggregator.store.final_index import SUM_LOCATIONS, FinalIndex, Location
 from roundledger.server.aggregator.store.history_store import HistoryStore
 from roundledger.server.aggregator.store.records import StoredObject, build_object
@@ -65,6 +66,7 @@ class StripeStore:
         self.history = HistoryStore(
             disk, f"{stripe.directory}/final", self.archive, self.record_damage
         )
+        self.backups = BackupStore(stripe, ledger, disk, self.history)
         self.deltas: LruCache[Digest, Buffer] = LruCache(stripe.count_cacheable(stripe.delta_bytes))
         # Final rounds whose files are missing or damaged.
         self.incomplete_rounds: set[int] = set()

@@ -5,7 +5,8 @@ vouches for another. It computes the record's checksum first: bytes that change 
 is checked are refused, and bytes that change later fail the checksum when they are read.
 """
 
-from collections.abc import Sequence
+import asyncio
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 
 from roundledger.concurrency import compute_by_size
@@ -72,6 +73,19 @@ def verify_sum(stripe: Stripe, commit: StripeCommit, data: Buffer) -> StripeSum:
     stripe_sum = StripeSum.from_buffer(stripe.recipe, stripe.index, data, commit.update_count)
     if stripe_sum.compute_digest() != commit.result.aggregate:
         raise VerificationError(f"the sum of round {commit.round_number} has another digest")
+    return stripe_sum
+
+
+async def sum_verified_updates(
+    stripe: Stripe, commit: StripeCommit, read_bytes: Callable[[int, int], Awaitable[Buffer]]
+) -> StripeSum:
+    """Add a round's payloads, or raise `VerificationError` if they have another sum."""
+    stripe_sum = await asyncio.to_thread(StripeSum, stripe.recipe, stripe.index)
+    for start, stop in stripe.list_batch_ranges(commit):
+        data = await read_bytes(start, stop)
+        await asyncio.to_thread(stripe.add_unverified_payloads, stripe_sum, data)
+    if await asyncio.to_thread(stripe_sum.compute_digest) != commit.result.aggregate:
+        raise VerificationError(f"these updates of round {commit.round_number} have another sum")
     return stripe_sum
 
 

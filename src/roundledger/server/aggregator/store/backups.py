@@ -1,0 +1,142 @@
+"""The files from which archived rounds can be replayed without the archive.
+
+A backup holds a round's sum, or its updates if those are smaller or an abandoned commit needs them.
+Its first record names the commit, and the others have a fixed size.
+"""
+
+import asyncio
+import re
+from collections.abc import Awaitable, Callable, Container
+from contextlib import suppress
+
+from roundledger.protocol.api.stripes import ByteRange
+from roundledger.protocol.digests import DIGEST_BYTES
+from roundledger.protocol.encoding import MAX_INTEGER
+from roundledger.protocol.errors import VerificationError
+from roundledger.server.aggregator.ledger_view import LedgerView
+from roundledger.server.aggregator.store.history_store import (
+    ROUNDS_PER_DIRECTORY,
+    HistoryStore,
+    build_trailer,
+)
+from roundledger.server.aggregator.store.verified import sum_verified_updates, verify_sum
+from roundledger.server.aggregator.stripe import (
+    MAX_TRANSFER_BYTES,
+    Stripe,
+    StripeCommit,
+    split_buffer,
+)
+from roundledger.server.aggregator.tasks import RECOVERABLE_ERRORS
+from roundledger.storage.disk import DamagedRecordError, Disk
+from roundledger.storage.framing import HEADER_BYTES
+from roundledger.storage.segment import SegmentFile
+from roundledger.storage.snapshot import TEMPORARY_SUFFIX
+from roundledger.training.aggregation import StripeSum
+
+BACKUP_SUFFIX = "backup"
+_BACKUP_NAME = re.compile(rf".*/([0-9]{{10}})\.{BACKUP_SUFFIX}({re.escape(TEMPORARY_SUFFIX)})?")
+# Part of the stored format. It divides `MAX_TRANSFER_BYTES`.
+BACKUP_RECORD_BYTES = 256 * 1024
+
+# Takes a start and a stop offset.
+RangeReader = Callable[[int, int], Awaitable[ByteRange]]
+
+
+class BackupStore:
+    def __init__(
+        self, stripe: Stripe, ledger: LedgerView, disk: Disk, history: HistoryStore
+    ) -> None:
+        self._stripe = stripe
+        self._ledger = ledger
+        self._disk = disk
+        self._history = history
+        # No earlier directory has a backup.
+        self._first_directory_index = 0
+        self.evicted_count = 0
+
+    def uses_sum(self, commit: StripeCommit) -> bool:
+        """Replay derives an abandoned commit from single updates of the final one."""
+        has_abandoned_commit = bool(self._ledger.list_abandoned_commits(commit.round_number))
+        return not has_abandoned_commit and self._stripe.is_sum_worth_storing(commit.update_count)
+
+    def estimate_bytes(self, commit: StripeCommit) -> int:
+        if self.uses_sum(commit):
+            return self._stripe.weights_bytes
+        return commit.update_count * self._stripe.payload_bytes
+
+    async def has_backup(self, commit: StripeCommit) -> bool:
+        with suppress(DamagedRecordError):
+            await self.read_range(commit, 0, 0)
+            return True
+        return False
+
+    async def read_range(self, commit: StripeCommit, start: int, stop: int) -> ByteRange:
+        """Raise `DamagedRecordError` if the range is missing or damaged."""
+        name = self._format_name(commit)
+        return await asyncio.to_thread(self._read_range, name, commit, start, stop)
+
+    async def find_sum(self, commit: StripeCommit) -> StripeSum | None:
+        """Return the round's verified sum, if its backup is intact."""
+        if await self.has_backup(commit):
+            with suppress(DamagedRecordError, VerificationError):
+                return await self._read_sum(self._format_name(commit), commit)
+        return None
+
+    async def write_backup(self, commit: StripeCommit, read_range: RangeReader) -> None:
+        """Raise `VerificationError` unless the written bytes give the commit's sum."""
+        disk, name = self._disk, self._format_name(commit)
+        temporary_name = name + TEMPORARY_SUFFIX
+        await asyncio.to_thread(disk.delete_file, temporary_name)
+        try:
+            with await asyncio.to_thread(SegmentFile, disk, temporary_name, create=True) as segment:
+                await asyncio.to_thread(segment.append, [build_trailer(commit)])
+                for start in range(0, MAX_INTEGER, MAX_TRANSFER_BYTES):
+                    part = await read_range(start, start + MAX_TRANSFER_BYTES)
+                    records = split_buffer(part.data, BACKUP_RECORD_BYTES)
+                    await asyncio.to_thread(segment.append, records)
+                    if not records or start + MAX_TRANSFER_BYTES >= part.total_bytes:
+                        break
+                await asyncio.to_thread(segment.sync)
+            await self._read_sum(temporary_name, commit)
+            await asyncio.to_thread(disk.rename_file, temporary_name, name)
+        except RECOVERABLE_ERRORS:
+            await asyncio.to_thread(disk.delete_file, temporary_name)
+            raise
+        directory_index = commit.round_number // ROUNDS_PER_DIRECTORY
+        self._first_directory_index = min(self._first_directory_index, directory_index)
+
+    async def evict_oldest(self, byte_count: int, exempt_rounds: Container[int]) -> None:
+        """Delete the oldest backups until `byte_count` bytes are freed, or none is left."""
+        last_index = self._ledger.state.final_round // ROUNDS_PER_DIRECTORY
+        for directory_index in range(self._first_directory_index, last_index + 1):
+            self._first_directory_index = directory_index
+            names = await self._history.list_names(directory_index * ROUNDS_PER_DIRECTORY)
+            for name in sorted(names):
+                if (match := _BACKUP_NAME.fullmatch(name)) and int(match[1]) not in exempt_rounds:
+                    byte_count -= await asyncio.to_thread(self._disk.get_size, name)
+                    await asyncio.to_thread(self._disk.delete_file, name)
+                    self.evicted_count += 1
+                    if byte_count <= 0:
+                        return
+
+    def _format_name(self, commit: StripeCommit) -> str:
+        return self._history.format_name(commit.round_number, BACKUP_SUFFIX)
+
+    async def _read_sum(self, name: str, commit: StripeCommit) -> StripeSum:
+        async def read_bytes(start: int, stop: int) -> memoryview:
+            return (await asyncio.to_thread(self._read_range, name, commit, start, stop)).data
+
+        if not self.uses_sum(commit):
+            return await sum_verified_updates(self._stripe, commit, read_bytes)
+        data = await read_bytes(0, MAX_INTEGER)
+        return await asyncio.to_thread(verify_sum, self._stripe, commit, data)
+
+    def _read_range(self, name: str, commit: StripeCommit, start: int, stop: int) -> ByteRange:
+        first_offset, size = HEADER_BYTES + DIGEST_BYTES, BACKUP_RECORD_BYTES
+        with SegmentFile(self._disk, name) as segment:
+            if segment.read_record(0) != build_trailer(commit):
+                raise DamagedRecordError(f"{name} belongs to another commit")
+            offsets = range(first_offset, segment.get_size(), HEADER_BYTES + size)
+            total_bytes = segment.get_size() - first_offset - HEADER_BYTES * len(offsets)
+            data = b"".join(map(segment.read_record, offsets[start // size : -(-stop // size)]))
+        return ByteRange(memoryview(data)[start % size :][: stop - start], total_bytes)
