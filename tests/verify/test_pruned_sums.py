@@ -59,7 +59,9 @@ def export_after_pruning(finished_run, root, pruned_stripes, has_sums=True):
 
         async def call_pruned_node(node_name, endpoint, request, *, timeout_ms):
             if endpoint is GET_UPDATES and request.stripe_index in pruned_stripes:
-                raise NotFoundError("pruned")
+                final_round = cluster.observer.final_rounds[request.round_number - 1]
+                if not final_round.retained_commits:
+                    raise NotFoundError("pruned")
             if endpoint is not GET_SUM:
                 return await call_node(node_name, endpoint, request, timeout_ms=timeout_ms)
             if not has_sums:
@@ -88,6 +90,15 @@ def test_round_with_a_pruned_fake_is_reproduced(colluded_run, tmp_path, pruned_s
         assert run_command("replay", tmp_path, *options).returncode == 3
     with pytest.raises(ReexecutionMismatchError, match="signed a false result"):
         replay_export(tmp_path, reexecute=True)
+
+
+def test_a_round_that_was_not_fully_audited_is_exported_only_with_its_sums(finished_run, tmp_path):
+    with pytest.raises(NotFoundError):
+        export_after_pruning(finished_run, tmp_path, (0,), has_sums=False)
+    export_after_pruning(finished_run, tmp_path, (0,))
+    report, expected = replay_export(tmp_path), replay_export(finished_run.export)
+    assert report.checked_counts["pruned_updates"]
+    assert report.final_checkpoint_digest == expected.final_checkpoint_digest
 
 
 def test_damaged_sum_is_named_and_repaired(colluded_run, tmp_path):

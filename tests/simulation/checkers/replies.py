@@ -24,6 +24,7 @@ from roundledger.protocol.replies import (
     UnavailableError,
 )
 from roundledger.protocol.signatures import verify_signature
+from roundledger.server.aggregator.endpoints import FETCH_BACKUP
 from roundledger.training.aggregation import StripeSum
 from roundledger.verify.certificates import verify_certificate
 from tests.simulation.checkers import require_condition, require_equal
@@ -112,11 +113,14 @@ class ReplyChecker:
             ]
             expected = [item[request.offset :][: request.max_bytes] for item in payloads]
             require_condition(reply.data in expected, "P3", "%s got no struck update", request)
-        elif endpoint is stripes.GET_SUM:
+        elif endpoint in (stripes.GET_SUM, FETCH_BACKUP):
             recipe, index = self._timeline.run.manifest.recipe, request.stripe_index
             stripe_sum, headers = StripeSum(recipe, index), self._find_committed_headers(request)
-            stripe_sum.add_payloads([self._oracle.list_payloads(item)[index] for item in headers])
+            payloads = [self._oracle.list_payloads(item)[index] for item in headers]
+            stripe_sum.add_payloads(payloads)
             is_exact = reply.data == stripe_sum.to_buffer()[request.offset :][: request.max_bytes]
+            if endpoint is FETCH_BACKUP:
+                is_exact |= reply.data == b"".join(payloads)[request.offset :][: request.max_bytes]
             require_condition(is_exact, "P3", "%s got another sum than was committed", request)
         elif isinstance(request, stripes.ObjectRead) and len(reply.data) == reply.total_bytes:
             require_equal(hash_object(reply.data), request.digest, "P5", "an object's digest")

@@ -1,7 +1,7 @@
 """Endpoints that aggregators call on each other."""
 
 from roundledger.protocol.api.common import Empty
-from roundledger.protocol.api.stripes import ByteRange, ObjectRead
+from roundledger.protocol.api.stripes import ByteRange, ObjectRead, RangeRead
 from roundledger.protocol.contributions import SignedHeader
 from roundledger.protocol.digests import Digest
 from roundledger.protocol.encoding import BulkMessage, Message, Unsigned
@@ -57,6 +57,13 @@ class ParityReply(Message, frozen=True):
     parity: memoryview
 
 
+class BackupRead(RangeRead, frozen=True):
+    stripe_index: Unsigned
+    round_number: PositiveRoundField
+    # The aggregate digest, which is not the hash of the backup's bytes.
+    digest: Digest
+
+
 class FinalStateRequest(Message, frozen=True):
     stripe_index: Unsigned
     min_round: PositiveRoundField
@@ -99,7 +106,7 @@ FETCH_INDEX = Endpoint(
 FETCH_PARITY = Endpoint(
     "fetch_parity", ParityRequest, ParityReply, "The XOR of the updates of an archived round."
 )
-FETCH_BACKUP = Endpoint("fetch_backup", ObjectRead, ByteRange, "The backup of an archived round.")
+FETCH_BACKUP = Endpoint("fetch_backup", BackupRead, ByteRange, "The backup of an archived round.")
 PIN_FINAL_STATE = Endpoint(
     "pin_final_state",
     FinalStateRequest,

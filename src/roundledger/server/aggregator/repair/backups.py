@@ -10,11 +10,11 @@ from functools import partial
 from random import Random
 from typing import NoReturn
 
-from roundledger.protocol.api.stripes import ByteRange, ObjectRead
+from roundledger.protocol.api.stripes import ByteRange
 from roundledger.protocol.errors import VerificationError
 from roundledger.protocol.identifiers import RoundNumber
 from roundledger.protocol.replies import NotFoundError, UnavailableError
-from roundledger.server.aggregator.endpoints import FETCH_BACKUP
+from roundledger.server.aggregator.endpoints import FETCH_BACKUP, BackupRead
 from roundledger.server.aggregator.peers import PeerGroup
 from roundledger.server.aggregator.repair.scrubber import (
     iterate_complete_rounds,
@@ -134,7 +134,7 @@ async def _copy_from_peer(
     fields = store.stripe.index, RoundNumber(commit.round_number), commit.result.aggregate
 
     async def read_range(start: int, stop: int) -> ByteRange:
-        request = ObjectRead(*fields, offset=start, max_bytes=stop - start)
+        request = BackupRead(*fields, offset=start, max_bytes=stop - start)
         return await peers.call(name, FETCH_BACKUP, request)
 
     with suppress(NotFoundError, VerificationError):

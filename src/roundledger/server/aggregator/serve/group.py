@@ -9,6 +9,7 @@ from roundledger.protocol.encoding import MAX_INTEGER
 from roundledger.protocol.identifiers import RoundNumber
 from roundledger.protocol.replies import NotFoundError
 from roundledger.server.aggregator.endpoints import (
+    BackupRead,
     FetchReply,
     FetchRequest,
     FinalStateReply,
@@ -86,7 +87,7 @@ class GroupHandler:
             return ParityReply(memoryview(data))
         raise NotFoundError(f"round {number} has no such file")
 
-    async def get_backup(self, request: ObjectRead) -> ByteRange:
+    async def get_backup(self, request: BackupRead) -> ByteRange:
         index = await self._store.history.find_index(request.round_number)
         if index and index.commit.result.aggregate == request.digest:
             with suppress(DamagedRecordError):
