@@ -1,6 +1,7 @@
 """Known limits of a restore. See journal/restore-limits.md."""
 
 import shutil
+import time
 
 import pytest
 from msgspec.structs import replace
@@ -10,10 +11,12 @@ from roundledger.owner.credentials import read_peer_certificates, rotate_node_ke
 from roundledger.owner.settings import RunSettings, TrainingSettings
 from roundledger.owner.signing import MIN_SKIPPED_INVITES, Owner
 from roundledger.protocol.manifest import sign_manifest
+from roundledger.protocol.orders import Pause
 from tests.integration.test_released_run import ARCHIVE_PATH
 from tests.support.commands import (
     create_small_run,
     run_command,
+    run_failing,
     run_json,
     start_cluster,
 )
@@ -113,6 +116,42 @@ def test_a_rotation_from_an_old_directory_readmits_no_replaced_peer_key(tmp_path
     rotate_node_keys(owner, "aggregator-0")
     rotate_node_keys(restored, "referee-0")
     assert leaked not in restored.directory.get_node_directory("replica-0").peers_path.read_bytes()
+
+
+def lose_order(tmp_path):
+    """Return a backup, and the file of the second order after it."""
+    create_small_run(tmp_path / "run", replica_count=1)
+    backup = shutil.copytree(tmp_path / "run", tmp_path / "backup")
+    for command in ("pause", "resume"):
+        run_json(command, tmp_path / "run", "--output", tmp_path / command)
+    return backup, tmp_path / "resume"
+
+
+def test_first_order_after_a_restore_supersedes_the_lost_ones(tmp_path):
+    backup, order_path = lose_order(tmp_path)
+    with start_cluster(backup):
+        run_json("pause", backup)
+        assert "is already applied" in run_failing("submit", backup, order_path)
+
+
+def test_order_numbers_rise_across_repeated_restores(tmp_path):
+    owner = create_small_run(tmp_path / "run", replica_count=1)
+    copies = [Owner(shutil.copytree(tmp_path / "run", tmp_path / name)) for name in "ab"]
+    orders = [owner.sign_order(Pause())]
+    shutil.copytree(tmp_path / "a/owner", tmp_path / "run/owner", dirs_exist_ok=True)
+    owner.skip_used_numbers(invite_count=0, order_count=0)
+    for item in (owner, *copies):
+        time.sleep(0.01)
+        orders.append(item.sign_order(Pause()))
+    numbers = [order.body.sequence_number for order in orders]
+    assert numbers == sorted(set(numbers))
+
+
+@expect_failure("restored nodes cannot tell a lost order from one that was signed offline")
+def test_a_lost_order_is_refused_before_the_first_new_one(tmp_path):
+    backup, order_path = lose_order(tmp_path)
+    with start_cluster(backup):
+        assert run_command("submit", backup, order_path).returncode == 1
 
 
 @expect_failure("a restored cluster cannot know of the rounds after its backup")
